@@ -48,8 +48,8 @@ reads beside a snapshot at that rate.
 no record of its progress. A key appears whole or not at all, so a second run can pass over the keys that exist.
 
 The data in the summary has 245 MB as RDB. With `--durability disk`, on a machine that was busy with other work, it took
-2.6 and 3.2 s to snapshot, and 32 and 69 s to restore. We have not tuned the restore. It has 512 requests under way, but
-only one for each large collection.
+2.6 and 3.2 s to snapshot, and 32 and 69 s to restore. We have not tuned the restore. It has up to 512 requests under way, but
+only one for each large collection, and [few for a slot that has little data](bugs/restore-receipts.md).
 
 ## Moving in from a live Redis
 

@@ -65,7 +65,7 @@ use scatterback_keyspace::{outcome, view};
 use scatterback_resp::{parser, reply};
 
 pub use clients::{ClientStats, Clients};
-pub use families::dump::to_rdb;
+pub use families::dump::{has_too_many_fields, to_rdb};
 pub use families::scripts::UNREPEATABLE;
 pub use families::server::REDIS_VERSION;
 pub use host::{Access, Host, Writes};

@@ -14,8 +14,8 @@ use crate::users::User;
 use crate::watches::Watches;
 use scatterback_keyspace::read_ahead::Hint;
 use scatterback_lua::Sandbox;
-use scatterback_protocol::Time;
 use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::{FeatureLevel, Time};
 use std::time::Duration;
 
 /// What an operator can set about the client port.
@@ -56,6 +56,8 @@ pub struct Shared {
     pub sandbox: Option<Sandbox>,
     pub stats: Stats,
     pub latencies: Latencies,
+    /// The cluster's, by the last map that this node had.
+    pub feature_level: Option<FeatureLevel>,
     pub started_at: Option<Time>,
     pub connections: usize,
     pub connections_ever: u64,

@@ -4,7 +4,7 @@
 //! "REDIS" and 4 digits, or "VALKEY" and 3 | keys and opcodes | 0xff | CRC-64 (8 bytes)
 //! ```
 
-use crate::{Blob, Error, Reader, Value, Writer, checksum, is_known_version, tag};
+use crate::{Blob, Dialect, Error, Reader, Value, Writer, checksum, is_known_version, tag};
 use crc_fast::{CrcAlgorithm, Digest};
 use std::io::{self, Write};
 
@@ -31,6 +31,8 @@ pub enum Record<'v> {
     Key(KeyRecord<'v>),
     /// A library of Redis functions.
     Functions,
+    /// What a module has saved apart from its keys.
+    ModuleData,
 }
 
 #[derive(Debug, PartialEq)]
@@ -153,17 +155,17 @@ impl<'v> FileReader<'v> {
                 opcode::IDLE_TIME => _ = reader.length()?,
                 opcode::FREQUENCY => _ = reader.byte()?,
                 opcode::FUNCTION => return reader.string().map(|_| Some(Record::Functions)),
-                opcode::MODULE_DATA => return Err(Error::Unsupported("the data of modules")),
+                opcode::MODULE_DATA => {
+                    return skip_module(reader).map(|()| Some(Record::ModuleData));
+                }
                 tag => break tag,
             }
         };
         let key = reader.string()?;
         let value = match reader.value(tag) {
             Ok(value) => Ok(value),
-            // Only a stream is read to its end before it is refused.
-            Err(Error::Unsupported(what))
-                if matches!(tag, tag::STREAM_1 | tag::STREAM_2 | tag::STREAM_3) =>
-            {
+            Err(Error::Unsupported(what)) => {
+                skip_unsupported(reader, tag, self.body.starts_with(b"VALKEY"))?;
                 Err(what)
             }
             Err(why) => {
@@ -180,6 +182,45 @@ impl<'v> FileReader<'v> {
     }
 }
 
+/// Reads past what is left of a value that [`Reader::value`] has found unsupported.
+fn skip_unsupported(reader: &mut Reader, tag: u8, is_valkey: bool) -> Result<(), Error> {
+    if tag == tag::MODULE {
+        return skip_module(reader);
+    }
+    // A stream is read to its end before it is refused.
+    if !tag::HASHES_WITH_EXPIRY.contains(&tag) {
+        return Ok(());
+    }
+    let variant = tag - tag::HASHES_WITH_EXPIRY.start();
+    let _earliest_expiry = reader.bytes(if variant >= 2 { 8 } else { 0 })?;
+    if variant % 2 == 1 {
+        return reader.string().map(drop);
+    }
+    for _ in 0..reader.length()? {
+        if is_valkey {
+            let _name_value_and_expiry = (reader.string()?, reader.string()?, reader.bytes(8)?);
+        } else {
+            let _expiry_name_and_value = (reader.length()?, reader.string()?, reader.string()?);
+        }
+    }
+    Ok(())
+}
+
+/// A module's id, and then integers, floats, doubles and strings, each after a number for its type.
+fn skip_module(reader: &mut Reader) -> Result<(), Error> {
+    let _id = reader.length()?;
+    loop {
+        match reader.length()? {
+            0 => return Ok(()),
+            1 | 2 => _ = reader.length()?,
+            3 => _ = reader.bytes(4)?,
+            4 => _ = reader.bytes(8)?,
+            5 => _ = reader.string()?,
+            _ => return Err(Error::Malformed),
+        }
+    }
+}
+
 /// Appends a key as a file has it.
 pub fn write_key(out: &mut Vec<u8>, key: &[u8], expires_at_ms: Option<u64>, value: &Value) {
     if let Some(ms) = expires_at_ms {
@@ -189,7 +230,7 @@ pub fn write_key(out: &mut Vec<u8>, key: &[u8], expires_at_ms: Option<u64>, valu
     out.push(value.tag());
     let mut writer = Writer(out);
     writer.string(key);
-    writer.value(value);
+    writer.value(value, Dialect::Valkey9);
 }
 
 impl<W: Write> FileWriter<W> {
@@ -231,6 +272,34 @@ mod tests {
         let mut reader = FileReader::new(file)?;
         reader.verify()?;
         std::iter::from_fn(|| reader.next_record().transpose()).collect()
+    }
+
+    #[test]
+    fn a_file_is_read_past_what_is_not_supported() {
+        let records: [(&[u8], &[u8]); 7] = [
+            (b"VALKEY080", b"\x16\x01h\x01\x01f\x01vEXPIRES!"),
+            (b"REDIS0012", b"\x16\x01h\x01\x07\x01f\x01v"),
+            (b"REDIS0012", b"\x17\x01h\x04pack"),
+            (b"REDIS0012", b"\x18\x01hEARLIEST\x01\x07\x01f\x01v"),
+            (b"REDIS0012", b"\x19\x01hEARLIEST\x04pack"),
+            (
+                b"REDIS0011",
+                b"\x07\x01m\x81MODULEID\x01\x09\x03FOUR\x04A DOUBLE\x05\x02{}\0",
+            ),
+            (b"REDIS0011", b"\xf7\x81MODULEID\x02\x02\x02\x00\0"),
+        ];
+        for (header, record) in records {
+            let file = [header, record, b"\0\x01k\x01v\xff", &[0; 8]].concat();
+            match &read_all(&file).unwrap()[..] {
+                [
+                    Record::ModuleData | Record::Key(KeyRecord { value: Err(_), .. }),
+                    Record::Key(next),
+                ] => {
+                    assert_eq!(next.value, Ok(Value::String(b"v".into())))
+                }
+                other => panic!("{other:?}"),
+            }
+        }
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The formats that Redis packs into one string: lists of small elements, and LZF compression.
 
-use crate::{Blob, Error, Reader};
+use crate::{Blob, Dialect, Error, Reader};
 
 pub type Format = for<'v> fn(&mut Reader<'v, '_>) -> Elements<'v>;
 type Elements<'v> = Result<Vec<Blob<'v>>, Error>;
@@ -33,8 +33,10 @@ pub fn listpack<'v>(reader: &mut Reader<'v, '_>) -> Elements<'v> {
             0xf4 => reader.integer(8),
             _ => Err(Error::Malformed),
         }?;
-        reader.bytes(size_bytes(start - reader.rest().len()))?;
-        Ok(element)
+        let size = start - reader.rest().len();
+        let expected = back_length(size, reader.rest().starts_with(&[0]));
+        let is_sound = reader.bytes(expected.len())?.iter().copied().eq(expected);
+        is_sound.then_some(element).ok_or(Error::Malformed)
     })
 }
 
@@ -114,13 +116,21 @@ pub fn decompress(mut input: &[u8], length: usize) -> Option<Vec<u8>> {
 }
 
 /// Makes a listpack.
-#[derive(Default)]
 pub struct ListpackBuilder {
+    dialect: Dialect,
     elements: Vec<u8>,
     count: usize,
 }
 
 impl ListpackBuilder {
+    pub fn new(dialect: Dialect) -> ListpackBuilder {
+        ListpackBuilder {
+            dialect,
+            elements: Vec::new(),
+            count: 0,
+        }
+    }
+
     pub fn string(&mut self, bytes: &[u8]) {
         match bytes.len() {
             length @ ..64 => self.add(&[0x80 + length as u8], bytes),
@@ -150,18 +160,18 @@ impl ListpackBuilder {
         let size = head.len() + body.len();
         self.elements.extend_from_slice(head);
         self.elements.extend_from_slice(body);
-        // Seven bits to a byte, the highest first. The top bit is set in all bytes but the first.
-        let last = size_bytes(size) - 1;
-        let size_byte = |at| (size >> (7 * (last - at))) as u8 & 0x7f | u8::from(at > 0) << 7;
-        self.elements.extend((0..=last).map(size_byte));
+        self.elements
+            .extend(back_length(size, self.dialect == Dialect::Redis7));
         self.count += 1;
     }
 }
 
-/// How many bytes follow a listpack's element of this size. The bounds after the first are one
-/// lower than they need to be, as they are in Redis.
-fn size_bytes(size: usize) -> usize {
-    1 + [128, 16_383, 2_097_151, 268_435_455].partition_point(|&bound| bound <= size)
+/// What follows a listpack's element of this size: seven bits to a byte, the highest first. The top
+/// bit is set in all bytes but the first. [`Dialect::Redis7`] pads three sizes with a zero.
+fn back_length(size: usize, may_pad: bool) -> impl ExactSizeIterator<Item = u8> {
+    let is_padded = may_pad && matches!(size, 16_383 | 2_097_151 | 268_435_455);
+    let last = (size | 1).ilog2() as usize / 7 + usize::from(is_padded);
+    (0..last + 1).map(move |at| (size >> (7 * (last - at))) as u8 & 0x7f | u8::from(at > 0) << 7)
 }
 
 fn check_total_bytes(reader: &mut Reader) -> Result<(), Error> {

@@ -6,7 +6,7 @@
 //! ```
 
 use crate::packed::{self, ListpackBuilder};
-use crate::{Blob, Error, Reader, Writer, tag};
+use crate::{Blob, Dialect, Error, Reader, Writer, tag};
 
 const IS_DELETED: i64 = 1;
 const HAS_USUAL_FIELDS: i64 = 2;
@@ -14,7 +14,7 @@ const ENTRIES_PER_NODE: usize = 100;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stream<'v> {
-    /// Their ids rise, and none is above `last_id`. Each has a field at least.
+    /// Their ids rise from 0-1, and none is above `last_id`. Each has a field at least.
     pub entries: Vec<StreamEntry<'v>>,
     pub last_id: StreamId,
     pub max_deleted_id: StreamId,
@@ -69,7 +69,7 @@ pub fn read<'v>(reader: &mut Reader<'v, '_>, tag: u8) -> Result<Stream<'v>, Erro
         && entries.is_sorted_by(|a, b| a.id < b.id)
         && entries
             .iter()
-            .all(|it| it.id <= last_id && !it.fields.is_empty());
+            .all(|it| ((0, 1)..=last_id).contains(&it.id) && !it.fields.is_empty());
     let stream = Stream {
         entries,
         last_id,
@@ -123,12 +123,12 @@ fn read_node<'v>(reader: &mut Reader<'v, '_>) -> Result<Vec<StreamEntry<'v>>, Er
         .map_or(Ok(entries), |_| Err(Error::Malformed))
 }
 
-pub fn write(writer: &mut Writer, stream: &Stream) {
+pub fn write(writer: &mut Writer, stream: &Stream, dialect: Dialect) {
     writer.length(stream.entries.len().div_ceil(ENTRIES_PER_NODE) as u64);
     for node in stream.entries.chunks(ENTRIES_PER_NODE) {
         let (ms, seq) = node[0].id;
         writer.string([ms.to_be_bytes(), seq.to_be_bytes()].as_flattened());
-        writer.string(&pack_node(node));
+        writer.string(&pack_node(node, dialect));
     }
     writer.length(stream.entries.len() as u64);
     let first_id = stream.entries.first().map_or((0, 0), |entry| entry.id);
@@ -141,8 +141,8 @@ pub fn write(writer: &mut Writer, stream: &Stream) {
     writer.length(0);
 }
 
-fn pack_node(entries: &[StreamEntry]) -> Vec<u8> {
-    let (mut pack, first) = (ListpackBuilder::default(), &entries[0]);
+fn pack_node(entries: &[StreamEntry], dialect: Dialect) -> Vec<u8> {
+    let (mut pack, first) = (ListpackBuilder::new(dialect), &entries[0]);
     for number in [entries.len(), 0, first.fields.len()] {
         pack.integer(number as i64);
     }

@@ -1,7 +1,9 @@
 //! `payloads.txt` has what Valkey 9.1 dumps, in hexadecimal. That Valkey reads what we dump is
 //! shown by the differential test.
 
-use scatterback_rdb::{Blob, Error, Value, checksum, dump, restore};
+use scatterback_rdb::{
+    Blob, Dialect, Error, Stream, StreamEntry, Value, checksum, dump, dump_in, restore,
+};
 
 /// Encodings that no current server writes, put together by hand and without their footers.
 const OLD_ENCODINGS: &[(&str, &str)] = &[
@@ -37,6 +39,34 @@ fn every_encoding_is_read() {
     for (expected, payload) in samples() {
         let value = restore(&payload, &mut 10_000);
         assert_eq!(value.as_ref().map(describe).as_deref(), Ok(expected));
+    }
+}
+
+#[test]
+fn a_stream_value_of_16378_bytes_is_read_in_both_forms_and_written_as_valkey_does() {
+    let fields = vec![
+        (b"body".into(), vec![b'v'; 16_378].into()),
+        (b"state".into(), b"b".into()),
+    ];
+    let value = Value::Stream(Stream {
+        entries: vec![StreamEntry { id: (1, 1), fields }],
+        last_id: (1, 1),
+        max_deleted_id: (0, 0),
+        entries_added: 1,
+    });
+    let forms: [(_, &[u8]); 2] = [
+        (dump(&value), b"vv\x7f\xff\x81b"),
+        (dump_in(Dialect::Redis7, &value), b"vv\0\xff\xff\x81b"),
+    ];
+    for (payload, end) in forms {
+        let at = payload.windows(end.len()).position(|it| it == end).unwrap();
+        assert!(restore(&payload, &mut 100_000).as_ref() == Ok(&value));
+        let mut damaged = payload[..payload.len() - 10].to_vec();
+        damaged[at + 3] ^= 1;
+        assert_eq!(
+            restore(&with_footer(damaged), &mut 100_000).err(),
+            Some(Error::Malformed)
+        );
     }
 }
 

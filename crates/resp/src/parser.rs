@@ -7,7 +7,7 @@ use crate::words::parse_integer;
 use std::ops::Range;
 
 pub const REQUEST_BYTES_MAX: usize = 8 << 20;
-const ARGUMENTS_MAX: usize = 1 << 17;
+pub const ARGUMENTS_MAX: usize = 1 << 17;
 const COMMON_ARGUMENTS_MAX: usize = 16;
 const INLINE_BYTES_MAX: usize = 64 << 10;
 const HEADER_BYTES_MAX: usize = 24;

@@ -99,6 +99,9 @@ impl Clients {
     pub fn serve(&mut self, clock: Clock, host: &mut impl Host) -> Time {
         self.now = clock.now;
         self.shared.started_at.get_or_insert(clock.now);
+        if let Some(map) = host.map() {
+            self.shared.feature_level = Some(map.feature_level);
+        }
         ended::forget(&mut self.shared, &self.connections, SERVE_WORK);
         self.release_saved(host);
         self.end_moved_shards(host);

@@ -3,12 +3,14 @@
 
 use crate::arguments::{Args, Keyword, integer, unknown_subcommand};
 use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from, wrong_arity};
+use crate::parser::ARGUMENTS_MAX;
 use crate::request::Call;
 use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::Collection;
 use scatterback_keyspace::contents::{self, Contents};
 use scatterback_keyspace::stream::{History, StreamEntry, StreamId};
-use scatterback_rdb::{self as rdb, Blob, DECODING_WORK, Value};
+use scatterback_protocol::FeatureLevel;
+use scatterback_rdb::{self as rdb, Blob, DECODING_WORK, Dialect, Value};
 
 /// What an entry takes beyond its key and value, with its place in the index.
 const ENTRY_OVERHEAD_BYTES: u64 = 32;
@@ -27,13 +29,21 @@ pub fn dump(call: &mut Call) -> Outcome {
             return Err(TOO_MUCH);
         }
         Some(contents) => {
-            let payload = rdb::dump(&to_rdb(contents));
+            let payload = rdb::dump_in(dialect(call), &to_rdb(contents));
             call.keys.charge(payload.len() * DECODING_WORK)?;
             call.reply.bulk(payload);
         }
         None => call.reply.null(),
     }
     Ok(())
+}
+
+/// A proxy gives the payload to another node, and an earlier build would misread Valkey's dialect.
+fn dialect(call: &Call) -> Dialect {
+    match call.shared.feature_level >= Some(FeatureLevel::SAFEGUARDS) {
+        true => Dialect::Valkey9,
+        false => Dialect::Redis7,
+    }
 }
 
 pub fn restore(call: &mut Call) -> Outcome {
@@ -61,6 +71,9 @@ pub fn restore(call: &mut Call) -> Outcome {
     })?;
     if let Value::String(bytes) = &value {
         call.keys.check_value_size(bytes.len())?;
+    }
+    if has_too_many_fields(&value) {
+        return Err(TOO_MUCH);
     }
     contents::write(&mut call.keys, key, &from_rdb(&value), expires_at_ms)?;
     call.reply.ok();
@@ -121,6 +134,12 @@ impl RestoreOptions {
             is_absolute,
         })
     }
+}
+
+/// Whether it is a stream with an entry that no `XADD` could write, and so no restore of a snapshot.
+pub fn has_too_many_fields(value: &Value) -> bool {
+    let is_too_long = |entry: &rdb::StreamEntry| 3 + 2 * entry.fields.len() > ARGUMENTS_MAX;
+    matches!(value, Value::Stream(stream) if stream.entries.iter().any(is_too_long))
 }
 
 /// The same value, as the RDB format sees it.

@@ -1,6 +1,7 @@
 //! `RESTORE` with payloads that are damaged, or too large.
 
 use crate::rig::{Rig, encode};
+use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_rdb::{Value, checksum, dump};
 
@@ -92,4 +93,26 @@ fn a_value_is_restored_whole_or_not_at_all() {
     assert!(restore(&mut rig, &oversized).starts_with("-ERR"));
     rig.recover();
     assert_eq!(rig.ask("SCARD k"), ":20000");
+}
+
+#[test]
+fn a_dump_is_in_valkeys_dialect_only_once_every_node_can_read_that() {
+    let mut rig = Rig::new();
+    rig.ask(&format!("XADD k 1-1 f {}", "v".repeat(16_378)));
+    for (level, end) in [
+        (FeatureLevel::RACKS, b"v\0\xff"),
+        (FeatureLevel::SAFEGUARDS, b"v\x7f\xff"),
+    ] {
+        rig.host.map.as_mut().unwrap().feature_level = level;
+        assert!(dumped(&mut rig).windows(3).any(|it| it == end));
+    }
+}
+
+#[test]
+fn the_largest_entry_of_a_stream_may_be_its_first() {
+    let mut rig = Rig::new();
+    let value = "v".repeat((1 << 20) - 27);
+    rig.send_bytes(0, &encode(&["XADD", "k", "1-1", "f", &value]));
+    assert_eq!(rig.ask("XADD k 2-1 f v; XDEL k 2-1"), "$3 1-1 $3 2-1 :1");
+    assert!(rig.ask("XRANGE k - +").ends_with(&value));
 }

@@ -635,8 +635,11 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// Makes these its items, and moves them into new pages if they are too many for one value.
     fn set_whole(&mut self, keys: &mut View<'a, 'log>, items: &'log [u8]) -> Outcome {
         self.shape = Shape::Whole(items);
-        // Pages would gain nothing for a single item.
-        if items.len() > whole_bytes_max(keys) && Item::walk(items).nth(1).is_some() {
+        // Pages would gain nothing for a single item, unless it leaves no room for the metadata.
+        if items.len() > whole_bytes_max(keys)
+            && (Item::walk(items).nth(1).is_some()
+                || items.len() + self.metadata.len() >= keys.value_bytes_max())
+        {
             Mark::CollectionCutIntoPages.hit();
             let mut pages = Pages::create(keys, self.key);
             for tree in self.of.trees() {

@@ -3,12 +3,17 @@
 //! A collection that is too large for one request is built under a *staging key* in the same slot,
 //! and renamed when it is complete. So clients see all of a key or none of it, and a restore that is
 //! run again can take any key that exists for finished.
+//!
+//! No two attempts share a staging key, so nothing but a deletion can change one. A *marker*, whose
+//! name depends only on the key, names the latest attempt. The next finds there what to delete.
 
 use super::quoted;
 use anyhow::{Context, anyhow, bail, ensure};
 use scatterback_client::{Client, Command, Error, Reply, Slot};
+use scatterback_keyspace::sorted_set::Score;
 use scatterback_rdb::file::KeyRecord;
-use scatterback_rdb::{self as rdb, Stream, StreamEntry, StreamId, Value};
+use scatterback_rdb::{self as rdb, Dialect, StreamEntry, StreamId, Value};
+use sha2::{Digest, Sha256};
 use std::ops::Range;
 use std::time::SystemTime;
 
@@ -29,6 +34,8 @@ pub enum Loaded {
     /// The key was there already, and has not been changed.
     Existing,
     Expired,
+    /// The fault is with this key alone. The error names it.
+    Failed(anyhow::Error),
 }
 
 impl Loader {
@@ -53,7 +60,10 @@ impl Loader {
             Some(loaded) => loaded,
             None => self.load_in_batches(key, &value, expires_at_ms).await,
         };
-        loaded.with_context(|| format!("cannot write {}", quoted(key)))
+        match loaded.with_context(|| format!("cannot write {}", quoted(key))) {
+            Err(error) if is_about_one_key(&error) => Ok(Loaded::Failed(error)),
+            loaded => loaded,
+        }
     }
 
     /// Returns None if the value is too large for that.
@@ -66,9 +76,10 @@ impl Loader {
         if batch_from(value, 0, BATCH_ELEMENTS_MAX).end < length(value) {
             return Ok(None);
         }
+        // Nodes of every release read this dialect.
         let restore = Command::write("RESTORE", key)
             .number(expires_at_ms.unwrap_or(0) as i64)
-            .arg(rdb::dump(value))
+            .arg(rdb::dump_in(Dialect::Redis7, value))
             .arg("ABSTTL");
         let restore = if self.replaces {
             restore.arg("REPLACE")
@@ -78,7 +89,13 @@ impl Loader {
         match self.client.call(restore).await {
             Ok(_) => Ok(Some(Loaded::Written)),
             Err(Error::Server(why)) if why.starts_with("BUSYKEY") => Ok(Some(Loaded::Existing)),
-            Err(error) if is_too_much(&error) && length(value) > 1 => Ok(None),
+            Err(error)
+                if is_too_much(&error)
+                    && !matches!(value, Value::String(_))
+                    && length(value) > 0 =>
+            {
+                Ok(None)
+            }
             Err(error) => Err(error.into()),
         }
     }
@@ -94,10 +111,15 @@ impl Loader {
         {
             return Ok(Loaded::Existing);
         }
-        // The name is the same in every run, so a later one replaces what this one may leave.
-        let (prefix, name) = (Slot::of(key).some_key(), rdb::checksum(key));
-        let staging = format!("{prefix}-restoring-{name:016x}");
-        self.build(&staging, value).await?;
+        let (prefix, name) = (Slot::of(key).some_key(), hex::encode(Sha256::digest(key)));
+        let marker = format!("{prefix}-restoring-{name}");
+        let staging = self.begin_attempt(&marker).await?;
+        if let Err(error) = self.build(&staging, value).await {
+            if is_about_one_key(&error) {
+                self.client.call(Command::write("DEL", &staging)).await?;
+            }
+            return Err(error);
+        }
 
         let expiry = match expires_at_ms {
             Some(at_ms) => Command::write("PEXPIREAT", &staging).number(at_ms as i64),
@@ -105,31 +127,43 @@ impl Loader {
         };
         let rename = if self.replaces { "RENAME" } else { "RENAMENX" };
         let rename = Command::write(rename, &staging).arg(key);
-        let commands = [expiry, rename, Command::write("DEL", &staging)];
+        let commands = [expiry, rename, Command::write("DEL", &staging).arg(&marker)];
         match &self.client.transaction(&commands).await?[..] {
             [_, Reply::Status(_) | Reply::Integer(1), _] => Ok(Loaded::Written),
             [_, Reply::Integer(0), _] => Ok(Loaded::Existing),
             [Reply::Integer(1), Reply::Error(_), _] if expires_at_ms.is_some() => {
                 Ok(Loaded::Expired)
             }
+            [Reply::Integer(0), Reply::Error(_), _] => bail!("another restore has taken it over"),
             replies => bail!("renaming its staging key gave {replies:?}"),
         }
     }
 
+    /// Deletes what an earlier attempt has built, and returns a new staging key.
+    async fn begin_attempt(&self, marker: &str) -> anyhow::Result<String> {
+        let mut attempt = [0; 16];
+        getrandom::fill(&mut attempt)?;
+        let staging = |attempt: &[u8]| format!("{marker}-{}", hex::encode(attempt));
+        let mark = Command::write("SET", marker)
+            .arg(attempt)
+            .arg("GET")
+            .arg("PX")
+            .number(STAGING_LIFE_MS);
+        if let Some(earlier) = self.client.call(mark).await?.into_bytes() {
+            self.client
+                .call(Command::write("DEL", staging(&earlier)))
+                .await?;
+        }
+        Ok(staging(&attempt))
+    }
+
     async fn build(&self, staging: &str, value: &Value<'_>) -> anyhow::Result<()> {
-        let begin = Command::write("RESTORE", staging)
-            .number(STAGING_LIFE_MS)
-            .arg(rdb::dump(&beginning(value)))
-            .arg("REPLACE");
-        self.client.call(begin).await?;
-        let (mut done, mut batch_max) = (1, BATCH_ELEMENTS_MAX);
+        let (mut done, mut batch_max) = (0, BATCH_ELEMENTS_MAX);
         while done < length(value) {
             let batch = batch_from(value, done, batch_max);
-            match self
-                .client
-                .transaction(&additions(staging, value, batch.clone()))
-                .await
-            {
+            let mut commands = additions(staging, value, batch.clone());
+            commands.push(Command::write("PEXPIRE", staging).number(STAGING_LIFE_MS));
+            match self.client.transaction(&commands).await {
                 Ok(replies) => done = ensure_no_error(&replies).map(|()| batch.end)?,
                 // How much a node takes at once depends on its segments' size.
                 Err(error) if is_too_much(&error) && batch.len() > 1 => batch_max = batch.len() / 2,
@@ -137,12 +171,16 @@ impl Loader {
             }
         }
         if let Value::Stream(stream) = value {
+            // `RESTORE` takes histories that `XSETID` does not.
+            let entries_added = stream
+                .entries_added
+                .clamp(length(value) as u64, i64::MAX as u64);
             let set_history = Command::write("XSETID", staging)
                 .arg(format_id(stream.last_id))
                 .arg("ENTRIESADDED")
-                .arg(stream.entries_added.to_string())
+                .arg(entries_added.to_string())
                 .arg("MAXDELETEDID")
-                .arg(format_id(stream.max_deleted_id));
+                .arg(format_id(stream.max_deleted_id.min(stream.last_id)));
             self.client.call(set_history).await?;
         }
         let found = self
@@ -151,7 +189,7 @@ impl Loader {
             .await?;
         ensure!(
             found == Reply::Integer(length(value) as i64),
-            "something else has changed its staging key: is another restore running?"
+            "its staging key has the wrong length: another restore has taken it over, or the file names an element twice"
         );
         Ok(())
     }
@@ -160,7 +198,8 @@ impl Loader {
 /// The size of the largest thing in a value that the cluster must store in one piece.
 pub fn largest_element(value: &Value) -> usize {
     let sizes = (0..length(value)).map(|at| element_bytes(value, at));
-    sizes.max().unwrap_or(0)
+    // A collection's entry or page has one more byte, for its type.
+    sizes.max().unwrap_or(0) + usize::from(!matches!(value, Value::String(_)))
 }
 
 fn length(value: &Value) -> usize {
@@ -191,8 +230,10 @@ fn element_bytes(value: &Value, at: usize) -> usize {
     match value {
         Value::String(bytes) => bytes.len(),
         Value::List(elements) | Value::Set(elements) => item(elements[at].len(), 0),
-        // A score takes from none to eight bytes.
-        Value::SortedSet(members) => item(members[at].0.len(), 0),
+        Value::SortedSet(members) => {
+            let (name, score) = &members[at];
+            item(name.len(), Score::new(*score).item(name).value.len())
+        }
         Value::Hash(fields) => item(fields[at].0.len(), fields[at].1.len()),
         Value::Stream(stream) => {
             let fields = stream.entries[at].fields.iter();
@@ -208,23 +249,6 @@ fn batch_from(value: &Value, start: usize, elements_max: usize) -> Range<usize> 
         (end, bytes) = (end + 1, bytes + element_bytes(value, end));
     }
     start..end
-}
-
-/// The value with only its first element.
-fn beginning<'v>(value: &Value<'v>) -> Value<'v> {
-    match value {
-        Value::String(bytes) => Value::String(bytes.clone()),
-        Value::List(elements) => Value::List(elements[..1].into()),
-        Value::Set(members) => Value::Set(members[..1].into()),
-        Value::SortedSet(members) => Value::SortedSet(members[..1].into()),
-        Value::Hash(fields) => Value::Hash(fields[..1].into()),
-        Value::Stream(stream) => Value::Stream(Stream {
-            entries: stream.entries[..1].into(),
-            last_id: stream.entries[0].id,
-            max_deleted_id: (0, 0),
-            entries_added: 1,
-        }),
-    }
 }
 
 /// The commands that add these elements.
@@ -262,6 +286,15 @@ fn format_id((ms, seq): StreamId) -> String {
 /// Whether a request was refused, without effect, for its size.
 fn is_too_much(error: &Error) -> bool {
     matches!(error, Error::Server(why) if why.contains("too much") || why.contains("too large"))
+}
+
+/// Otherwise it is about the cluster or the user, and would meet the next keys too.
+fn is_about_one_key(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(Error::Server(why)) => why.starts_with("ERR") || why.starts_with("WRONGTYPE"),
+        Some(_) => false,
+        None => true,
+    }
 }
 
 fn ensure_no_error(replies: &[Reply]) -> anyhow::Result<()> {

@@ -7,8 +7,10 @@
 //! | `slot_reader` | reading one slot as it was at one instant |
 //! | `manifest` | what marks a snapshot as whole |
 //! | `restore` | `restore`: checking the files, and then going through them again |
+//! | `lanes` | how many keys of a slot are sent at once |
 //! | `loader` | writing one key, in several steps if it is large |
 
+mod lanes;
 mod loader;
 mod manifest;
 pub mod restore;

@@ -1,5 +1,6 @@
 //! `scatterback restore`. It reads its files twice: first to check all of them, and then to load.
 
+use super::lanes::Lanes;
 use super::loader::{Loaded, Loader, largest_element};
 use super::manifest::{Source, format_checksum};
 use super::{ClusterFlags, progress_bar, quoted};
@@ -9,17 +10,14 @@ use clap::Args;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use indicatif::ProgressBar;
 use memmap2::Mmap;
-use scatterback_client::{Client, Command, Reply};
-use scatterback_commands::glob;
+use scatterback_client::{Client, Command, Reply, Slot};
+use scatterback_commands::{glob, has_too_many_fields};
 use scatterback_format::entry::KEY_BYTES_MAX;
 use scatterback_rdb::file::{FileReader, KeyRecord, Record};
 use std::ffi::OsString;
 use std::fs::File;
 use std::path::PathBuf;
 
-/// So many keys are on their way at once, unless they take more than these bytes of their file.
-const KEYS_IN_FLIGHT_MAX: usize = 512;
-const BYTES_IN_FLIGHT_MAX: usize = 32 << 20;
 const MISFITS_SHOWN_MAX: u64 = 50;
 
 #[derive(Args)]
@@ -63,6 +61,7 @@ struct Counts {
     written: u64,
     existing: u64,
     expired: u64,
+    failed: u64,
 }
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
@@ -105,6 +104,11 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     }
     progress.finish_and_clear();
     counts.print();
+    ensure!(
+        counts.failed == 0,
+        "{} keys could not be written; run the same command to try them again",
+        counts.failed
+    );
     Ok(())
 }
 
@@ -188,34 +192,33 @@ async fn load(
     progress: &ProgressBar,
 ) -> anyhow::Result<()> {
     let (mut reader, mut is_read) = (FileReader::new(file)?, false);
-    let (mut in_flight, mut bytes_in_flight) = (FuturesUnordered::new(), 0);
+    let (mut lanes, mut in_flight) = (Lanes::new(), FuturesUnordered::new());
+    let send = async |slot, (record, bytes)| (loader.load(record).await, slot, bytes);
     loop {
-        while !is_read
-            && in_flight.len() < KEYS_IN_FLIGHT_MAX
-            && bytes_in_flight < BYTES_IN_FLIGHT_MAX
-        {
+        let slot = if !is_read && lanes.has_room() {
             let start = reader.offset();
             let choice = reader.next_record()?.map(|record| selector.choose(record));
             let bytes = reader.offset() - start;
-            match choice {
-                Some(Choice::Load(record)) => {
-                    bytes_in_flight += bytes;
-                    in_flight.push(async move { (loader.load(record).await, bytes) });
-                }
-                Some(_) => progress.inc(bytes as u64),
-                None => is_read = true,
-            }
-        }
-        let Some((loaded, bytes)) = in_flight.next().await else {
-            return Ok(());
+            is_read = choice.is_none();
+            let Some(Choice::Load(record)) = choice else {
+                progress.inc(bytes as u64);
+                continue;
+            };
+            let slot = Slot::of(&record.key);
+            lanes.add(slot, bytes, (record, bytes));
+            slot
+        } else {
+            let Some((loaded, slot, bytes)) = in_flight.next().await else {
+                return Ok(());
+            };
+            counts.note(loaded?, progress);
+            progress.inc(bytes as u64);
+            lanes.finish(slot, bytes);
+            slot
         };
-        match loaded? {
-            Loaded::Written => counts.written += 1,
-            Loaded::Existing => counts.existing += 1,
-            Loaded::Expired => counts.expired += 1,
+        while let Some(key) = lanes.start(slot) {
+            in_flight.push(send(slot, key));
         }
-        bytes_in_flight -= bytes;
-        progress.inc(bytes as u64);
     }
 }
 
@@ -223,8 +226,11 @@ impl Selector<'_> {
     fn choose<'v>(&self, record: Record<'v>) -> Choice<'v> {
         let record = match record {
             Record::Key(record) => record,
-            Record::Functions if self.pattern.is_some() => return Choice::Unwanted,
+            Record::Functions | Record::ModuleData if self.pattern.is_some() => {
+                return Choice::Unwanted;
+            }
             Record::Functions => return Choice::Misfit("a library of functions".into()),
+            Record::ModuleData => return Choice::Misfit("the data of a module".into()),
         };
         if self
             .pattern
@@ -240,6 +246,13 @@ impl Selector<'_> {
                 let most = ByteSize(self.value_bytes_max as u64);
                 format!("it has a string or an element of {bytes} bytes, and the limit is {most}")
             }
+            // A segment is four times as large as a value, or else has room for any key.
+            Ok(bytes) if record.key.len() + bytes > 4 * self.value_bytes_max => {
+                "the key is too long for the cluster's segments".into()
+            }
+            Ok(_) if record.value.as_ref().is_ok_and(has_too_many_fields) => {
+                "it has an entry with too many fields".into()
+            }
             Ok(_) => return Choice::Load(record),
         };
         Choice::Misfit(format!("{}: {why}", quoted(&record.key)))
@@ -247,6 +260,20 @@ impl Selector<'_> {
 }
 
 impl Counts {
+    fn note(&mut self, loaded: Loaded, progress: &ProgressBar) {
+        match loaded {
+            Loaded::Written => self.written += 1,
+            Loaded::Existing => self.existing += 1,
+            Loaded::Expired => self.expired += 1,
+            Loaded::Failed(error) => {
+                self.failed += 1;
+                if self.failed <= MISFITS_SHOWN_MAX {
+                    progress.suspend(|| eprintln!("{error:#}"));
+                }
+            }
+        }
+    }
+
     fn print(&self) {
         println!("Restored {} keys.", self.written);
         for (count, what) in [

@@ -4,6 +4,7 @@ use super::manifest::{Manifest, format_checksum, part_path};
 use super::slot_reader::SlotReader;
 use super::{ClusterFlags, progress_bar};
 use crate::flags;
+use crate::private::make_private_dir;
 use anyhow::{Context, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
@@ -12,6 +13,7 @@ use scatterback_protocol::{Slot, SlotRange};
 use scatterback_rdb::file::FileWriter;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, Seek};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::sync::Mutex;
 use std::time::SystemTime;
@@ -74,7 +76,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
 
 /// What an interrupted run has left is overwritten, but a finished part never is.
 fn create_part(flags: &Flags) -> anyhow::Result<File> {
-    fs::create_dir_all(&flags.to)?;
+    make_private_dir(&flags.to)?;
     for manifest in Manifest::all_in(&flags.to)? {
         let taken = manifest.slots()?;
         ensure!(
@@ -83,7 +85,11 @@ fn create_part(flags: &Flags) -> anyhow::Result<File> {
         );
     }
     let path = part_path(&flags.to, flags.slots, "unfinished");
-    let file = File::options().create(true).append(true).open(path)?;
+    let file = File::options()
+        .create(true)
+        .append(true)
+        .mode(0o600)
+        .open(path)?;
     // Some network file systems have no locks, which is no reason to refuse them.
     if let Err(TryLockError::WouldBlock) = file.try_lock() {
         bail!("another snapshot of these slots is being written there");

@@ -16,6 +16,7 @@ mod overload;
 mod page;
 mod program;
 mod proxy;
+mod restoring;
 mod rust_client;
 mod secure;
 mod settings;

@@ -10,6 +10,7 @@ use scatterback_protocol::Slot;
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -167,6 +168,9 @@ fn a_partial_cut_or_damaged_snapshot_is_refused_before_anything_is_changed() {
     assert!(take("whole", "5").1.contains("already"));
     let (whole, partial) = (folder.path().join("whole"), folder.path().join("partial"));
     let (part, target) = (whole.join(PART), empty_cluster(4));
+    for private in [&whole, &part] {
+        assert_eq!(fs::metadata(private).unwrap().mode() & 0o077, 0);
+    }
     let refuses = |path: &Path, complaint| {
         let (code, said) = run(restore(&target, &[]).arg(path));
         assert!(code == 1 && said.contains(complaint), "{said}");
@@ -438,7 +442,7 @@ fn assert_same(found: &Data, expected: &Data) {
 }
 
 #[track_caller]
-fn succeed(command: &mut Command) {
+pub fn succeed(command: &mut Command) {
     let (code, said) = run(command);
     assert_eq!(code, 0, "{said}");
 }
@@ -449,7 +453,7 @@ fn say(client: &mut impl ConnectionLike, line: &str) {
     eventually(line, || cmd(name).arg(&args).exec(client));
 }
 
-fn tool(name: &str, addrs: &[SocketAddr], words: &[&str]) -> Command {
+pub fn tool(name: &str, addrs: &[SocketAddr], words: &[&str]) -> Command {
     let addrs: Vec<_> = addrs.iter().map(SocketAddr::to_string).collect();
     let mut command = Command::new(PROGRAM);
     command
@@ -464,7 +468,7 @@ fn restore(target: &Fixture, words: &[&str]) -> Command {
 }
 
 /// Returns its exit code and all that it printed.
-fn run(command: &mut Command) -> (i32, String) {
+pub fn run(command: &mut Command) -> (i32, String) {
     let output = command.output().unwrap();
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     (output.status.code().unwrap(), said)

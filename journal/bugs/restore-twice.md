@@ -1,0 +1,14 @@
+# `restore` succeeded, although large collections were cut short or had another key's values
+
+**State:** fixed.
+
+**How it showed.** When two runs overlapped, some hashes lacked fields for good (`ops/restore_twice`). In a single run, of two hashes whose names had the same CRC-64, one got the other's values (`ops/restore_same_staging_name`).
+
+**The cause.** A collection was built under a name made of its key's CRC, which was the same in every run. Another writer could begin anew there between the check of the length and the rename.
+
+**The fix.** Each attempt builds under a random name of its own, so only a deletion can change it, which the check or the rename notices. A marker, named by the key's SHA-256, holds that name.
+A later attempt deletes what the marker names. Random names alone would leave an interrupted run's collections in memory for a day.
+
+**The tests.** `two_collections_whose_names_have_the_same_checksum_keep_their_own_values` and `restores_that_overlap_leave_no_collection_cut_short`, on real processes.
+
+**The cost.** None in requests, since the marker's takes the place of the one that began the collection.
