@@ -1,23 +1,23 @@
 //! What a client sends.
 
-use crate::clients::Client;
+use crate::clients::{Charge, Client};
 use crate::link::read_more;
+use std::rc::Rc;
 use tokio::io::AsyncRead;
-
-/// How much is read behind a blocking command, in order to notice that the client has hung up.
-const AHEAD_BYTES_MAX: usize = 64 << 10;
 
 pub struct Input {
     reader: Box<dyn AsyncRead + Unpin>,
     /// What has arrived while a command was blocked.
     ahead: Vec<u8>,
+    charge: Charge,
 }
 
 impl Input {
-    pub fn new(reader: impl AsyncRead + Unpin + 'static) -> Input {
+    pub fn new(reader: impl AsyncRead + Unpin + 'static, client: &Rc<Client>) -> Input {
         Input {
             reader: Box::new(reader),
             ahead: Vec::new(),
+            charge: Charge::new(client, 0),
         }
     }
 
@@ -25,6 +25,7 @@ impl Input {
     pub async fn read(&mut self, buffer: &mut Vec<u8>, client: &Client) -> bool {
         if !self.ahead.is_empty() {
             buffer.extend(std::mem::take(&mut self.ahead));
+            self.charge.set(0);
             return true;
         }
         tokio::select! {
@@ -34,12 +35,14 @@ impl Input {
         }
     }
 
-    /// Returns when the client has hung up, or its connection is to end.
+    /// Returns when the client has hung up, or its connection is to end. Only reading all that it
+    /// sends shows the first.
     pub async fn await_end(&mut self, client: &Client) {
         let hang_up = async {
             while read_more(&mut self.reader, &mut self.ahead).await.is_ok() {
-                if self.ahead.len() > AHEAD_BYTES_MAX {
-                    std::future::pending().await
+                self.charge.set(self.ahead.len());
+                if client.ending.is_set() {
+                    break;
                 }
             }
         };

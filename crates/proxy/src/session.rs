@@ -67,7 +67,7 @@ pub async fn serve(proxy: Rc<Proxy>, client: Rc<Client>, stream: impl Stream + '
     let (reader, mut writer) = tokio::io::split(stream);
     let pipeline = Pipeline::new(proxy.cluster.clone(), &client);
     let session = Session {
-        input: Input::new(reader),
+        input: Input::new(reader, &client),
         identity: Identity::new(&proxy.cluster, &client),
         transaction: None,
         watch: None,

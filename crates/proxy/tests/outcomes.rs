@@ -183,6 +183,30 @@ fn a_watch_that_is_lost_is_not_renewed() {
 }
 
 #[test]
+fn a_pop_is_given_up_when_its_client_leaves_however_much_is_behind_it() {
+    let rig = Rig::new(|command, _| {
+        while command.starts_with("BLPOP") {
+            std::thread::park();
+        }
+        "$-1".into()
+    });
+    let await_requests = |count| {
+        let has_them = |_| {
+            std::thread::sleep(Duration::from_millis(10));
+            rig.seen().len() >= count
+        };
+        assert!((0..2000).any(has_them), "the node has no request {count}");
+    };
+    let mut line = rig.connect();
+    line.ask("BLPOP list 0", 0);
+    await_requests(1);
+    line.ask(&"PING;".repeat(40_000), 0);
+    drop(line);
+    // The second asks what became of the first.
+    await_requests(2);
+}
+
+#[test]
 fn a_watch_that_is_too_large_fails_the_transaction() {
     let rig = Rig::in_turn(&["+OK"]);
     let mut line = rig.connect();
