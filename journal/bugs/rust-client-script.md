@@ -8,6 +8,6 @@
 
 **Fix.** The name holds the slot for which the number was drawn. `Command::routed_by` lets such a command go straight to its key's owner.
 
-**Test.** `writes_that_were_meant_for_different_slots_never_share_a_name`, in [the client's outcomes.rs](../../crates/client/tests/outcomes.rs).
+**Test.** `writes_that_were_meant_for_different_slots_never_share_a_name`, in [the client's outcomes.rs](../../crates/client/tests/outcomes.rs), and `a_write_after_a_script_is_not_taken_for_a_repeat_of_the_script` on real nodes.
 
 **Cost.** Two more bytes in each write and each receipt.

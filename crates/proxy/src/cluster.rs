@@ -137,6 +137,14 @@ impl Cluster {
         UserId(position as u32)
     }
 
+    /// Goes round the logins of one user, which differ in their passwords.
+    pub fn next_login(&self, UserId(last): UserId) -> UserId {
+        let (logins, last) = (self.logins.borrow(), last as usize);
+        let mut others = (last + 1..logins.len()).chain(0..last);
+        let next = others.find(|&other| logins[other].user == logins[last].user);
+        UserId(next.unwrap_or(last) as u32)
+    }
+
     pub fn link(&self, node: Node, caller: Caller, lane: Lane) -> Rc<Link> {
         let open = || match lane {
             Lane::Logins => Rc::new(self.open_own(node)),

@@ -20,6 +20,9 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 /// An attempt gets at least this long, even if its request has used up its time in a queue.
 const ATTEMPT_MIN: Duration = Duration::from_millis(500);
 
+/// How long a request that must be finished waits after a node has refused its login.
+const LOGIN_PAUSE: Duration = Duration::from_secs(1);
+
 /// Who asks, and since when they have waited.
 #[derive(Clone, Copy)]
 pub struct Origin {
@@ -283,6 +286,16 @@ impl<'c> Attempts<'c> {
     pub async fn pause_after(&mut self, failure: Error, node: Node) -> Result<(), Error> {
         let (cluster, slot) = (self.cluster, self.slot);
         self.become_waiter();
+        let failure = match (failure, &self.overdue) {
+            // The user's password has changed. Its clients will bring the new one.
+            (Error::Server(why), Some(overdue)) if self.retries.in_doubt => {
+                overdue.set();
+                tokio::time::sleep(LOGIN_PAUSE).await;
+                self.caller.user = self.caller.user.map(|user| cluster.next_login(user));
+                Error::NoEffect(why)
+            }
+            (failure, _) => failure,
+        };
         let waiters = cluster.counters.waiting.get() as usize;
         let retry = self.after(failure, Some(node), waiters)?;
         cluster.counters.retries.add(1);

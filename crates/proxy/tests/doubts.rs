@@ -170,6 +170,25 @@ fn a_move_that_is_in_doubt_at_its_timeout_is_finished_later() {
 }
 
 #[test]
+fn a_move_is_finished_under_its_users_new_password() {
+    let rig = Rig::with_users(|request, earlier| {
+        let has_changed = earlier.iter().any(|it| it.contains("RPUSH"));
+        match request {
+            "CLIENT ROLE" => "+read-write",
+            "AUTH game old" if has_changed => "-WRONGPASS",
+            "ONCE RPUSH taken job" if !has_changed => HANG_UP,
+            _ if request.contains("LMOVE") => JOB,
+            _ => "+OK",
+        }
+        .into()
+    });
+    let reply = (rig.connect()).ask("AUTH game old;LMOVE jobs taken LEFT RIGHT", 2);
+    assert!(reply.starts_with("+OK -INDOUBT"), "{reply}");
+    assert_eq!(rig.connect().ask("AUTH game new", 1), "+OK");
+    rig.await_request("ONCE DEL");
+}
+
+#[test]
 fn an_element_that_its_destination_refuses_is_put_back() {
     for (refusal, expected) in [("-TRYAGAIN", "-UNAVAILABLE"), ("-OOM full", "-OOM")] {
         let rig = Rig::new(TIMEOUT, move |request, _| {
