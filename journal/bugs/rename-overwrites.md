@@ -12,4 +12,4 @@
 
 **Cost.** Two more round trips for each further copy. A key that others keep writing under both names can now end in `-INDOUBT` with both keys there.
 
-**What would not do.** Merely skipping the second copy when the old value is unchanged lets two renamings in opposite directions delete both keys.
+**What would not do.** Merely skipping the second copy when the old value is unchanged lets two renamings in opposite directions delete both keys. Comparing the bytes of `DUMP` takes the copy of a large hash or set for changed, since its items come in another order.

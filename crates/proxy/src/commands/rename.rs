@@ -9,6 +9,7 @@ use crate::cluster::Cluster;
 use crate::replies::{self, OK, mistake, unexpected, unless_error};
 use crate::request::{Body, Kind, Origin, Request};
 use scatterback_client::{Command, Error};
+use scatterback_rdb::Value;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use std::rc::Rc;
@@ -21,11 +22,33 @@ pub struct Rename {
 }
 
 /// What a key holds.
-#[derive(PartialEq)]
 struct Contents {
     dump: Vec<u8>,
     /// 0 for never.
     expires_at_ms: i64,
+}
+
+impl Contents {
+    /// The value, with its items sorted if they have no order of their own.
+    fn sorted(&self) -> Option<Value<'_>> {
+        let mut budget = usize::MAX;
+        let mut value = scatterback_rdb::restore(&self.dump, &mut budget).ok()?;
+        match &mut value {
+            Value::Set(members) => members.sort_unstable(),
+            Value::Hash(fields) => fields.sort_unstable(),
+            _ => {}
+        }
+        Some(value)
+    }
+}
+
+/// The copy of a large hash or set has its items in another order than the original.
+impl PartialEq for Contents {
+    fn eq(&self, other: &Contents) -> bool {
+        self.expires_at_ms == other.expires_at_ms
+            && (self.dump == other.dump
+                || self.sorted().is_some_and(|it| Some(it) == other.sorted()))
+    }
 }
 
 impl Rename {
@@ -175,4 +198,30 @@ async fn commit(
     let reply = unless_error(reply)?;
     let written = frames::items(&reply).and_then(|mut items| items.next());
     unless_error(written.ok_or_else(unexpected)?.to_vec()).map(|_| true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_is_the_same_in_another_order_unless_it_is_a_list() {
+        let holding = |value: &Value| Contents {
+            dump: scatterback_rdb::dump(value),
+            expires_at_ms: 0,
+        };
+        let of_each_type = |names: [&'static str; 2]| {
+            let items = names.map(|name| name.as_bytes().into());
+            let fields = names.map(|name| (name.as_bytes().into(), name.as_bytes().into()));
+            [
+                holding(&Value::Set(items.to_vec())),
+                holding(&Value::Hash(fields.to_vec())),
+                holding(&Value::List(items.to_vec())),
+            ]
+        };
+        for (other, expected) in [(["b", "a"], [true, true, false]), (["a", "c"], [false; 3])] {
+            let (these, those) = (of_each_type(["a", "b"]), of_each_type(other));
+            assert_eq!([0, 1, 2].map(|at| these[at] == those[at]), expected);
+        }
+    }
 }
