@@ -34,13 +34,21 @@ fn two_collections_whose_names_have_the_same_checksum_keep_their_own_values() {
 
 #[test]
 fn restores_that_overlap_leave_no_collection_cut_short() {
-    let target = Target::with((0..1000).map(|key| (key.to_string(), hash("v"))));
-    let runs = [(); 3].map(|()| target.restore(&[]).stderr(Stdio::null()).spawn().unwrap());
+    let target = Target::with((0..3000).map(|key| (key.to_string(), hash("v"))));
+    let start = || target.restore(&[]).stderr(Stdio::null()).spawn().unwrap();
+    // Each later run catches up with the first, and then works on the same keys.
+    let mut runs = vec![start()];
+    for keys in [600, 1200, 1800] {
+        while target.total("keys=") < keys && runs[0].try_wait().unwrap().is_none() {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        runs.push(start());
+    }
     runs.into_iter()
         .for_each(|run| drop(run.wait_with_output()));
     succeed(&mut target.restore(&[]));
     let mut client = target.client();
-    for key in 0..1000 {
+    for key in 0..3000 {
         let length: usize = eventually("a key is read", || cmd("HLEN").arg(key).query(&mut client));
         assert_eq!(length, 600);
     }
@@ -52,7 +60,7 @@ fn the_receipts_of_a_restore_take_little_memory_beside_its_keys() {
     let target = Target::with((0..12_000).map(|it| (key(it), text(10))));
     let [first, second] = [(); 2].map(|()| {
         succeed(&mut target.restore(&[]));
-        target.stored_bytes()
+        target.total("used_memory_dataset:")
     });
     assert!(second - first < first / 10, "{first}, and then {second}");
 }
@@ -132,11 +140,20 @@ impl Target {
         eventually("a key is read", || command.query(&mut self.client()))
     }
 
-    fn stored_bytes(&self) -> usize {
+    /// The sum of the numbers that follow this label in the nodes' `INFO`.
+    fn total(&self, label: &str) -> usize {
         let at_node = |addr| {
             let mut node = connect(addr, Duration::from_secs(30)).unwrap();
-            let info: redis::InfoDict = cmd("INFO").arg("memory").query(&mut node).unwrap();
-            info.get::<usize>("used_memory_dataset").unwrap()
+            let info: String = cmd("INFO")
+                .arg(&["memory", "keyspace"])
+                .query(&mut node)
+                .unwrap();
+            let rest = info.split_once(label).map_or("0", |(_, rest)| rest);
+            rest.split([',', '\r'])
+                .next()
+                .unwrap()
+                .parse::<usize>()
+                .unwrap()
         };
         self.cluster.client_addrs().into_iter().map(at_node).sum()
     }
