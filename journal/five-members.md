@@ -47,7 +47,7 @@ what they had seen.
 
 ## What the model and the tests found
 
-[The model](../testing/model/src/quorum.rs) has under 200,000 states for each kind of fault, and takes a second. Our
+[The model](../testing/model/src/quorum.rs) has under 400,000 states for each kind of fault, and takes a few seconds. Our
 first version was wrong in five ways:
 
 | found by | fault | remedy |
@@ -116,4 +116,5 @@ A master that was cut off alone took 457 and 493 ms, under less traffic.
 - A member that has joined anew votes within about a second. But in one join of four, it served no client for another
   5 s. etcd seems to lose its first attempt to publish the member's address, and repeats it only then.
 - These runs used only etcd 3.4.23.
-- In etcd's database file only our own records are checked, by a checksum that each carries.
+- In etcd's database file only our own records are checked, by a checksum that each carries and by their numbers
+  ([why](bugs/store-record-vanishes.md)).

@@ -44,10 +44,20 @@ impl Gateway {
     }
 
     pub fn get(&self, member: Addr, path: &str) -> Result<Value, String> {
-        read(
-            member,
-            self.agent.get().get(url(member, self.is_tls) + path).call(),
-        )
+        self.get_with(member, path, None)
+    }
+
+    pub fn get_with(
+        &self,
+        member: Addr,
+        path: &str,
+        header: Option<(&str, String)>,
+    ) -> Result<Value, String> {
+        let mut request = self.agent.get().get(url(member, self.is_tls) + path);
+        if let Some((name, value)) = header {
+            request = request.header(name, value);
+        }
+        read(member, request.call())
     }
 }
 

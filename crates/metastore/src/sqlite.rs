@@ -71,13 +71,16 @@ fn open(path: &Path) -> Result<Connection, Box<dyn Error>> {
 }
 
 /// Each record is filed under the counter that it brought about, so the last one gives the counter.
-fn load(connection: &Connection) -> rusqlite::Result<StoreReply> {
+fn load(connection: &Connection) -> Result<StoreReply, Box<dyn Error>> {
     let mut statement =
         connection.prepare("SELECT counter, record FROM records ORDER BY counter")?;
     let mut rows = statement.query([])?;
     let (mut counter, mut records) = (0, Vec::new());
     while let Some(row) = rows.next()? {
-        counter = row.get::<_, i64>(0)?.cast_unsigned();
+        let previous = std::mem::replace(&mut counter, row.get::<_, i64>(0)?.cast_unsigned());
+        if !records.is_empty() && counter.wrapping_sub(previous) != 1 {
+            return Err(format!("the record after number {previous} is missing").into());
+        }
         records.push(row.get::<_, Vec<u8>>(1)?.into());
     }
     Ok(StoreReply::Loaded { counter, records })

@@ -96,7 +96,7 @@ impl Surveyor {
 
     fn state(&self, member: Addr) -> StoreMemberState {
         let Some(status) = self.call(member, "/v3/maintenance/status", json!({})) else {
-            return match waiting::ask(&self.gateway, member).and_then(Seen::log) {
+            return match waiting::ask(&self.gateway, member, None).and_then(Seen::log) {
                 Some(Log::Ends { .. }) => StoreMemberState::Waiting,
                 Some(_) => StoreMemberState::WaitingWithoutLog,
                 None => StoreMemberState::Silent,

@@ -5,10 +5,13 @@
 //! members that are running may commit, and its leader then has the best log among them. A commit
 //! is lost if that log is not the newest. A power cut is five crashes in a row.
 //!
+//! A member is silent while its wrapper becomes etcd. The others' wait for silent members is taken
+//! to outlast that, and the real [`rule::delay`] says whether they wait.
+//!
 //! Left out are the order among logs that lack the newest commit, which here go by the members'
 //! names, and a disk so old that it has an identity which the others have removed.
 
-use scatterback_metastore::member::rule::{self, Decision, Log, Seen, decide};
+use scatterback_metastore::member::rule::{self, Decision, Delay, Log, Seen, decide};
 use stateright::{Model, Property};
 
 pub const NOTHING_LOST: &str = "no commit is lost";
@@ -42,6 +45,8 @@ pub enum Flaw {
     RemoveTwo,
     /// A member waits for every other, however long that takes.
     AwaitEveryone,
+    /// A member does not wait for silent ones if another is starting, which seems to have done so.
+    TrustOthersWait,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -66,6 +71,8 @@ enum Phase {
     Waiting,
     /// It will start etcd, however much later.
     Decided,
+    /// Its wrapper has ended, and etcd does not answer yet.
+    Becoming,
     Running,
 }
 
@@ -86,6 +93,7 @@ pub enum Step {
     RollBack(usize),
     Boot(usize),
     Decide(usize),
+    Exec(usize),
     Start(usize),
     Commit(Set),
     /// These members commit the removal of that one, which sets its log aside.
@@ -124,12 +132,11 @@ impl State {
         }
     }
 
-    fn decision(&self, me: usize) -> Decision {
+    fn seen_by(&self, me: usize) -> Vec<(&'static str, Seen)> {
         let others = (0..MEMBERS).filter(|&other| other != me);
-        let seen: Vec<_> = others
+        others
             .map(|it| (NAMES[it], self.members[it].seen()))
-            .collect();
-        decide(NAMES[me], self.members[me].log(), &seen)
+            .collect()
     }
 
     /// Members rejoin in the order of their names.
@@ -150,6 +157,7 @@ impl State {
             }
             Step::Boot(me) => self.members[me].phase = Phase::Waiting,
             Step::Decide(me) => self.members[me].phase = Phase::Decided,
+            Step::Exec(me) => self.members[me].phase = Phase::Becoming,
             Step::Start(me) => self.members[me].phase = Phase::Running,
             Step::Commit(quorum) => self.commit(quorum),
             Step::Remove(quorum, me) => {
@@ -181,7 +189,7 @@ impl Member {
 
     fn seen(self) -> Seen {
         match self.phase {
-            Phase::Down => Seen::Silent,
+            Phase::Down | Phase::Becoming => Seen::Silent,
             Phase::Decided => Seen::Starting(self.log()),
             Phase::Waiting => Seen::Waiting(self.log()),
             Phase::Running => Seen::Running,
@@ -200,11 +208,15 @@ impl Quorum {
     }
 
     fn may_start(&self, state: &State, me: usize, stay_away: usize) -> bool {
-        let (member, is_time) = (
-            state.members[me],
-            state.count(Member::has_failed) <= stay_away,
-        );
-        match state.decision(me) {
+        let (member, seen) = (state.members[me], state.seen_by(me));
+        let decision = decide(NAMES[me], member.log(), &seen);
+        let trusts_another = self.has(Flaw::TrustOthersWait)
+            && seen.iter().any(|(_, it)| matches!(it, Seen::Starting(_)))
+            && seen.iter().all(|(_, it)| !it.runs_etcd());
+        let waits = rule::delay(decision, &seen) == Delay::ForSilent && !trusts_another;
+        let is_time = state.count(Member::has_failed) <= stay_away
+            && !(waits && state.count(|it| it.phase == Phase::Becoming) > 0);
+        match decision {
             _ if member.phase != Phase::Waiting || !member.is_listed => false,
             Decision::Resume => is_time,
             Decision::ResumeWithoutSilent => is_time && !self.has(Flaw::AwaitEveryone),
@@ -222,7 +234,8 @@ impl Quorum {
     fn recovers(&self, mut state: State) -> bool {
         while state.quorums().next().is_none() {
             let goes_on = |&me: &usize| {
-                state.members[me].phase == Phase::Decided || self.may_start(&state, me, MEMBERS)
+                matches!(state.members[me].phase, Phase::Decided | Phase::Becoming)
+                    || self.may_start(&state, me, MEMBERS)
             };
             match (0..MEMBERS).find(goes_on) {
                 Some(me) => state = state.after(Step::Start(me)),
@@ -264,7 +277,8 @@ impl Model for Quorum {
                 steps.extend((may_roll_back && has_log).then_some(Step::RollBack(me)));
             } else {
                 steps.push(Step::Crash(me));
-                steps.extend((member.phase == Phase::Decided).then_some(Step::Start(me)));
+                steps.extend((member.phase == Phase::Decided).then_some(Step::Exec(me)));
+                steps.extend((member.phase == Phase::Becoming).then_some(Step::Start(me)));
                 let may_start = self.may_start(state, me, self.stay_away);
                 steps.extend(may_start.then_some(Step::Decide(me)));
             }

@@ -68,6 +68,7 @@ fn each_flaw_in_restarting_the_store_has_a_counterexample() {
         (Flaw::EmptyMemberVotes, TWO_LOST, NOTHING_LOST),
         (Flaw::EveryLogResumes, TWO_OLD_AND_ALL_RETURN, NOTHING_LOST),
         (Flaw::RejoinUnremoved, TWO_OLD_AND_ALL_RETURN, NOTHING_LOST),
+        (Flaw::TrustOthersWait, TWO_OLD_AND_ALL_RETURN, NOTHING_LOST),
         (Flaw::RemoveTwo, TWO_LOST, THREE_VOTES),
         (Flaw::AwaitEveryone, TWO_LOST, RECOVERS),
     ] {

@@ -167,7 +167,9 @@ impl Store {
 mod tests {
     use super::*;
     use crate::testing;
-    use scatterback_protocol::LogId;
+    use scatterback_protocol::message::{MESSAGE_BYTES_MAX, encode};
+    use scatterback_protocol::slot::SLOT_COUNT;
+    use scatterback_protocol::{FeatureLevels, LogId, Slot};
 
     #[test]
     fn what_is_proposed_during_a_write_waits_for_the_next() {
@@ -188,5 +190,63 @@ mod tests {
             out.store[1],
             StoreRequest::Append { expected: 2, .. }
         ));
+    }
+
+    /// 1,000 nodes, with each slot an assignment of its own that has so many sources.
+    fn map_bytes(sources: u64) -> usize {
+        let mut map = testing::store(1000).committed().map.clone();
+        for slot in 0..SLOT_COUNT {
+            let (id, owner) = (
+                AssignmentId(4_000_000_000 + slot as u32),
+                testing::member(1000),
+            );
+            let source = |log| Source {
+                log: LogId(4_000_000_000 + log),
+                epoch: id,
+                is_complete: true,
+            };
+            map.apply(MapChange::Assignment(Assignment {
+                id,
+                epoch: id,
+                slots: SlotRange {
+                    first: Slot::at(slot),
+                    last: Slot::at(slot),
+                },
+                node: owner.id,
+                log: owner.log,
+                sources: (0..sources).map(source).collect(),
+            }));
+        }
+        encode(&map.to_changes()).len()
+    }
+
+    /// The store takes a state of any size, so the limit is that of the message with the map.
+    #[test]
+    fn a_thousand_nodes_may_all_crash_eighty_times_before_any_copying_ends() {
+        assert!(map_bytes(80) + 1024 < MESSAGE_BYTES_MAX);
+    }
+
+    #[test]
+    #[should_panic(expected = "the map does not fit in a message")]
+    fn known_bug_the_map_fits_in_a_message_after_any_number_of_crashes() {
+        assert!(
+            map_bytes(200) < MESSAGE_BYTES_MAX,
+            "the map does not fit in a message"
+        );
+    }
+
+    #[test]
+    fn a_store_that_lacks_its_first_record_is_not_loaded() {
+        let (mut store, mut out) = (testing::store(4), Outbox::default());
+        testing::kill(&mut store, 1);
+        store.write(&mut out);
+        let Some(StoreRequest::Append { record, .. }) = out.store.pop() else {
+            panic!("the death is written");
+        };
+        let snapshot = State::record(1, store.committed().to_changes(), History::default());
+        assert!(Record::may_be_first(&snapshot) && !Record::may_be_first(&record));
+        let load = |records: &[_]| State::load(2, records, FeatureLevels::OF_THIS_BUILD);
+        assert!(load(&[snapshot, record.clone()]).is_ok());
+        assert!(load(&[record]).is_err_and(|why| why.contains("first record")));
     }
 }

@@ -110,6 +110,16 @@ pub struct Record {
 }
 
 impl Record {
+    /// Whether these bytes may be the first record in a store. Only a cluster's first write and a
+    /// snapshot need no record before them. What cannot be read is left to [`Record::read`].
+    pub fn may_be_first(bytes: &[u8]) -> bool {
+        Record::read(bytes).map_or(true, |record| record.founds())
+    }
+
+    fn founds(&self) -> bool {
+        matches!(self.changes.first(), Some(Change::Found { .. }))
+    }
+
     pub fn read(bytes: &[u8]) -> Result<Record, String> {
         match bytes.split_first() {
             Some((&FORMAT_VERSION, rest)) => decode(rest).map_err(|error| {
@@ -154,8 +164,11 @@ impl State {
             counter,
             ..State::default()
         };
-        for bytes in records {
+        for (index, bytes) in records.iter().enumerate() {
             let record = Record::read(bytes)?;
+            if index == 0 && !record.founds() {
+                return Err("the store is damaged: its first record is missing".into());
+            }
             record
                 .changes
                 .into_iter()

@@ -9,6 +9,7 @@
 //!   join as new members, in the order of their names.
 
 pub mod rule;
+mod starts;
 mod version;
 pub(crate) mod waiting;
 mod wal;
@@ -16,13 +17,15 @@ mod wal;
 use crate::etcd;
 use crate::gateway::{self, Gateway};
 use crate::tls::StoreTls;
-use rule::{Decision, Log, Seen};
+use rule::{Decision, Delay, Log, Seen};
 use scatterback_protocol::Addr;
 use scatterback_runtime::tls::Realm;
 use scatterback_runtime::{DataDir, Error};
 use serde_json::{Value, json};
+use starts::Starts;
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
+use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -33,6 +36,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
 /// How long the others may take to hear of a new member, and that member to start.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
+/// A member that has been heard and is silent again may be starting etcd. It gets so many times
+/// `wait_for_members` for that.
+const WAITS_PER_START: u32 = 4;
 /// etcd keeps all that it has in this part of the data folder.
 const LOG_FOLDER: &str = "member";
 const PREVIOUS_LOG_FOLDER: &str = "member.previous";
@@ -60,6 +66,14 @@ pub struct Launcher {
     pub extra_flags: Vec<String>,
 }
 
+/// The log that a member found on its disk.
+#[derive(Clone, Copy)]
+struct Claim {
+    on_disk: Log,
+    /// Until then it counts as damaged. If the others form no quorum meanwhile, it is tried again.
+    withheld_until: Instant,
+}
+
 impl Launcher {
     /// Becomes etcd, and so returns only on failure.
     pub fn run(&self) -> Result<std::convert::Infallible, Error> {
@@ -69,15 +83,31 @@ impl Launcher {
         let log = wal::read(&self.data_dir).map_err(|error| self.folder_error(error))?;
         tracing::info!(etcd = version, ?log, "this member's log");
         let addr = self.myself.client_addr;
-        let announcer = Announcer::start(addr, self.tls.clone(), Seen::Waiting(log))
+        let starts = Starts::read(&self.data_dir, log);
+        let mut claim = Claim {
+            on_disk: log,
+            withheld_until: Instant::now(),
+        };
+        if matches!(log, Log::Ends { .. }) && starts.keep_failing() {
+            let time = self.start_timeout();
+            tracing::warn!(
+                "etcd cannot start on this disk; letting the others go first for {time:?}"
+            );
+            claim.withheld_until += time;
+        }
+        let others = self.others.iter().map(|other| other.peer_addr);
+        let state = Seen::Waiting(self.log_now(claim));
+        let announcer = TcpListener::bind(addr)
+            .and_then(|listener| Announcer::start(listener, self.tls.clone(), state, others))
             .map_err(|error| Error::Listen(addr, error))?;
-        let mut etcd = self.await_turn(log, &announcer)?;
+        let mut etcd = self.await_turn(claim, &announcer)?;
+        starts.note_one();
         let accept_loss = self.data_dir.join(ACCEPT_LOSS_FILE);
         unless_absent(std::fs::remove_file(accept_loss)).map_err(|it| self.folder_error(it))?;
         Err(etcd.args(&self.extra_flags).exec().into())
     }
 
-    fn await_turn(&self, on_disk: Log, announcer: &Announcer) -> Result<Command, Error> {
+    fn await_turn(&self, claim: Claim, announcer: &Announcer) -> Result<Command, Error> {
         let gateway = Gateway::new(CALL_TIMEOUT, self.tls.as_ref());
         // Since when the rule has let this member start, without a break.
         let mut chosen_since = None;
@@ -85,27 +115,33 @@ impl Launcher {
         loop {
             // The attempt to join may take long, so the decision rests on a fresh look.
             if let Some(via) = self.find_quorum(&gateway, &seen) {
-                announcer.announce(Seen::Starting(self.log_now(on_disk)));
+                announcer.announce(Seen::Starting(self.log_now(claim)));
                 if let Some(command) = self.join_anew(&gateway, via)? {
                     return Ok(command);
                 }
             }
-            let log = self.log_now(on_disk);
+            let log = self.log_now(claim);
             // A member says that it is starting before its last look at the others. Of two that
             // decide at once, at least one therefore counts the other.
-            let is_due =
-                |(decision, since): (_, Instant)| since.elapsed() >= self.delay(decision, &seen);
-            let is_last_look = last_decision.zip(chosen_since).is_some_and(is_due);
+            let is_due = |decision, seen: &[_]| {
+                chosen_since.is_some_and(|since| self.is_due(decision, since, seen, announcer))
+            };
+            let is_last_look = last_decision.is_some_and(|decision| is_due(decision, &seen));
             announcer.announce(if is_last_look {
                 Seen::Starting(log)
             } else {
                 Seen::Waiting(log)
             });
             seen = self.look_around(&gateway);
+            for (other, _) in (self.others.iter().zip(&seen)).filter(|(_, it)| it.1 != Seen::Silent)
+            {
+                announcer.hear(other.peer_addr);
+            }
             let decision = rule::decide(&self.myself.name, log, &seen);
             if last_decision.replace(decision) != Some(decision) {
                 tracing::info!(?seen, ?decision, "this member has not joined a quorum yet");
             } else if is_last_look
+                && is_due(decision, &seen)
                 && let Some(command) = self.carry_out(decision, &gateway, &seen)?
             {
                 return Ok(command);
@@ -120,12 +156,14 @@ impl Launcher {
     }
 
     /// An attempt to join may have set aside the log that was on the disk at first.
-    fn log_now(&self, at_first: Log) -> Log {
+    fn log_now(&self, claim: Claim) -> Log {
         let has = |name| self.data_dir.join(name).exists();
-        let log = if has(LOG_FOLDER) {
-            at_first
-        } else {
+        let log = if !has(LOG_FOLDER) {
             Log::Empty
+        } else if Instant::now() < claim.withheld_until {
+            Log::Damaged
+        } else {
+            claim.on_disk
         };
         if has(ACCEPT_LOSS_FILE) {
             log.max(Log::LossAccepted)
@@ -134,23 +172,32 @@ impl Launcher {
         }
     }
 
-    /// How long a decision to start must stand before it is carried out.
-    fn delay(&self, decision: Decision, seen: &[(&str, Seen)]) -> Duration {
-        let any = |matches: fn(Seen) -> bool| seen.iter().any(|&(_, seen)| matches(seen));
-        // A leader that has lost its quorum must first step down, and so forget what it thinks this
-        // member holds.
+    /// Whether a decision to start, which has stood `since` then, may be carried out.
+    fn is_due(
+        &self,
+        decision: Decision,
+        since: Instant,
+        seen: &[(&str, Seen)],
+        announcer: &Announcer,
+    ) -> bool {
         let step_down = self.election_timeout * 3;
-        // A member that is starting has already waited for the silent ones.
-        let others_have_waited = any(|seen| matches!(seen, Seen::Starting(_)));
-        match decision {
-            Decision::ResumeWithoutSilent if any(Seen::runs_etcd) || !others_have_waited => {
-                self.wait_for_members.max(step_down)
+        // A member asks all others just before it becomes etcd, so none that waits can miss it.
+        let may_be_starting = |(other, (_, seen)): (&Member, &(&str, Seen))| {
+            let heard = announcer.last_heard(other.peer_addr);
+            *seen == Seen::Silent && heard.is_some_and(|at| at.elapsed() < self.start_timeout())
+        };
+        match rule::delay(decision, seen) {
+            Delay::None => true,
+            Delay::StepDown => since.elapsed() >= step_down,
+            Delay::ForSilent => {
+                since.elapsed() >= self.wait_for_members.max(step_down)
+                    && !self.others.iter().zip(seen).any(may_be_starting)
             }
-            // Another member without a log may be silent only because it is becoming etcd.
-            Decision::ElectSurvivor => self.wait_for_members.max(step_down),
-            Decision::Resume if any(Seen::runs_etcd) => step_down,
-            _ => Duration::ZERO,
         }
+    }
+
+    fn start_timeout(&self) -> Duration {
+        self.wait_for_members * WAITS_PER_START
     }
 
     fn carry_out(
@@ -355,7 +402,8 @@ impl Launcher {
     /// Without a quorum, an etcd that has just started answers only on its peer port.
     fn look(&self, gateway: &Gateway, other: &Member) -> Seen {
         let Ok(members) = gateway.get(other.peer_addr, "/members") else {
-            return waiting::ask(gateway, other.client_addr).unwrap_or(Seen::Silent);
+            let asker = Some(self.myself.peer_addr);
+            return waiting::ask(gateway, other.client_addr, asker).unwrap_or(Seen::Silent);
         };
         // An etcd that has yet to replay its log lists nobody, and must not pass for a founder.
         let members = gateway::list(&members);

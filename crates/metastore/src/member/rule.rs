@@ -97,6 +97,27 @@ pub fn decide(name: &str, log: Log, others: &[(&str, Seen)]) -> Decision {
     }
 }
 
+/// What must have passed before a decision to start is carried out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delay {
+    None,
+    /// A leader that has lost its quorum must first step down, and so forget what it thinks this
+    /// member holds.
+    StepDown,
+    /// The silent members must also have had time to return, or to finish starting etcd.
+    ForSilent,
+}
+
+/// Each member waits for the silent ones itself. Another that is starting may have decided when it
+/// still saw them, since a member is also silent while it becomes etcd.
+pub fn delay(decision: Decision, others: &[(&str, Seen)]) -> Delay {
+    match decision {
+        Decision::ResumeWithoutSilent | Decision::ElectSurvivor => Delay::ForSilent,
+        Decision::Resume if others.iter().any(|(_, seen)| seen.runs_etcd()) => Delay::StepDown,
+        Decision::Resume | Decision::Found | Decision::Wait(_) => Delay::None,
+    }
+}
+
 /// How many of so many members make a quorum.
 pub fn quorum(members: usize) -> usize {
     members / 2 + 1

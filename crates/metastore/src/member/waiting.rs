@@ -1,75 +1,182 @@
 //! Until a member starts etcd, a small HTTP server stands in on its client port. It tells the other
 //! members what log this one has and whether it is about to start, and sends coordinators away.
+//!
+//! A member that gets no answer takes this one for silent, so no caller may hold up another.
 
 use super::rule::Seen;
 use crate::gateway::Gateway;
 use crate::tls::StoreTls;
 use scatterback_protocol::Addr;
 use serde_json::json;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
 
 const PATH: &str = "/scatterback/waiting";
-const READ_TIMEOUT: Duration = Duration::from_millis(250);
+/// A member that asks gives its own peer address in this header.
+const MEMBER_HEADER: &str = "scatterback-member";
+const SOCKET_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_BYTES_MAX: u64 = 8192;
+/// One more caller takes the place of the one that has been there longest.
+const CALLERS_MAX: usize = 64;
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
-/// The server. Its thread and its socket end when the process becomes etcd.
-pub struct Announcer(Arc<Mutex<Seen>>);
+/// The server. Its threads and its sockets end when the process becomes etcd.
+#[derive(Clone)]
+pub struct Announcer(Arc<Mutex<Board>>);
+
+struct Board {
+    state: Seen,
+    /// When each other member last asked or answered, by its peer address.
+    heard: BTreeMap<Addr, Option<Instant>>,
+}
 
 impl Announcer {
-    pub fn start(addr: Addr, tls: Option<StoreTls>, state: Seen) -> io::Result<Announcer> {
-        let (listener, state) = (TcpListener::bind(addr)?, Arc::new(Mutex::new(state)));
-        let announcer = Announcer(state.clone());
-        std::thread::Builder::new().spawn(move || {
-            for caller in listener.incoming().flatten() {
-                let state = *state.lock().unwrap();
-                drop(answer(caller, tls.as_ref(), state));
-            }
-        })?;
+    /// `others` are the other members' peer addresses.
+    pub fn start(
+        listener: TcpListener,
+        tls: Option<StoreTls>,
+        state: Seen,
+        others: impl Iterator<Item = Addr>,
+    ) -> io::Result<Announcer> {
+        let heard = others.map(|other| (other, None)).collect();
+        let announcer = Announcer(Arc::new(Mutex::new(Board { state, heard })));
+        let server = announcer.clone();
+        std::thread::Builder::new().spawn(move || server.serve(&listener, tls))?;
         Ok(announcer)
     }
 
     pub fn announce(&self, state: Seen) {
-        *self.0.lock().unwrap() = state;
+        self.0.lock().unwrap().state = state;
+    }
+
+    /// Notes a sign of life from the member with this peer address.
+    pub fn hear(&self, member: Addr) {
+        if let Some(heard) = self.0.lock().unwrap().heard.get_mut(&member) {
+            *heard = Some(Instant::now());
+        }
+    }
+
+    pub fn last_heard(&self, member: Addr) -> Option<Instant> {
+        *self.0.lock().unwrap().heard.get(&member)?
+    }
+
+    fn serve(&self, listener: &TcpListener, tls: Option<StoreTls>) {
+        let mut callers = VecDeque::<Weak<TcpStream>>::new();
+        for caller in listener.incoming() {
+            callers.retain(|it| it.strong_count() > 0);
+            if callers.len() >= CALLERS_MAX
+                && let Some(oldest) = callers.pop_front().and_then(|it| it.upgrade())
+            {
+                drop(oldest.shutdown(Shutdown::Both));
+            }
+            let (server, tls) = (self.clone(), tls.clone());
+            let spawn = |caller| {
+                let caller = Arc::new(caller);
+                callers.push_back(Arc::downgrade(&caller));
+                std::thread::Builder::new().spawn(move || server.answer(&caller, tls.as_ref()))
+            };
+            // The process may be out of files or threads for a while.
+            if caller.and_then(spawn).is_err() {
+                std::thread::sleep(PAUSE_AFTER_ERROR);
+            }
+        }
+    }
+
+    fn answer(&self, caller: &TcpStream, tls: Option<&StoreTls>) -> io::Result<()> {
+        caller.set_read_timeout(Some(SOCKET_TIMEOUT))?;
+        caller.set_write_timeout(Some(SOCKET_TIMEOUT))?;
+        caller.set_nodelay(true)?;
+        match tls {
+            Some(tls) => self.reply(rustls::StreamOwned::new(tls.acceptor.accept()?, caller)),
+            None => self.reply(caller),
+        }
+    }
+
+    fn reply(&self, mut caller: impl Read + Write) -> io::Result<()> {
+        let lines = BufReader::new((&mut caller).take(REQUEST_BYTES_MAX))
+            .lines()
+            .map_while(Result::ok);
+        let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+        let member = |line: &String| {
+            let value = line.strip_prefix(MEMBER_HEADER)?.strip_prefix(": ")?;
+            value.parse().ok()
+        };
+        if let Some(member) = head.iter().find_map(member) {
+            self.hear(member);
+        }
+        let (status, body) = match head.first().and_then(|line| line.split(' ').nth(1)) {
+            Some(PATH) => ("200 OK", json!(self.0.lock().unwrap().state)),
+            _ => (
+                "503 Service Unavailable",
+                json!({ "error": "it is waiting for the other members" }),
+            ),
+        };
+        let body = body.to_string();
+        let reply = format!(
+            "HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        caller.write_all(reply.as_bytes())?;
+        caller.flush()
     }
 }
 
-/// What the member at this client address says of itself, if it has yet to start etcd.
-pub fn ask(gateway: &Gateway, member: Addr) -> Option<Seen> {
-    serde_json::from_value(gateway.get(member, PATH).ok()?).ok()
+/// What the member at this client address says of itself, if it has yet to start etcd. A member
+/// that asks gives its own peer address as `asker`.
+pub fn ask(gateway: &Gateway, member: Addr, asker: Option<Addr>) -> Option<Seen> {
+    let header = asker.map(|asker| (MEMBER_HEADER, asker.to_string()));
+    serde_json::from_value(gateway.get_with(member, PATH, header).ok()?).ok()
 }
 
-fn answer(caller: TcpStream, tls: Option<&StoreTls>, state: Seen) -> io::Result<()> {
-    caller.set_read_timeout(Some(READ_TIMEOUT))?;
-    caller.set_nodelay(true)?;
-    match tls {
-        Some(tls) => reply(
-            rustls::StreamOwned::new(tls.acceptor.accept()?, caller),
-            state,
-        ),
-        None => reply(caller, state),
+#[cfg(test)]
+mod tests {
+    use super::super::rule::Log;
+    use super::*;
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    const STATE: Seen = Seen::Waiting(Log::Empty);
+
+    fn other() -> Addr {
+        ([10, 0, 0, 2], 2380).into()
     }
-}
 
-fn reply(mut caller: impl Read + Write, state: Seen) -> io::Result<()> {
-    let lines = BufReader::new((&mut caller).take(REQUEST_BYTES_MAX))
-        .lines()
-        .map_while(Result::ok);
-    let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
-    let (status, body) = match head.first().and_then(|line| line.split(' ').nth(1)) {
-        Some(PATH) => ("200 OK", json!(state)),
-        _ => (
-            "503 Service Unavailable",
-            json!({ "error": "it is waiting for the other members" }),
-        ),
-    };
-    let body = body.to_string();
-    let reply = format!(
-        "HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
-        body.len()
-    );
-    caller.write_all(reply.as_bytes())?;
-    caller.flush()
+    fn start() -> (Announcer, Addr, Gateway) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let addr = listener.local_addr().unwrap();
+        let announcer = Announcer::start(listener, None, STATE, [other()].into_iter());
+        let gateway = Gateway::new(Duration::from_secs(20), None);
+        (announcer.unwrap(), addr, gateway)
+    }
+
+    #[test]
+    fn callers_that_never_finish_do_not_make_a_member_look_silent() {
+        let (_announcer, addr, gateway) = start();
+        let connect = |_| TcpStream::connect(addr).unwrap();
+        let mut strangers: Vec<_> = (0..CALLERS_MAX + 10).map(connect).collect();
+        let is_over = AtomicBool::new(false);
+        let seen = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(Ordering::Relaxed) {
+                    strangers.iter_mut().for_each(|it| drop(it.write(b"x")));
+                    std::thread::sleep(Duration::from_millis(50));
+                }
+            });
+            let seen = ask(&gateway, addr, None);
+            is_over.store(true, Ordering::Relaxed);
+            seen
+        });
+        assert_eq!(seen, Some(STATE));
+    }
+
+    #[test]
+    fn a_member_that_asks_is_remembered() {
+        let (announcer, addr, gateway) = start();
+        assert_eq!(ask(&gateway, addr, None), Some(STATE));
+        assert!(announcer.last_heard(other()).is_none());
+        assert_eq!(ask(&gateway, addr, Some(other())), Some(STATE));
+        assert!(announcer.last_heard(other()).is_some());
+    }
 }

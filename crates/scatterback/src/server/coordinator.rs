@@ -3,7 +3,7 @@
 use super::{Common, page, random_seed};
 use crate::flags;
 use clap::{ArgGroup, Args};
-use scatterback_coordinator::{Config, Coordinator};
+use scatterback_coordinator::{Config, Coordinator, Record};
 use scatterback_metastore::StoreTls;
 use scatterback_metastore::{ChildStore, Etcd, Surveyor};
 use scatterback_protocol::Addr;
@@ -72,7 +72,8 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         }
         None => {
             let tls = common.tls_dir.as_deref().map(StoreTls::load).transpose()?;
-            let etcd = Etcd::new(flags.etcd, timing, tls.as_ref());
+            let etcd =
+                Etcd::new(flags.etcd, timing, tls.as_ref()).beginning_with(Record::may_be_first);
             surveyor = Some(etcd.surveyor());
             Box::new(etcd)
         }

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use rustix::process::{Pid, Signal, kill_process};
 use scatterback::local::{Role, Settings, StoreKind};
 use scatterback_metastore::{ChildStore, Etcd};
+use scatterback_protocol::message::MESSAGE_BYTES_MAX;
 use scatterback_protocol::store::Store;
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::{Addr, Timing};
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::Duration;
@@ -108,6 +109,103 @@ fn an_old_member_cannot_outvote_a_commit() {
     members.expect_no_quorum();
     members.spawn(&[0, 1]);
     members.expect_everywhere(&written);
+}
+
+/// All five return, but the two that have the commits are silent for longer than
+/// `--wait-for-members` while they become etcd.
+#[test]
+fn an_old_member_cannot_outvote_members_whose_etcd_is_slow_to_start() {
+    let (mut members, written) = commit_without_the_last_two();
+    members.kill(&ALL);
+    members.roll_back(2);
+    members.wait_for_members = "5s";
+    members.slow = &[0, 1];
+    members.spawn(&ALL);
+    members.expect_everywhere(&written);
+}
+
+#[test]
+fn a_member_on_whose_database_etcd_fails_does_not_keep_the_others_from_a_quorum() {
+    let (mut members, written) = commit_without_the_last_two();
+    members.kill(&ALL);
+    let database = members.data_dir(0).join("member/snap/db");
+    let file = File::options().write(true).open(database).unwrap();
+    file.write_all_at(&[0x55; 8192], 0).unwrap();
+    members.wait_for_members = "5s";
+    members.spawn(&[0, 1, 2]);
+    let mut restarts = 0;
+    let mut store = members.store(&ALL);
+    eventually("four sound members form a quorum", || {
+        if (members.children[0].as_mut()).is_some_and(|it| it.try_wait().unwrap().is_some()) {
+            members.spawn(if restarts == 0 { &[0, 3, 4] } else { &[0] });
+            restarts += 1;
+        }
+        match store.answer(StoreRequest::Load) {
+            StoreReply::Loaded { .. } => Ok(()),
+            other => Err(other),
+        }
+    });
+    members.expect_everywhere(&written);
+}
+
+/// One bit flips in the name of a record, or of the counter, in the database of one member.
+#[test]
+fn a_member_that_lacks_a_record_is_not_believed() {
+    let record = |number: u64| format!("scatterback/records/{number:020}");
+    for name in [
+        record(1),
+        record(3),
+        record(5),
+        "scatterback/counter".into(),
+    ] {
+        let (mut members, mut written) = (Members::start(), Vec::new());
+        write_more(&mut *members.store(&ALL), &mut written);
+        members.expect_everywhere(&written);
+        let path = members.data_dir(0).join("member/snap/db");
+        let places = |bytes: &[u8], name: &str| -> Vec<usize> {
+            let is_there = |&at: &usize| bytes[at..].starts_with(name.as_bytes());
+            (0..bytes.len()).filter(is_there).collect()
+        };
+        eventually("the member has saved its database", || {
+            let saved = places(&fs::read(&path).unwrap(), &record(5));
+            saved.first().copied().ok_or("not yet")
+        });
+        // etcd is slower to record an entry as committed than to apply it.
+        std::thread::sleep(Duration::from_millis(500));
+        members.kill(&ALL);
+        let mut database = fs::read(&path).unwrap();
+        for place in places(&database, &name) {
+            database[place + "scatterback/".len()] ^= 1;
+        }
+        fs::write(&path, database).unwrap();
+        members.spawn(&[0, 1, 2]);
+        members.expect_at(&[1, 2], &written);
+        let mut store = Etcd::new(members.addrs(&[0]), Timing::default(), None)
+            .beginning_with(|record| record == b"record 0");
+        eventually("the damage is noticed", || {
+            match store.answer(StoreRequest::Load) {
+                StoreReply::Failed(why) if why.contains("lacks") => Ok(()),
+                StoreReply::Failed(why) => Err(why),
+                other => panic!("without {name}, the member was believed: {other:?}"),
+            }
+        });
+    }
+}
+
+/// etcd itself takes no request of over 1.5 MiB.
+#[test]
+fn a_record_of_any_size_fits_in_etcd() {
+    let members = Members::start();
+    let mut store = members.store(&ALL);
+    let record = |bytes| Bytes::from_iter((0..bytes).map(|index| (index % 251) as u8));
+    let records = [record(MESSAGE_BYTES_MAX), record(3 << 19), record(1)];
+    for (counter, record) in (0..).zip(&records) {
+        assert!(append(&mut *store, counter, record.clone(), counter == 0));
+    }
+    assert!(!append(&mut *store, 2, record(4 << 20), false));
+    assert!(load(&mut *members.store(&ALL)) == (3, records.to_vec()));
+    assert!(append(&mut *store, 3, record(2 << 20), true));
+    assert!(load(&mut *store) == (4, vec![record(2 << 20)]));
 }
 
 #[test]
@@ -467,6 +565,8 @@ struct Members {
     children: [Option<Child>; SPARE + 1],
     /// For the members that are started from now on.
     wait_for_members: &'static str,
+    /// The members whose etcd takes 8 s to start.
+    slow: &'static [usize],
     ports: Ports,
     dir: TempDir,
 }
@@ -476,6 +576,7 @@ impl Members {
         let mut members = Members {
             children: Default::default(),
             wait_for_members: "1s",
+            slow: &[],
             ports: Ports::claim(),
             dir: TempDir::new().unwrap(),
         };
@@ -515,6 +616,9 @@ impl Members {
                 .args(["store-member", &format!("--name=m{member}")])
                 .args(["--wait-for-members", self.wait_for_members, "--data-dir"])
                 .arg(self.data_dir(member));
+            if self.slow.contains(&member) {
+                command.env("PATH", self.path_with_slow_etcd(member));
+            }
             if member == SPARE {
                 command.arg(format!("--replaces={}", self.peer_addr(4)));
             }
@@ -524,6 +628,19 @@ impl Members {
             }));
             self.children[member] = Some(command.stderr(log.unwrap()).spawn().unwrap());
         }
+    }
+
+    fn path_with_slow_etcd(&self, member: usize) -> String {
+        let (dir, path) = (
+            self.data_dir(member).with_extension("bin"),
+            std::env::var("PATH").unwrap(),
+        );
+        let script =
+            format!("#!/bin/sh\nPATH='{path}'\n[ $1 = --version ] || sleep 8\nexec etcd \"$@\"\n");
+        fs::create_dir(&dir).unwrap();
+        fs::write(dir.join("etcd"), script).unwrap();
+        fs::set_permissions(dir.join("etcd"), fs::Permissions::from_mode(0o755)).unwrap();
+        format!("{}:{path}", dir.display())
     }
 
     fn signal(&self, members: &[usize], signal: Signal) {

@@ -1,0 +1,20 @@
+# One member with a damaged database kept the whole store down after a restart
+
+**State:** fixed.
+
+**How it showed.** In `control/store_damaged_database`, four sound members never formed a quorum.
+
+**Cause.** The wrapper judges only the Raft log. etcd failed on the database, and at each restart the member claimed its
+place among the best three again. That restarted the wait of the members which would have replaced it.
+
+**Fix.** The wrapper counts its starts in the file `starts`. After two in one boot of the machine that did not lengthen
+the log, or if the file cannot be written, the member calls its log damaged for four times `wait-for-members`. The
+others form a quorum, and it joins as a new member. If they do not, it tries its log again, so a wrong guess cannot stop
+the store for good.
+
+**Tests.** `a_member_on_whose_database_etcd_fails_does_not_keep_the_others_from_a_quorum`.
+
+**Cost.** A sound member that is killed twice while it has no quorum holds back for 20 s, and counts as a failed member
+for that time.
+
+An etcd that lengthens its log before each failure is not noticed.
