@@ -1,5 +1,6 @@
 //! A local cluster whose processes are our children.
 
+use super::monitoring::SCRAPE_CONFIG;
 use super::plan::Plan;
 use super::process::{self, find_running, write_json, write_processes};
 use super::proxy::with_proxy;
@@ -55,8 +56,18 @@ impl Cluster {
     /// Starts the processes, and does not wait for them.
     pub fn launch(program: &Path, dir: &Path, settings: &Settings) -> anyhow::Result<Cluster> {
         settings.check()?;
-        make_private_dir(&dir.join("logs"))?;
+        make_private_dir(dir)?;
         let dir = dir.canonicalize()?;
+        check_unclaimed(
+            &dir,
+            [
+                "settings.json",
+                "cluster.json",
+                "proxy.json",
+                "store.db",
+                SCRAPE_CONFIG,
+            ],
+        )?;
         if let Ok(earlier) = process::read_processes(&dir) {
             let is_stopped = find_running(&earlier)?.is_empty();
             ensure!(
@@ -77,11 +88,13 @@ impl Cluster {
             settings,
         };
         let processes = plan.processes();
+        check_unclaimed(&dir, processes.iter().map(|it| it.name.as_str()))?;
+        make_private_dir(&dir.join("logs"))?;
         Credentials(&dir).make(settings, &plan.store_hosts())?;
         check_ports(&processes)?;
-        write_json(&dir.join("settings.json"), settings)?;
         // So that `local down` can find the processes even if we are killed while starting them.
         write_processes(&dir, &processes)?;
+        write_json(&dir.join("settings.json"), settings)?;
 
         let admin = process::admin(&dir, &processes)?;
         let mut cluster = Cluster {
@@ -437,6 +450,22 @@ pub fn try_port(addr: Addr) -> std::io::Result<()> {
     }?;
     socket.set_reuseaddr(true)?;
     socket.bind(addr)
+}
+
+/// In a folder that has no cluster, whatever has one of these names is somebody else's. An empty
+/// folder may be a disk that was mounted for a node.
+fn check_unclaimed<'a>(dir: &Path, names: impl IntoIterator<Item = &'a str>) -> anyhow::Result<()> {
+    let is_taken = |path: &PathBuf| match path.read_dir() {
+        Ok(entries) => entries.flatten().any(|it| it.file_name() != "lost+found"),
+        Err(_) => path.symlink_metadata().is_ok(),
+    };
+    match names.into_iter().map(|name| dir.join(name)).find(is_taken) {
+        Some(path) if !process::has_cluster(dir) => bail!(
+            "{} is not a local cluster's, and would be overwritten: move it, or use a new --dir",
+            path.display()
+        ),
+        _ => Ok(()),
+    }
 }
 
 fn check_ports(processes: &[Process]) -> anyhow::Result<()> {

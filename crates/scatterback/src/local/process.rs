@@ -13,7 +13,7 @@ use scatterback_runtime::admin::Admin;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -66,7 +66,21 @@ pub fn read_processes(dir: &Path) -> anyhow::Result<Vec<Process>> {
         fs::read(&path).with_context(|| format!("there is no cluster in {}", dir.display()))?;
     let file: ClusterFile =
         serde_json::from_slice(&text).with_context(|| path.display().to_string())?;
+    if let Some(home) = file.processes.iter().find_map(|it| it.other_home(dir)) {
+        bail!(
+            "no cluster has been started in {0}, which is a copy of {1}: name that folder, or run \
+             `scatterback local up --dir {0}`",
+            dir.display(),
+            home.display()
+        );
+    }
     Ok(file.processes)
+}
+
+/// Whether a local cluster has ever been started in this folder, or in the one that it is a copy of.
+pub fn has_cluster(dir: &Path) -> bool {
+    let text = fs::read(dir.join("cluster.json")).unwrap_or_default();
+    serde_json::from_slice(&text).is_ok_and(|file: ClusterFile| !file.processes.is_empty())
 }
 
 pub fn write_processes(dir: &Path, processes: &[Process]) -> anyhow::Result<()> {
@@ -193,6 +207,15 @@ impl Process {
         self.data_dir
             .with_file_name("logs")
             .join(format!("{}.log", self.name))
+    }
+
+    /// The folder in which it runs, if `dir` is only a copy of that. A folder that was moved leaves
+    /// none behind.
+    pub(super) fn other_home(&self, dir: &Path) -> Option<&Path> {
+        let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+        let home = self.data_dir.parent()?;
+        let is_other = home.join("cluster.json").exists() && identity(home) != identity(dir);
+        is_other.then_some(home)
     }
 
     pub fn spawn(&mut self) -> anyhow::Result<Child> {

@@ -87,6 +87,7 @@ pub fn start(cluster: &Cluster, settings: &Settings, is_port_given: bool) -> Res
 /// Adds the folder's proxy, if it has had one.
 pub fn with_proxy(dir: &Path, mut processes: Vec<Process>) -> Vec<Process> {
     let text = std::fs::read(dir.join("proxy.json")).unwrap_or_default();
-    processes.extend(serde_json::from_slice(&text).ok());
+    let proxy = serde_json::from_slice::<Process>(&text).ok();
+    processes.extend(proxy.filter(|it| it.other_home(dir).is_none()));
     processes
 }

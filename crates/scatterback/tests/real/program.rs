@@ -105,6 +105,38 @@ fn down_stops_a_restarted_process_and_spares_a_stranger_with_its_pid() {
 }
 
 #[test]
+fn up_overwrites_no_file_that_is_not_its_own() {
+    for name in [
+        "settings.json",
+        "cluster.json",
+        "prometheus.yml",
+        "node-0/identity",
+    ] {
+        let home = Home::new();
+        let path = home.dir.path().join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(&path, r#"{"theme": "dark"}"#).unwrap();
+        let words = format!("local up --detach --base-port {}", home.ports.first);
+        assert_one_line(home.run(&words, ""), "would be overwritten");
+        assert_eq!(std::fs::read(&path).unwrap(), br#"{"theme": "dark"}"#);
+        assert_eq!(std::fs::read_dir(home.dir.path()).unwrap().count(), 1);
+    }
+}
+
+#[test]
+fn down_in_a_copy_of_the_folder_spares_the_original() {
+    let (home, copy) = (Home::new(), Home::new());
+    let words = format!("local up --detach --base-port {}", home.ports.first);
+    assert_eq!(home.run(&words, "").0, 0);
+    for name in ["cluster.json", "settings.json", "proxy.json"] {
+        std::fs::copy(home.dir.path().join(name), copy.dir.path().join(name)).unwrap();
+    }
+    let said = copy.run("local down", "");
+    assert!(processes(&home).iter().all(is_listening));
+    assert_one_line(said, "is a copy of");
+}
+
+#[test]
 fn a_mistake_gets_one_clear_line() {
     let home = Home::new();
     let (port, taken) = (home.ports.first, home.ports.first + 2);

@@ -1,0 +1,17 @@
+# `local up` overwrote others' files, and `local down` in a copy of a folder stopped the original cluster
+
+**State:** fixed.
+
+**How it showed.** `local up --dir .` replaced a `settings.json` or a `prometheus.yml` that was there. After `cp -a` of
+a running cluster's folder, `local down` in the copy stopped that cluster.
+
+**Cause.** Any folder was taken for the cluster's own. Processes are found by the command lines in `cluster.json`, which
+a copy has too.
+
+**Fix.** In a folder without a cluster, `local up` refuses to start if a file or a node's folder that it would write is
+there already. A `cluster.json` whose processes live in another folder that still has one is a copy, and every command
+but `local up` says so and does nothing.
+
+**Tests.** `up_overwrites_no_file_that_is_not_its_own` and `down_in_a_copy_of_the_folder_spares_the_original`.
+
+**Cost.** A folder whose `cluster.json` has been deleted is refused too.
