@@ -359,8 +359,10 @@ impl Waiters {
             for (&(slot, assignment), clients) in &self.by_slot {
                 // A slot that has been away may have been written there. One that merely has to
                 // wait for its lease will soon be either served or elsewhere.
-                let is_elsewhere =
-                    matches!(host.access(slot), Access::Moved(_) | Access::Unavailable(_));
+                let is_elsewhere = matches!(
+                    host.access(slot),
+                    Access::Moved(_) | Access::Unavailable(_) | Access::TryAgain(_)
+                );
                 if is_elsewhere || host.log().assignment(slot) != assignment {
                     due.extend(clients);
                 }

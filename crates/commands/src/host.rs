@@ -67,6 +67,8 @@ pub enum Access<'a> {
     Wait,
     /// Answer `-UNAVAILABLE`, with this reason.
     Unavailable(&'a str),
+    /// Answer `-TRYAGAIN`, with this reason.
+    TryAgain(&'static str),
     /// To this client address.
     Moved(Addr),
 }
@@ -105,6 +107,7 @@ impl Conditions {
             },
             Access::Wait => Access::Wait,
             Access::Unavailable(_) => Access::Unavailable(""),
+            Access::TryAgain(why) => Access::TryAgain(why),
             Access::Moved(addr) => Access::Moved(addr),
         };
         Conditions {

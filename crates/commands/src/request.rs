@@ -248,6 +248,7 @@ impl<'a> Request<'a> {
             Access::Restoring { final_above, .. } => Ok(Some(final_above)),
             Access::Wait => Err(Stop::Held(slot, Cause::NotReady)),
             Access::Unavailable(why) => Err(unavailable(why)),
+            Access::TryAgain(why) => Err(Stop::Refused(format!("TRYAGAIN {why}").into())),
             Access::Moved(to) => Err(Stop::Refused(
                 format!("MOVED {slot} {}:{}", to.ip(), to.port()).into(),
             )),

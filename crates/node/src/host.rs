@@ -3,6 +3,7 @@
 use crate::Config;
 use crate::expiry::ExpiryClock;
 use crate::halves::BackupLink;
+use crate::neighbours::{self, Neighbours};
 use crate::traffic::Traffic;
 use scatterback_commands::{Access, Host, Writes};
 use scatterback_log::Log;
@@ -21,6 +22,7 @@ pub struct NodeHost<'a> {
     pub no_log: &'a mut Log,
     pub traffic: &'a mut Traffic,
     pub expiry: &'a mut ExpiryClock,
+    pub neighbours: &'a Neighbours,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,11 +38,12 @@ impl NodeHost<'_> {
     /// Most clients ask for a new map only when they are redirected, so a node that may be dead
     /// sends them on to any other, which knows better.
     fn send_elsewhere(&self, slot: Slot) -> Access<'_> {
-        let others = self
-            .map
-            .up()
-            .filter(|member| member.profile.name != self.config.profile.name);
-        let peer = others.take(slot.index() % 8 + 1).last();
+        if self.master.is_some() && self.neighbours.know_no_better(self.now) {
+            return Access::TryAgain(
+                "this node has lost a backup, and needs a coordinator and the store to replace it",
+            );
+        }
+        let peer = neighbours::for_slot(self.map, &self.config.profile.name, slot);
         peer.map_or(Access::Wait, |peer| Access::Moved(peer.profile.client_addr))
     }
 }
@@ -230,6 +233,7 @@ mod tests {
                 Some(Access::Open | Access::Restoring { .. }) => "open",
                 Some(Access::Wait) => "wait",
                 Some(Access::Unavailable(_)) => "unavailable",
+                Some(Access::TryAgain(_)) => "try again",
                 Some(Access::Moved(_)) => "moved",
                 None => "elsewhere",
             };

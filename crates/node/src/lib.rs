@@ -28,6 +28,7 @@ mod indirect_probes;
 mod joining;
 mod leaving;
 mod map;
+mod neighbours;
 mod node;
 mod offer;
 mod report;

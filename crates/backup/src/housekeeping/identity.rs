@@ -21,15 +21,22 @@ impl IdentityFile {
     /// Takes what the file held at start-up.
     pub fn loaded(&mut self, identity: Identity) {
         (self.current, self.saved) = (identity, Some(identity));
+        if identity.cluster == ClusterId::UNKNOWN {
+            // Earlier releases kept the counter of any cluster that the node had asked.
+            self.current.counter = 0;
+        }
     }
 
     pub fn set_cluster(&mut self, cluster: ClusterId) {
         self.current.cluster = cluster;
     }
 
-    /// Keeps the highest value of the store's counter (rule: store-never-goes-back).
+    /// Keeps the highest value of the store's counter (rule: store-never-goes-back). A node that
+    /// belongs to no cluster yet may be hearing another than the one that will admit it.
     pub fn remember_counter(&mut self, counter: u64) {
-        self.current.counter = self.current.counter.max(counter);
+        if self.current.cluster != ClusterId::UNKNOWN {
+            self.current.counter = self.current.counter.max(counter);
+        }
     }
 
     /// Lets the next save go without its pause.
@@ -68,6 +75,7 @@ mod tests {
         };
         let mut file = IdentityFile::default();
         assert_eq!(creates(&mut file, 0), None);
+        file.set_cluster(ClusterId(1));
         file.remember_counter(2);
         assert_eq!(creates(&mut file, 0), Some(true));
         file.remember_counter(3);
@@ -77,5 +85,20 @@ mod tests {
         assert_eq!(creates(&mut file, 20), None);
         file.save_failed();
         assert_eq!(creates(&mut file, 20), Some(true));
+    }
+
+    #[test]
+    fn a_counter_from_before_the_node_was_admitted_is_not_brought_into_its_cluster() {
+        let (mut asking, mut restarted) = (IdentityFile::default(), IdentityFile::default());
+        asking.remember_counter(45);
+        restarted.loaded(Identity {
+            counter: 45,
+            ..Identity::default()
+        });
+        for mut file in [asking, restarted] {
+            file.set_cluster(ClusterId(1));
+            file.remember_counter(12);
+            assert_eq!(file.get().counter, 12);
+        }
     }
 }

@@ -3,6 +3,7 @@
 
 mod bystanders;
 mod calm;
+mod coordinators_away;
 mod drains;
 mod exits;
 mod failback;

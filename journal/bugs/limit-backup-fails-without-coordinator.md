@@ -1,0 +1,25 @@
+# A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
+
+**State:** partly fixed.
+
+**How it showed.** In `control/limit_backup_fails_without_coordinator` and the audit's `no-coordinator`, living masters
+answered `-MOVED` to nodes that sent the client straight back.
+
+**Cause.** A master without a lease may have been declared dead, so it sends clients to other nodes. Here those know
+nothing newer.
+
+**Fix.** While no coordinator can help, such a master asks the nodes to which it would redirect for a newer map. If most
+of them answer and have none, it answers `-TRYAGAIN` with the reason. A master that is cut off from them still
+redirects.
+
+**Tests.** `a_master_that_needs_a_coordinator_does_not_redirect_in_a_circle` and
+`a_master_that_is_cut_off_from_most_nodes_still_redirects`.
+
+**Cost.** Such a master sends 16 small messages every 200 ms.
+
+**What remains.** Its keys are still not served, as
+`known_bug_a_master_serves_reads_after_losing_a_backup_without_a_coordinator` shows. The master cannot tell this case
+from one in which it is cut off with two of its backups, while a coordinator seals the third and gives its keys to
+others. Reads on the word of two backups would then be stale. They would be safe only if every recovery sealed two of a
+head's three backups. Then a master that died with two of them could not be recovered, unless its exit was proven. We
+did not make that trade, and did not try it.

@@ -1,0 +1,58 @@
+//! A backup of a master's head dies while no coordinator can help.
+
+use crate::stage::{FOREVER, SECOND, Stage, play};
+use scatterback_sim::World;
+use scatterback_sim::clients::Reply;
+
+const OUTAGES: [fn(&mut World); 3] = [
+    |world| world.coordinators().for_each(|id| world.kill(id)),
+    |world| world.isolate(&world.coordinators().collect::<Vec<_>>(), FOREVER),
+    |world| world.trouble_store(1, FOREVER),
+];
+
+fn read_after_the_backup_dies(world: &mut World, outage: fn(&mut World)) -> Option<Reply> {
+    let subject = world.subject();
+    outage(world);
+    world.run_for(SECOND * 2);
+    world.kill(subject.backups[0]);
+    world.run_for(SECOND * 3);
+    world.try_get_at(subject.master, subject.key)
+}
+
+#[test]
+fn a_master_that_needs_a_coordinator_does_not_redirect_in_a_circle() {
+    for outage in OUTAGES {
+        play(6, |world| {
+            let reply = read_after_the_backup_dies(world, outage);
+            let is_true = |it: &Reply| it.error().is_none() || it.is_error("TRYAGAIN");
+            assert!(reply.as_ref().is_some_and(is_true), "{reply:?}");
+        });
+    }
+}
+
+#[test]
+fn a_master_that_is_cut_off_from_most_nodes_still_redirects() {
+    play(8, |world| {
+        let subject = world.subject();
+        world.isolate(&[subject.master, subject.backups[0]], FOREVER);
+        world.run_for(SECOND * 4);
+        let reply = world.try_get_at(subject.master, subject.key);
+        assert!(
+            reply.as_ref().is_some_and(|it| it.is_error("MOVED")),
+            "{reply:?}"
+        );
+    });
+}
+
+/// The limit `backup-fails-without-coordinator` of docs/guarantees.md.
+#[test]
+#[should_panic(expected = "a living master's key cannot be read")]
+fn known_bug_a_master_serves_reads_after_losing_a_backup_without_a_coordinator() {
+    let mut world = World::new(scatterback_sim::Setup::plain(0, 6));
+    world.operator().await_service();
+    let reply = read_after_the_backup_dies(&mut world, OUTAGES[0]);
+    assert!(
+        reply.is_some_and(|it| it.error().is_none()),
+        "a living master's key cannot be read"
+    );
+}
