@@ -462,7 +462,10 @@ fn may_open(open: &Open, standing: Standing) -> bool {
     // a coordinator to move on (rule: close-before-count).
     let is_drained = standing.me.is_draining() && standing.replicas == 0;
     let fits_header = open.backups.len() <= COPIES;
-    fits_header && !may_be_repeat && !is_drained && !standing.is_sealed
+    // The master may mean another node that has, or had, this address. It may even be that node.
+    let is_for_another = open.log == standing.me.incarnation()
+        || !open.backups.is_empty() && !open.backups.contains(&standing.me.node());
+    fits_header && !is_for_another && !may_be_repeat && !is_drained && !standing.is_sealed
 }
 
 /// The proof of a log's end assumes that a sealed inventory is final (rule: seal-survives-restart).
@@ -503,6 +506,8 @@ mod tests {
         let cases = [
             ("the usual case", usual, true),
             ("a sealed log", Standing { is_sealed: true, ..usual }, false),
+            ("meant for another node", Standing { me: Membership::new(NodeId(2), LogId(19), None), ..usual }, false),
+            ("its own log", Standing { me: joined(LOG.0, None), ..usual }, false),
             ("a file exists", Standing { has_file: true, ..usual }, false),
             ("asked before", Standing { highest_asked: SegmentId(5), ..usual }, false),
             ("meant for an earlier process", Standing { me: restarted, ..usual }, false),

@@ -16,6 +16,7 @@ use crate::view::View;
 use scatterback_probes::Mutant;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
 use scatterback_protocol::exit::ExitHash;
+use scatterback_protocol::map::Profile;
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
 use scatterback_protocol::{Addr, Time, Timing};
@@ -233,6 +234,8 @@ impl Active {
     }
 
     fn tick(&mut self, turn: &mut Turn) {
+        // The nodes may have been admitted by a coordinator that waited for more.
+        admission::form_if_complete(&mut self.store, turn.config.initial_nodes);
         self.detector.tick(self.store.committed(), turn);
         self.start_recoveries(turn);
         let (assigner, store, inputs) = self.assigning();
@@ -269,7 +272,7 @@ impl Active {
         match admission::decide(&self.store.draft().map, &request, is_long_silent) {
             Admission::Admit(id) => {
                 self.membership.admit(id, request, &mut self.store, turn);
-                self.assigner.note_join(turn);
+                self.assigner.note_join(id, turn);
             }
             Admission::Ignore => {}
             Admission::SendMap => self.send_map(from, turn),
@@ -280,6 +283,14 @@ impl Active {
                 let why = format!("a node named {} is running at {addr}", request.profile.name);
                 turn.out.send(from, ToNode::JoinRefused(why));
             }
+            Admission::AddressInUse(holder) => {
+                self.detector.heard_elsewhere(turn);
+                let Profile {
+                    name, peer_addr, ..
+                } = &self.store.draft().map.members[&holder].profile;
+                let why = format!("the peer address {peer_addr} belongs to the node named {name}");
+                turn.out.send(from, ToNode::JoinRefused(why));
+            }
         }
     }
 
@@ -288,10 +299,13 @@ impl Active {
         turn.out.send(to, map);
     }
 
-    /// A coordinator that no node can reach gives no answer, so that the standby takes over.
+    /// A coordinator that no node can reach gives no answer, so that the standby takes over. Nor
+    /// does one whose write has waited for longer than the store needs to elect a new leader.
     fn answer_standby(&mut self, standby: Addr, turn: &mut Turn) {
         let state = self.store.committed();
-        if self.detector.hears_anyone(turn) || !state.map.is_formed() {
+        let store_answers = !self.store.is_writing()
+            || turn.now < self.store_idle_at + turn.config.timing.failure_timeout * 2;
+        if store_answers && (self.detector.hears_anyone(turn) || !state.map.is_formed()) {
             self.standbys.heard(standby, turn);
             let counter = state.counter;
             turn.out.send(standby, ToCoordinator::Leading { counter });
@@ -385,5 +399,58 @@ impl Active {
             assigner: &self.assigner,
         };
         (&mut self.balancer, &mut self.store, inputs)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::{LogRecord, Process, State};
+    use crate::testing::{self, Driver};
+    use scatterback_protocol::message::Message;
+    use std::time::Duration;
+
+    /// A coordinator that has just taken over this store.
+    fn active(mut store: Store, driver: &mut Driver) -> Active {
+        store.propose_member(testing::member(1));
+        store.write(&mut driver.out);
+        Active::new(store, &mut driver.turn())
+    }
+
+    #[test]
+    fn nodes_that_were_admitted_earlier_form_the_cluster_once_they_are_enough() {
+        for (initial_nodes, is_formed) in [(6, false), (5, true)] {
+            let (mut store, mut driver) = (Store::new(State::default()), Driver::new());
+            for member in (1..=5).map(testing::member) {
+                let record = Change::Log(member.log, LogRecord::new(member.id, Process::Unwatched));
+                store.propose_member(member);
+                store.propose(record);
+            }
+            driver.config.initial_nodes = initial_nodes;
+            let mut active = active(store, &mut driver);
+            active.poll(true, &mut driver.turn());
+            assert_eq!(active.store().draft().map.is_formed(), is_formed);
+        }
+    }
+
+    #[test]
+    fn a_coordinator_whose_store_is_silent_lets_a_standby_take_over() {
+        let mut driver = Driver::new();
+        let mut active = active(testing::store(4), &mut driver);
+        testing::kill(&mut active.store, 2);
+        active.write(&mut driver.turn());
+        for (ms, expected) in [(400, true), (400, false)] {
+            driver.now = driver.now + Duration::from_millis(ms);
+            driver.out.messages.clear();
+            active.handle(
+                testing::addr(9),
+                ToCoordinator::Watching,
+                &mut driver.turn(),
+            );
+            let is_leading = |(_, it): &(_, _)| {
+                matches!(it, Message::Coordinator(ToCoordinator::Leading { .. }))
+            };
+            assert_eq!(driver.out.messages.iter().any(is_leading), expected);
+        }
     }
 }

@@ -262,11 +262,12 @@ impl Coordinator {
     /// Two coordinators that cannot hear each other would take turns for ever, so the loser of each
     /// round waits longer.
     fn step_down(&mut self, was_deposed: bool) {
+        if self.ticks - self.deposed.1 >= self.config.ticks_in(Timing::heartbeat) * 32 {
+            self.deposed.0 = 0;
+        }
         if was_deposed {
             Mark::CoordinatorDeposed.hit();
-            let (times, last) = self.deposed;
-            let is_recent = self.ticks - last < self.config.ticks_in(Timing::heartbeat) * 32;
-            self.deposed = (if is_recent { (times + 1).min(6) } else { 1 }, self.ticks);
+            self.deposed = ((self.deposed.0 + 1).min(6), self.ticks);
         }
         self.role = Role::Standby(Box::new(Standby::new(self.deposed.0.saturating_sub(1))));
     }

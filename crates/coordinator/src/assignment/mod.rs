@@ -72,8 +72,8 @@ impl Assigner {
         }
     }
 
-    pub fn note_join(&mut self, turn: &Turn) {
-        self.outage.note_join(turn);
+    pub fn note_join(&mut self, node: NodeId, turn: &Turn) {
+        self.outage.note_join(node, turn);
     }
 
     /// Whether most of the cluster went down, and a node has just joined again.

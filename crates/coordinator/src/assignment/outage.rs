@@ -9,7 +9,7 @@ use crate::store::{LogRecord, Process, State};
 use scatterback_probes::Mark;
 use scatterback_protocol::map::{Member, Profile};
 use scatterback_protocol::{LogId, NodeId, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct OutageWatch {
@@ -28,9 +28,10 @@ impl OutageWatch {
         turn: &Turn,
     ) -> bool {
         let is_new = self.suspected.is_none();
-        let outage = self.suspected.take().unwrap_or_else(|| {
+        let mut outage = self.suspected.take().unwrap_or_else(|| {
             Outage::new(dead_logs, draft, turn.now + turn.config.timing.outage())
         });
+        outage.notice_relapse(draft);
         let census = outage.census(draft, |node| detector.is_in_doubt(node));
         if census.shows_an_outage() {
             if is_new {
@@ -60,7 +61,11 @@ impl OutageWatch {
         self.holds_slots_back(turn) && turn.now < self.last_join + turn.config.timing.heartbeat()
     }
 
-    pub fn note_join(&mut self, turn: &Turn) {
+    pub fn note_join(&mut self, node: NodeId, turn: &Turn) {
+        // A node that keeps crashing must not make the slots wait for ever.
+        if (self.suspected.as_mut()).is_some_and(|outage| !outage.returned.insert(node)) {
+            return;
+        }
         self.last_join = turn.now;
         // If watchers reported the outage, it may have lasted long before the first node returns.
         if let Some(outage) = &mut self.suspected {
@@ -84,6 +89,8 @@ struct Outage {
     until: Time,
     /// The nodes that were up when it began, or had left slots behind.
     nodes: BTreeMap<NodeId, Earlier>,
+    /// The nodes that have joined since.
+    returned: BTreeSet<NodeId>,
 }
 
 /// What a node was when the outage began.
@@ -114,6 +121,15 @@ impl Outage {
         Outage {
             until,
             nodes: logs.filter_map(earlier).collect(),
+            returned: BTreeSet::new(),
+        }
+    }
+
+    /// If most of the cluster has come back and gone down again, its next return counts anew.
+    fn notice_relapse(&mut self, state: &State) {
+        let is_down = |node| state.map.members.get(node).is_some_and(|it| !it.up);
+        if self.returned.iter().filter(|&node| is_down(node)).count() * 2 > self.nodes.len() {
+            self.returned.clear();
         }
     }
 
@@ -169,7 +185,7 @@ impl Census {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::member;
+    use crate::testing::{self, Driver, healthy, member};
 
     #[test]
     fn an_outage_takes_most_nodes_and_more_than_one_rack() {
@@ -194,6 +210,28 @@ mod tests {
             let outage = Outage::new(dead_logs, &state, Time::NEVER);
             let census = outage.census(&state, |node| node.0 < lost + in_doubt);
             assert_eq!(census.shows_an_outage(), expected, "{census:?}");
+        }
+    }
+
+    #[test]
+    fn a_node_that_joins_again_and_again_prolongs_the_wait_only_once() {
+        let (mut store, mut driver) = (testing::store(5), Driver::new());
+        let (detector, mut watch) = (driver.detector(&store, healthy), OutageWatch::default());
+        (1..=5).for_each(|node| testing::kill(&mut store, node));
+        let review = |watch: &mut OutageWatch, driver: &mut Driver| {
+            watch.review((1..=5).map(LogId), store.draft(), &detector, &driver.turn())
+        };
+        assert!(review(&mut watch, &mut driver));
+        let waits_after_join = |watch: &mut OutageWatch, driver: &mut Driver, node| {
+            driver.now = driver.now + driver.config.timing.outage();
+            watch.note_join(NodeId(node), &driver.turn());
+            review(watch, driver)
+        };
+        assert!(waits_after_join(&mut watch, &mut driver, 1));
+        assert!(!waits_after_join(&mut watch, &mut driver, 1));
+        // Three of the five have then returned and are down again, which is a second outage.
+        for node in [2, 3, 1] {
+            assert!(waits_after_join(&mut watch, &mut driver, node));
         }
     }
 }

@@ -27,6 +27,8 @@ pub enum Admission {
     NeedsLevel(FeatureLevel),
     /// A node of the same name seems to be running at this other address.
     NameInUse(Addr),
+    /// This other member seems to be running at the node's address.
+    AddressInUse(NodeId),
 }
 
 /// `is_long_silent` says whether a member has ignored pings for as long as any verdict waits.
@@ -38,6 +40,22 @@ pub fn decide(
     let profile = &request.profile;
     if !profile.feature_levels.contains(map.feature_level) {
         return Admission::NeedsLevel(map.feature_level);
+    }
+    // The node may itself have made the holder silent, by getting its pings. So a verdict is
+    // awaited, unless most nodes have come back at other addresses and no witnesses are left.
+    let lacks_witnesses =
+        || map.up().filter(|it| is_long_silent(it.id)).count() * 2 > map.up().count();
+    // Before the cluster has formed there are no verdicts, and the later node replaces the earlier.
+    let was_replaced = || {
+        map.members
+            .values()
+            .any(|it| it.nonce == request.nonce && !it.up)
+    };
+    if let Some(holder) = holder_of_address(map, profile)
+        && (map.is_formed() || was_replaced())
+        && !(is_long_silent(holder.id) && lacks_witnesses())
+    {
+        return Admission::AddressInUse(holder.id);
     }
     let mut members = map.members.values();
     let Some(known) = members.find(|member| member.profile.name == profile.name) else {
@@ -61,8 +79,23 @@ pub fn decide(
     }
 }
 
+/// The member of another name that is up at this node's peer address. Messages for the one would
+/// reach the other, and a master could count one disk twice, or its own.
+pub fn holder_of_address<'a>(map: &'a ClusterMap, node: &Profile) -> Option<&'a Member> {
+    map.up()
+        .find(|it| it.profile.peer_addr == node.peer_addr && it.profile.name != node.name)
+}
+
+/// Forms the cluster, if that has yet to be done and enough nodes have been admitted.
+pub fn form_if_complete(store: &mut Store, initial_nodes: usize) {
+    let map = &store.draft().map;
+    if !map.is_formed() && map.up().count() >= initial_nodes {
+        form_cluster(store);
+    }
+}
+
 /// Divides all slots evenly among the members that want any, in the order of their addresses.
-pub fn form_cluster(store: &mut Store) {
+fn form_cluster(store: &mut Store) {
     let wanting = store.draft().map.up().filter(|it| !it.profile.starts_empty);
     let mut masters: Vec<Member> = wanting.cloned().collect();
     masters.sort_by_key(|member| member.profile.client_addr);
@@ -109,6 +142,21 @@ mod tests {
             ("a delayed request", request(2, 2, 99, Some(1)), SendMap),
             ("a namesake", request(2, 9, 99, Some(2)), NameInUse(addr(2))),
             (
+                "a copied address",
+                request(9, 1, 99, None),
+                AddressInUse(NodeId(1)),
+            ),
+            (
+                "a silent node's address",
+                request(3, 4, 99, Some(3)),
+                AddressInUse(NodeId(4)),
+            ),
+            (
+                "a dead node's address",
+                request(9, 3, 99, None),
+                Admit(NodeId(5)),
+            ),
+            (
                 "a dead node moves",
                 request(3, 9, 99, Some(3)),
                 Admit(NodeId(3)),
@@ -122,6 +170,11 @@ mod tests {
             let decided = decide(&store.draft().map, &request, is_long_silent);
             assert_eq!(decided, expected, "{case}");
         }
+        let swapped = request(1, 2, 99, Some(1));
+        assert_eq!(
+            decide(&store.draft().map, &swapped, |_| true),
+            Admit(NodeId(1))
+        );
     }
 
     #[test]

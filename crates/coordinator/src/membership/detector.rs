@@ -16,8 +16,8 @@ use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{ToNode, decode};
 use scatterback_protocol::{Addr, LogId, NodeId, Timing};
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// So many nodes are pinged along with a suspect, to show that the coordinator itself is heard.
 const WITNESSES: usize = 5;
@@ -153,6 +153,7 @@ impl Detector {
             .retain(|&node, contact| state.map.alive(node, contact.log).is_some());
         self.probes
             .retain(|node, _| self.contacts.contains_key(node));
+        self.replace_dead_witnesses(state, turn);
         // Nodes learn which cluster they belong to only when it forms, and answer no ping before.
         for member in state.map.up().filter(|_| state.map.is_formed()) {
             if let Entry::Vacant(entry) = self.contacts.entry(member.id) {
@@ -296,11 +297,8 @@ impl Detector {
 
     fn probe(&mut self, node: NodeId, state: &State, turn: &mut Turn) {
         if self.contacts.contains_key(&node) && !self.probes.contains_key(&node) {
-            let witnesses = self.sample(&state.map.members[&node], WITNESSES, state, turn);
-            witnesses
-                .iter()
-                .chain([&node])
-                .for_each(|&node| self.ping(node, state, turn));
+            let witnesses = self.call_witnesses(node, state, turn);
+            self.ping(node, state, turn);
             self.probes.insert(
                 node,
                 Probe {
@@ -311,6 +309,51 @@ impl Detector {
                 },
             );
         }
+    }
+
+    /// The silence of a witness that has been declared dead says nothing about the coordinator.
+    fn replace_dead_witnesses(&mut self, state: &State, turn: &mut Turn) {
+        let mut unwitnessed = Vec::new();
+        for (&node, probe) in &mut self.probes {
+            let had_any = !probe.witnesses.is_empty();
+            probe.witnesses.retain(|it| self.contacts.contains_key(it));
+            unwitnessed.extend((had_any && probe.witnesses.is_empty()).then_some(node));
+        }
+        for node in unwitnessed {
+            let witnesses = self.call_witnesses(node, state, turn);
+            (self.probes.entry(node)).and_modify(|probe| probe.witnesses = witnesses);
+        }
+    }
+
+    /// Chooses and pings a suspect's witnesses. Another machine may have failed together with the
+    /// suspect's, and most of them must answer even so. So each is on a machine of its own, and
+    /// two get a third from the suspect's rack.
+    fn call_witnesses(&mut self, suspect: NodeId, state: &State, turn: &mut Turn) -> Vec<NodeId> {
+        let profile = |node: NodeId| &state.map.members[&node].profile;
+        let others = self.contacts.keys().copied();
+        let mut others: Vec<_> = others
+            .filter(|&node| node != suspect && !self.is_in_doubt(node))
+            .collect();
+        turn.rng.shuffle(&mut others);
+        let mut machines = BTreeSet::from([&profile(suspect).machine]);
+        let mut draw = |is_in_rack: bool, count| {
+            let fits = |&node: &NodeId| {
+                profile(node).shares_rack_with(profile(suspect)) == is_in_rack
+                    && machines.insert(&profile(node).machine)
+            };
+            Vec::from_iter(others.iter().copied().filter(fits).take(count))
+        };
+        let mut witnesses = draw(false, WITNESSES);
+        match witnesses.len() {
+            0 => witnesses = draw(true, WITNESSES),
+            2 => witnesses.extend(draw(true, 1)),
+            _ => {}
+        }
+        if witnesses.is_empty() {
+            witnesses.extend(others.iter().take(WITNESSES));
+        }
+        (witnesses.iter()).for_each(|&node| self.ping(node, state, turn));
+        witnesses
     }
 
     /// Some nodes that are not in doubt, outside the suspect's machine and rack if there are any.
@@ -416,6 +459,53 @@ mod tests {
             assert_eq!(detector.verdicts(state, &driver.turn()), []);
             driver.ticks += driver.config.ticks_in(Timing::probe) + 1;
             assert_eq!(detector.verdicts(state, &driver.turn()), expected);
+        }
+    }
+
+    /// Machines 0 and 1 fail. Each case gives the nodes on a machine, and each machine's rack.
+    #[test]
+    fn two_machines_that_fall_silent_together_do_not_delay_each_others_verdicts() {
+        let cases: [(u32, &[&str]); 5] = [
+            (6, &[""; 5]),
+            (1, &["a", "b", "a", "a", "b"]),
+            (1, &["a", "b", "a", "b"]),
+            (1, &["a", "b", "a", "a", "a"]),
+            (3, &["a", "a", "a", "b", "b"]),
+        ];
+        let mut driver = Driver::new();
+        for (per_machine, racks) in cases.repeat(20) {
+            let store = testing::store(per_machine * racks.len() as u32);
+            let mut state = store.committed().clone();
+            let machine = |node: NodeId| node.0 as usize % racks.len();
+            for member in state.map.members.values_mut() {
+                let rack = racks[machine(member.id)];
+                member.profile.machine = machine(member.id).to_string();
+                member.profile.rack = (!rack.is_empty()).then(|| rack.into());
+            }
+            let store = crate::store::Store::new(state.clone());
+            let mut detector = driver.detector(&store, healthy);
+            let (silent, sound): (Vec<_>, Vec<_>) =
+                (state.map.members.keys().copied()).partition(|&node| machine(node) < 2);
+            for node in &silent {
+                detector.suspect(LogId(node.0.into()), &state, &mut driver.turn());
+            }
+            for _ in 0..2 {
+                for &node in &sound {
+                    let incarnation = Some((LogId(node.0.into()), healthy(node)));
+                    detector.ponged(node, incarnation, Bytes::new(), &driver.turn());
+                }
+                driver.ticks += driver.config.ticks_in(Timing::probe) + 1;
+                for log in detector.verdicts(&state, &driver.turn()) {
+                    let node = state.logs[&log].node;
+                    state.map.members.get_mut(&node).unwrap().up = false;
+                }
+                detector.follow_map(&state, &mut driver.turn());
+            }
+            assert_eq!(
+                Vec::from_iter(state.map.up().map(|it| it.id)),
+                sound,
+                "{racks:?}"
+            );
         }
     }
 }

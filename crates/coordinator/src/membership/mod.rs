@@ -64,6 +64,9 @@ impl Membership {
                 FeatureLevel::RACKS
             );
         }
+        if let Some(holder) = admission::holder_of_address(&store.draft().map, &profile) {
+            self.declare_dead(holder.log, store);
+        }
         // The node's earlier log dies with the entry that this one replaces.
         if let Some(earlier) = request.replaces {
             self.durable_marks.record(earlier, store);
@@ -82,11 +85,7 @@ impl Membership {
         store.propose(Change::Log(log, LogRecord::new(id, process)));
         let predecessor = watch.predecessor.iter().map(|secret| secret.hash());
         self.record_exits(&predecessor.collect(), store, turn);
-
-        let map = &store.draft().map;
-        if !map.is_formed() && map.up().count() >= turn.config.initial_nodes {
-            admission::form_cluster(store);
-        }
+        admission::form_if_complete(store, turn.config.initial_nodes);
     }
 
     /// Proposes the death of this log's master, together with its last durable mark. Does nothing

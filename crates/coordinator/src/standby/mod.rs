@@ -23,7 +23,7 @@ pub struct Standby {
     leader: Option<Addr>,
     /// The store's cluster and counter then.
     known: Option<(ClusterId, u64)>,
-    /// Its timeout with the active coordinator is doubled this many times.
+    /// Its timeout with the active coordinator is doubled this many times, until it has heard it.
     backoff: u32,
     /// Reads of the store that have failed in a row. The log tells of ever fewer of them.
     failed_loads: u64,
@@ -91,6 +91,8 @@ impl Standby {
                 if self.leader == Some(from) =>
             {
                 self.step = Step::Watching { heard: turn.ticks };
+                // The two hear each other, so they will not take turns.
+                self.backoff = 0;
                 self.trusts_store_until = turn.now + turn.config.timing.store_trust();
                 self.store_check = StoreCheck::default();
             }
@@ -217,6 +219,7 @@ impl Standby {
                     leader_is_gone,
                 };
             }
+            (_, StoreReply::Failed(why)) => tracing::warn!(why, "cannot take over"),
             _ => {}
         }
         None
@@ -290,4 +293,33 @@ fn claim(state: State, turn: &mut Turn) -> Store {
     })));
     store.write(turn.out);
     store
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{self, Driver};
+
+    #[test]
+    fn a_standby_that_was_often_deposed_is_slow_only_until_it_hears_the_active_coordinator() {
+        for (hears_leader, takes_over) in [(false, false), (true, true)] {
+            let (mut standby, mut driver) = (Standby::new(5), Driver::new());
+            let (mut state, addr) = (testing::store(4).committed().clone(), testing::addr(9));
+            let name = "other".into();
+            state.map.coordinator = Some(Leader { name, addr });
+            standby.loaded(state, false, &mut driver.turn());
+            if hears_leader {
+                standby.handle(
+                    addr,
+                    ToCoordinator::Leading { counter: 1 },
+                    &mut driver.turn(),
+                );
+            }
+            for _ in 0..driver.config.ticks_in(|timing| timing.failure_timeout) {
+                driver.ticks += 1;
+                standby.poll(true, 0, &mut driver.turn());
+            }
+            assert_eq!(!driver.out.store.is_empty(), takes_over);
+        }
+    }
 }

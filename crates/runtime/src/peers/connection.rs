@@ -36,6 +36,8 @@ pub struct Connection {
     pub opened: Time,
     pub last_used: Time,
     pub said_goodbye: bool,
+    /// A request to join that came this way has been refused.
+    pub was_refused: bool,
     pub readiness: Readiness,
     pub in_to_write: bool,
     pub queue: SendQueue,
@@ -86,6 +88,7 @@ impl Connection {
             opened: now,
             last_used: now,
             said_goodbye: false,
+            was_refused: false,
             readiness: Readiness::default(),
             in_to_write: false,
             queue: SendQueue::default(),

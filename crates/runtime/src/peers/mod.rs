@@ -20,7 +20,7 @@ use connection::{Connection, End};
 use mio::event::Event;
 use mio::net::TcpStream;
 use scatterback_protocol::machine::Input;
-use scatterback_protocol::message::{Lane, Message, ToCoordinator};
+use scatterback_protocol::message::{Lane, Message, ToCoordinator, ToNode};
 use scatterback_protocol::{Addr, ClusterId, Time, Timing};
 use slab::Slab;
 use socket2::SockRef;
@@ -215,13 +215,30 @@ impl Peers {
         };
         let connection = &mut self.connections[key];
         connection.last_used = now;
+        let is_refusal = matches!(message, Message::Node(ToNode::JoinRefused(_)));
         connection.queue.push(cluster, message);
         if connection.queue.bytes() > queue_bytes_max(lane) {
             tracing::warn!(peer = %to, ?lane, "dropping a connection that cannot keep up");
             self.remove(key);
         } else {
             self.plan_write(key);
+            if is_refusal {
+                self.withdraw_route(key);
+            }
         }
+    }
+
+    /// A node that is refused may have claimed another's address. It gets the answers to its own
+    /// requests, and other messages go the way that they went before it came.
+    fn withdraw_route(&mut self, key: usize) {
+        let Connection { peer, lane, .. } = self.connections[key];
+        self.connections[key].was_refused = true;
+        self.forget_route(key);
+        let others = self.connections.iter().filter(|(_, it)| {
+            it.peer == peer && it.lane == lane && !it.was_refused && !it.said_goodbye
+        });
+        let newest = others.max_by_key(|(_, it)| it.opened).map(|(key, _)| key);
+        self.routes.extend(peer.map(|it| (it, lane)).zip(newest));
     }
 
     /// Writes once to each of the lane's connections that has something, as far as one turn allows.
@@ -278,6 +295,12 @@ impl Peers {
                         if std::mem::replace(&mut connection.has_made_request, true) {
                             return Err(End::Garbled(WireError::TooMuchFromOperator));
                         }
+                    }
+                    // The answer is for whoever asks, even if another has the same address.
+                    if matches!(message, Message::Coordinator(ToCoordinator::Join { .. }))
+                        && !self.connections[key].said_goodbye
+                    {
+                        self.routes.insert((from, self.connections[key].lane), key);
                     }
                     inputs.push(Input::Message {
                         from,

@@ -96,6 +96,39 @@ fn a_dead_node_is_missed_until_it_is_drained() {
 }
 
 #[test]
+fn a_node_that_advertises_anothers_address_is_refused_and_harms_nobody() {
+    let mut fixture = Fixture::start(Settings::default());
+    let logs = |fixture: &mut Fixture| {
+        let nodes = fixture.cluster.status().unwrap().nodes;
+        Vec::from_iter(nodes.iter().map(|it| (it.member.log, it.member.up)))
+    };
+    let before = logs(&mut fixture);
+    let (sound, port) = (fixture.cluster.nodes()[0].clone(), fixture.home.ports.first);
+    let coordinators =
+        (fixture.cluster.processes().iter()).filter(|it| it.role == Role::Coordinator);
+    let said = fixture.home.dir.path().join("new.log");
+    let mut new = Command::new(&sound.argv[0])
+        .args(["node", "--name=new", "--machine=new", "--data-dir"])
+        .arg(fixture.home.dir.path().join("new"))
+        .arg(format!("--client-addr=127.0.0.1:{}", port + 17))
+        .arg(format!("--peer-addr=127.0.0.1:{}", port + 18))
+        .arg(format!("--advertise-peer-addr={}", sound.peer_addr))
+        .args(coordinators.map(|it| format!("--coordinators={}", it.peer_addr)))
+        .stderr(std::fs::File::create(&said).unwrap())
+        .spawn()
+        .unwrap();
+    let after = eventually("the new node gives up, or does harm", || {
+        let after = logs(&mut fixture);
+        let is_over = after != before || new.try_wait().unwrap().is_some();
+        is_over.then_some(after).ok_or("it still asks")
+    });
+    drop(new.kill().and_then(|()| new.wait()));
+    assert_eq!(after, before);
+    await_log(&said, "belongs to the node named node-0");
+    fixture.check_data();
+}
+
+#[test]
 fn a_peer_of_an_unknown_version_is_refused_and_both_sides_say_why() {
     const HELLO: &[u8] = b"SCBK\x63\0 and whatever version 99 says next";
     let fixture = Fixture::start(Settings::default());
