@@ -47,3 +47,10 @@ Afterwards, at 40067c1 and 7921ca2, no test on real processes failed in [92 runs
 whole suite then took 9 minutes on two cores, and under 5 on eight. Giving six tests the machine alone costs about a
 minute. The fuzz tests draw new inputs in each run, so we also ran them at length: that of replica files for 3 minutes,
 and those of the client port for up to 300,000 inputs or 10 minutes each. They found nothing.
+
+## The script that catches `AppendAfterRestart` (not yet reviewed)
+
+`zombie_wakes_after_its_backups_restarted` caught that mutant in one of its twelve worlds, and only because the zombie
+happened to ask itself for the map. A master without a lease or a coordinator now
+[asks several nodes](bugs/limit-backup-fails-without-coordinator.md), so it always learns of its death first. That script
+is unchanged and still runs. The mutant is now hunted with a second one, in which the zombie gets no map from anyone.

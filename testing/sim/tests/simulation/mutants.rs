@@ -21,7 +21,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         ExitLiftsAllFences => {
             return Some((exits::watched, exits::recovery_master_of_a_zombie_exits));
         }
-        AppendAfterRestart => races::zombie_wakes_after_its_backups_restarted,
+        AppendAfterRestart => races::zombie_wakes_after_its_backups_restarted_and_gets_no_map,
         RaiseDeadMinOpenSegment | HeadCountsAtOnce => {
             races::zombie_opens_a_head_where_it_is_not_sealed
         }

@@ -4,8 +4,8 @@
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use scatterback_protocol::LogId;
 use scatterback_protocol::disk::{DiskLane, Durability};
-use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
-use scatterback_protocol::message::{Open, ToBackup, ToCoordinator, ToMaster};
+use scatterback_protocol::message::Message::{Backup, Coordinator, Master, Node};
+use scatterback_protocol::message::{Open, ToBackup, ToCoordinator, ToMaster, ToNode};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::disk::DiskTrouble;
@@ -52,6 +52,7 @@ macro_rules! tests {
 tests!(
     master_wrongly_declared_dead_is_asked_at_once,
     zombie_wakes_after_its_backups_restarted,
+    zombie_wakes_after_its_backups_restarted_and_gets_no_map,
     zombie_opens_a_head_where_it_is_not_sealed,
     zombie_is_renewed_by_its_new_head_alone,
     abandoned_head_stays_open_while_the_one_before_is_closed,
@@ -162,6 +163,15 @@ pub fn zombie_wakes_after_its_backups_restarted(world: &mut World) {
     world.resume(master);
     world.run_for(SECOND / 100);
     world.try_get_at(master, key);
+}
+
+/// Otherwise other nodes tell it of its death before its old backups can answer.
+pub fn zombie_wakes_after_its_backups_restarted_and_gets_no_map(world: &mut World) {
+    let master = world.subject().master;
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        packet.to == master && matches!(packet.message, Node(ToNode::Map { .. }))
+    });
+    zombie_wakes_after_its_backups_restarted(world);
 }
 
 pub fn zombie_opens_a_head_where_it_is_not_sealed(world: &mut World) {
