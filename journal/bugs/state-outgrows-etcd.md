@@ -12,6 +12,10 @@ without a word in the log.
 them, so the store has no limit of its own any more. A load that has failed, or has been large, is repeated one value at
 a time. A failed claim is logged.
 
+With that alone, the keys were still not served after 150 s on a busy machine. Each source of each assignment is reported
+ten times a second, and each report cost the coordinator a look at all assignments. It now keeps a tally, and finds an
+assignment by its slots. The keys are then served 5 s after the last crash. Only the script measures that.
+
 **Tests.** `a_record_of_any_size_fits_in_etcd` writes 17 MiB.
 `a_thousand_nodes_may_all_crash_eighty_times_before_any_copying_ends` shows that the map of 1,000 nodes, with 16,384
 assignments of 80 sources each and ids of four bytes, fits in a message.

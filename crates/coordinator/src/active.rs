@@ -323,13 +323,14 @@ impl Active {
         if self.recoveries.has_queued_inventories(report.source) {
             return;
         }
-        let replayed = (report.progress == Progress::Replayed).then_some(report.assignment);
+        let replayed =
+            (report.progress == Progress::Replayed).then_some((report.assignment, report.source));
         let view = View::new(&self.store, &self.detector);
         self.recoveries.takeover_reported(from, report, view, turn);
 
         let (balancer, store, inputs) = self.balancing();
-        if let Some(assignment) = replayed
-            && let Some(plan) = balancer.plan_failback(assignment, store.draft(), inputs, turn)
+        if let Some(replayed) = replayed
+            && let Some(plan) = balancer.plan_failback(replayed, store.draft(), inputs, turn)
             && let Some(time) = (self.recoveries).postpone_copying(plan.source, plan.delay, turn)
         {
             plan.tell_owner(time, turn.out);

@@ -57,10 +57,11 @@ impl<'a> EarlyFailback<'a> {
         }
     }
 
-    /// The assignment's owner has said that it has replayed a source.
-    pub fn plan(&self, id: AssignmentId) -> Option<Plan> {
+    /// The assignment's owner has said that it has replayed this source.
+    pub fn plan(&self, id: AssignmentId, source: LogId) -> Option<Plan> {
         let (map, timing) = (&self.draft.map, self.config.timing);
-        let assignment = map.assignments().find(|it| it.id == id)?;
+        let slots = self.inputs.recoveries.get(source)?.slots_of(id)?;
+        let assignment = map.assignment_of(slots.first).filter(|it| it.id == id)?;
         let (owner, [source]) = (map.owner(assignment)?, &assignment.sources[..]) else {
             return None;
         };

@@ -163,12 +163,12 @@ impl Balancer {
     /// Says whether the copying of an assignment that has just been replayed should be put off.
     pub fn plan_failback(
         &self,
-        assignment: AssignmentId,
+        (assignment, source): (AssignmentId, LogId),
         draft: &State,
         inputs: Inputs,
         turn: &Turn,
     ) -> Option<failback::Plan> {
-        EarlyFailback::new(draft, inputs, &self.owners, turn.config).plan(assignment)
+        EarlyFailback::new(draft, inputs, &self.owners, turn.config).plan(assignment, source)
     }
 
     fn survey(

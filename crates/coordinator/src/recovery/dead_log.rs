@@ -26,7 +26,7 @@ use scatterback_protocol::map::Assignment;
 use scatterback_protocol::message::{CopyReport, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
-use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Slot, Time};
+use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Slot, SlotRange, Time};
 use std::time::Duration;
 
 /// So many of the segments that lack a copy are considered for repair, until the next walk.
@@ -121,6 +121,11 @@ impl Recovery {
             .answers()
             .filter(|answer| answer.holds_any())
             .map(|answer| answer.addr)
+    }
+
+    /// The slots of a live assignment that has this log as a source.
+    pub fn slots_of(&self, assignment: AssignmentId) -> Option<SlotRange> {
+        self.recovery_masters.slots_of(assignment)
     }
 
     pub fn has_replayed(&self, assignment: AssignmentId) -> bool {

@@ -15,6 +15,9 @@ pub struct RecoveryMasters {
     log: LogId,
     /// The live assignments that have this log as a source.
     assignments: BTreeMap<AssignmentId, Heard>,
+    /// How many of them have come how far. There may be thousands, and each reports ten times a
+    /// second, so no report may cost a look at all.
+    tally: BTreeMap<Progress, usize>,
     /// The owners that are to be sent the manifest as soon as there is one.
     untold: BTreeSet<Addr>,
     /// The segments in which some owner has found damaged entries.
@@ -32,6 +35,7 @@ impl RecoveryMasters {
         RecoveryMasters {
             log,
             assignments: BTreeMap::new(),
+            tally: BTreeMap::new(),
             untold: BTreeSet::new(),
             damaged: BTreeSet::new(),
         }
@@ -43,7 +47,12 @@ impl RecoveryMasters {
 
     /// How far the slowest has come. None while the slots have no live owner.
     pub fn progress(&self) -> Option<Progress> {
-        self.assignments.values().map(|heard| heard.progress).min()
+        let slowest = self.tally.iter().find(|(_, count)| **count > 0);
+        slowest.map(|(&progress, _)| progress)
+    }
+
+    pub fn slots_of(&self, assignment: AssignmentId) -> Option<SlotRange> {
+        Some(self.assignments.get(&assignment)?.slots)
     }
 
     pub fn has_replayed(&self, assignment: AssignmentId) -> bool {
@@ -62,6 +71,7 @@ impl RecoveryMasters {
         map: &ClusterMap,
     ) {
         let mut old = std::mem::take(&mut self.assignments);
+        self.tally.clear();
         for assignment in needy {
             let Some(owner) = map.owner(assignment).map(|it| it.profile.peer_addr) else {
                 continue;
@@ -74,6 +84,7 @@ impl RecoveryMasters {
                     progress: Progress::Waiting,
                 }
             });
+            *self.tally.entry(heard.progress).or_default() += 1;
             self.assignments.insert(assignment.id, heard);
         }
         self.untold = &self.untold & &self.owners();
@@ -85,12 +96,14 @@ impl RecoveryMasters {
         let Some(heard) = self.assignments.get_mut(&report.assignment) else {
             return false;
         };
+        *self.tally.entry(heard.progress).or_default() -= 1;
         // An owner that was skipping this log goes back to waiting when it has to read it after
         // all.
         heard.progress = match report.progress {
             Progress::Waiting => Progress::Waiting,
             progress => heard.progress.max(progress),
         };
+        *self.tally.entry(heard.progress).or_default() += 1;
         self.damaged.extend(report.damaged);
         let is_needy = heard.progress != Progress::Replayed;
         if is_needy && report.manifest != manifest {
