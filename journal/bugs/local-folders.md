@@ -8,7 +8,7 @@ a running cluster's folder, `local down` in the copy stopped that cluster.
 **Cause.** Any folder was taken for the cluster's own. Processes are found by the command lines in `cluster.json`, which
 a copy has too.
 
-**Fix.** In a folder without a cluster, `local up` refuses to start if a file or a node's folder that it would write is
+**Fix.** In a folder without a cluster, `local up` refuses to start if one of the files that it would write anew is
 there already. A `cluster.json` whose processes live in another folder that still has one is a copy, and every command
 but `local up` says so and does nothing.
 

@@ -58,16 +58,7 @@ impl Cluster {
         settings.check()?;
         make_private_dir(dir)?;
         let dir = dir.canonicalize()?;
-        check_unclaimed(
-            &dir,
-            [
-                "settings.json",
-                "cluster.json",
-                "proxy.json",
-                "store.db",
-                SCRAPE_CONFIG,
-            ],
-        )?;
+        check_unclaimed(&dir)?;
         if let Ok(earlier) = process::read_processes(&dir) {
             let is_stopped = find_running(&earlier)?.is_empty();
             ensure!(
@@ -88,7 +79,6 @@ impl Cluster {
             settings,
         };
         let processes = plan.processes();
-        check_unclaimed(&dir, processes.iter().map(|it| it.name.as_str()))?;
         make_private_dir(&dir.join("logs"))?;
         Credentials(&dir).make(settings, &plan.store_hosts())?;
         check_ports(&processes)?;
@@ -452,14 +442,12 @@ pub fn try_port(addr: Addr) -> std::io::Result<()> {
     socket.bind(addr)
 }
 
-/// In a folder that has no cluster, whatever has one of these names is somebody else's. An empty
-/// folder may be a disk that was mounted for a node.
-fn check_unclaimed<'a>(dir: &Path, names: impl IntoIterator<Item = &'a str>) -> anyhow::Result<()> {
-    let is_taken = |path: &PathBuf| match path.read_dir() {
-        Ok(entries) => entries.flatten().any(|it| it.file_name() != "lost+found"),
-        Err(_) => path.symlink_metadata().is_ok(),
-    };
-    match names.into_iter().map(|name| dir.join(name)).find(is_taken) {
+/// These files are written anew at each start. In a folder that has no cluster, they are somebody
+/// else's.
+fn check_unclaimed(dir: &Path) -> anyhow::Result<()> {
+    let names = ["settings.json", "cluster.json", "proxy.json", SCRAPE_CONFIG];
+    let mut paths = names.into_iter().map(|name| dir.join(name));
+    match paths.find(|path| path.symlink_metadata().is_ok()) {
         Some(path) if !process::has_cluster(dir) => bail!(
             "{} is not a local cluster's, and would be overwritten: move it, or use a new --dir",
             path.display()

@@ -110,11 +110,10 @@ fn up_overwrites_no_file_that_is_not_its_own() {
         "settings.json",
         "cluster.json",
         "prometheus.yml",
-        "node-0/identity",
+        "proxy.json",
     ] {
         let home = Home::new();
         let path = home.dir.path().join(name);
-        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
         std::fs::write(&path, r#"{"theme": "dark"}"#).unwrap();
         let words = format!("local up --detach --base-port {}", home.ports.first);
         assert_one_line(home.run(&words, ""), "would be overwritten");
