@@ -49,7 +49,7 @@ The names in parentheses are mutants: deliberate bugs that the simulator must ca
   and takes no message until it has joined again.
 
 A later audit saw two messages from the proxy change places while slots were moving, probably because they went through
-two living nodes. We left that, and the proxy's manual says so.
+two living nodes. [Confirmations of delivery](bugs/message-order.md) have since put that right.
 
 The next audit saw the same while no slot moved, and that led to a bug. On a connection with unsaved writes, a message
 waited for *all* of the node's unsaved writes, but its reply waited only for the connection's own. The publisher could

@@ -197,7 +197,7 @@ impl Client {
         let outcome = timeout(self.options.timeout, answer).await;
         result_of(
             outcome.unwrap_or_else(|_| Outcome::Lost(format!("{node} did not answer"))),
-            command.writes,
+            command.may_have_effect(),
         )
     }
 

@@ -63,6 +63,34 @@ impl Command {
         }
     }
 
+    /// Whether it may have had an effect if its answer is lost. Some commands that name no key do,
+    /// and their bytes may still reach the node after the connection has been given up.
+    pub(crate) fn may_have_effect(&self) -> bool {
+        if self.writes {
+            return true;
+        }
+        // Enough for the words that matter, none of which has a line's end in it.
+        let start = &self.words[..self.words.len().min(64)];
+        let mut words = start.split(|&byte| byte == b'\n').skip(1).step_by(2);
+        let mut next = || {
+            words
+                .next()
+                .map(|word| word.trim_ascii_end().to_ascii_lowercase())
+        };
+        let mut name = next();
+        if name.as_deref() == Some(b"inslots") {
+            name = [next(), next(), next()].into_iter().last().flatten();
+        }
+        matches!(
+            (name.as_deref(), next().as_deref()),
+            (Some(b"flushall" | b"flushdb" | b"publish" | b"spublish"), _)
+                | (Some(b"config"), Some(b"set" | b"resetstat"))
+                | (Some(b"script"), Some(b"flush"))
+                | (Some(b"slowlog"), Some(b"reset"))
+                | (Some(b"client"), Some(b"kill" | b"unblock"))
+        )
+    }
+
     /// The length of its words as they are sent.
     pub fn bytes(&self) -> usize {
         self.words.len()

@@ -78,7 +78,7 @@ impl<'a> Request<'a> {
         map: &Map,
         send: &mut impl FnMut(SocketAddr, Frames) -> F,
     ) -> Result<Reply, Error> {
-        let (slot, writes) = (self.command.slot, self.command.writes);
+        let (slot, writes) = (self.command.slot, self.command.may_have_effect());
         let deadline = self.attempts.deadline;
         let mut worry = None;
         let mut asked_node = None;

@@ -55,6 +55,30 @@ async fn a_plain_write_whose_answer_is_lost_is_never_sent_again() {
 }
 
 #[tokio::test]
+async fn a_flush_whose_answer_is_lost_stays_in_doubt() {
+    for words in [
+        "FLUSHALL",
+        "inslots 0 9 flushdb",
+        "CONFIG SET a 1",
+        "PUBLISH a 1",
+    ] {
+        let command = Command::from_words(&Vec::from_iter(words.split(' ').map(str::as_bytes)));
+        let send_twice = async |client: Client| {
+            let at_node = client.call_node(client.nodes()[0], command.clone()).await;
+            [at_node, client.call(command).await]
+        };
+        let (results, _) =
+            against(Options::default(), &[HANG_UP, HANG_UP, "+OK"], send_twice).await;
+        assert!(
+            results
+                .iter()
+                .all(|it| matches!(it, Err(Error::Unknown(_)))),
+            "{results:?}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_wrapped_write_whose_answer_is_lost_is_sent_again_unchanged() {
     let (result, seen) = increment(true, &[HANG_UP, ":1"]).await;
     assert_eq!((result, &seen[0][0][..]), (Ok(1), &b"ONCE"[..]));

@@ -3,7 +3,7 @@
 use crate::blocking::Wait;
 use crate::families::auth::{UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX};
 use crate::families::channels::ANNOUNCING_MAX;
-use crate::families::client::Inquiry;
+use crate::families::client::{Fence, Inquiry};
 use crate::families::slowlog;
 use crate::families::transactions::{self, Transaction};
 use crate::hold::Situation;
@@ -46,10 +46,10 @@ pub struct Connection {
 pub struct Session {
     pub id: u64,
     pub origin: Origin,
-    pub name: Vec<u8>,
+    pub name: Box<[u8]>,
     /// The name and the version of the client's library.
     pub library: [Box<[u8]>; 2],
-    pub user: Vec<u8>,
+    pub user: Box<[u8]>,
     /// When it was answered, and what it ran.
     pub last_request: Option<(Time, Option<&'static Command>)>,
     /// None until it has authenticated. Until then it is an unauthenticated client.
@@ -58,6 +58,10 @@ pub struct Session {
     pub was_seen_as_unauthenticated: bool,
     /// The client would rather retry than have a request held.
     pub no_hold: bool,
+    /// It has sent `CLIENT ORDERED ON`.
+    pub is_ordered: bool,
+    /// What it last gave to `CLIENT FENCE`.
+    pub fence: Option<Box<Fence>>,
     pub transaction: Option<Transaction>,
     pub watched: Watched,
     pub subscribed: Subscribed,
@@ -255,6 +259,12 @@ impl Connection {
             self.output
                 .gate(tally.shown, tally.appended_bytes, context.clock.now);
         }
+        if tally.may_have_published && self.session.is_ordered {
+            let (pubsub, client) = (&mut context.shared.pubsub, self.session.origin.client);
+            if let Some(ticket) = pubsub.await_delivery(client, tally.shown, context.host.log()) {
+                self.output.await_delivery(ticket);
+            }
+        }
         // A command that is only queued is timed with its `EXEC`.
         if let Some(command) = tally.command.filter(|_| self.session.transaction.is_none()) {
             let since = self.input.waiting_since().or(self.session.began);
@@ -295,7 +305,9 @@ impl Connection {
 
     /// Whether the log's death would leave a request with an outcome that nobody knows.
     pub fn is_in_doubt(&self) -> bool {
-        self.output.first_gate().is_some() || self.session.flush_cursor.is_some()
+        self.output.first_gate().is_some()
+            || self.output.awaits_delivery()
+            || self.session.flush_cursor.is_some()
     }
 
     /// Ends the connection after the replies that are released. Silence is the only true answer to

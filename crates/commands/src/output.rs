@@ -27,6 +27,8 @@ pub struct Output {
     sent: usize,
     /// In the order of both their offsets and their numbers.
     gates: VecDeque<Gate>,
+    /// None while it is empty, since few connections ever need it.
+    undelivered: Option<Box<Undelivered>>,
     /// What the connection's requests have appended to the log, and is not saved yet.
     unsaved_bytes: usize,
     /// It has its share of a long backlog, and runs nothing until some of that is saved.
@@ -45,19 +47,40 @@ pub struct Gate {
     appended_bytes: usize,
 }
 
+/// Offsets with tickets, both rising. Nothing from an offset on may be sent until the messages that
+/// its ticket stands for are delivered.
+#[derive(Default)]
+struct Undelivered(VecDeque<(usize, u64)>);
+
 impl Output {
     /// Keeps back the reply just written, and so all later ones.
     pub fn gate(&mut self, seq: Seq, appended_bytes: usize, now: Time) {
         if self.gates.back().is_none_or(|last| last.seq < seq) {
             self.unsaved_bytes += appended_bytes;
-            let offset = self.offset + self.reply.bytes.len() - self.reply.written().len();
             self.gates.push_back(Gate {
-                offset,
+                offset: self.offset_of_reply(),
                 seq,
                 since: now,
                 appended_bytes,
             });
         }
+    }
+
+    /// Keeps back the reply just written until [`Self::release_delivered`] is given this ticket.
+    pub fn await_delivery(&mut self, ticket: u64) {
+        let offset = self.offset_of_reply();
+        (self.undelivered.get_or_insert_default().0).push_back((offset, ticket));
+    }
+
+    pub fn release_delivered(&mut self, ticket: u64) {
+        self.undelivered.take_if(|undelivered| {
+            while undelivered.0.pop_front_if(|it| it.1 <= ticket).is_some() {}
+            undelivered.0.is_empty()
+        });
+    }
+
+    pub fn awaits_delivery(&self) -> bool {
+        self.undelivered.is_some()
     }
 
     /// Takes away the room for further replies if this connection has its share of the backlog.
@@ -86,6 +109,7 @@ impl Output {
     pub fn discard_gated(&mut self) {
         self.reply.bytes.truncate(self.released_end());
         self.gates.clear();
+        self.undelivered = None;
         (self.unsaved_bytes, self.is_throttled) = (0, false);
         // All that is left may have been sent already, and an empty buffer must start at 0.
         self.advance(0);
@@ -123,7 +147,9 @@ impl Output {
     }
 
     pub fn has_room(&self) -> bool {
-        self.len() < UNSENT_BYTES_MAX && self.gates.len() < GATES_MAX && !self.is_throttled
+        self.len() < UNSENT_BYTES_MAX
+            && self.gates.len() + self.undelivered.as_ref().map_or(0, |it| it.0.len()) < GATES_MAX
+            && !self.is_throttled
     }
 
     pub fn footprint(&self) -> usize {
@@ -142,8 +168,14 @@ impl Output {
     }
 
     fn released_end(&self) -> usize {
-        let end = self.end.or(self.gates.front().map(|gate| gate.offset));
-        end.map_or(self.reply.bytes.len(), |end| end - self.offset)
+        let unsaved = self.gates.front().map(|gate| gate.offset);
+        let undelivered = self.undelivered.as_ref().and_then(|it| it.0.front());
+        let first = unsaved.into_iter().chain(undelivered.map(|it| it.0)).min();
+        (self.end.or(first)).map_or(self.reply.bytes.len(), |end| end - self.offset)
+    }
+
+    fn offset_of_reply(&self) -> usize {
+        self.offset + self.reply.bytes.len() - self.reply.written().len()
     }
 }
 

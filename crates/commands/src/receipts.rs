@@ -99,6 +99,7 @@ pub fn run_once<'a, 'log>(
         }
         Ok(place) if !Mutant::DuplicateRunsAgain.is_on() => {
             Mark::DuplicateAnswered.hit();
+            call.is_repeated = true;
             call.reply.encoded(receipts.replies[place].1);
             return Ok(());
         }

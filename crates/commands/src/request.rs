@@ -6,7 +6,7 @@ use crate::connection::Session;
 use crate::families::{auth, channels, transactions};
 use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
-use crate::pubsub::Publication;
+use crate::pubsub::{Publication, Stamp};
 use crate::reply::Reply;
 use crate::shared::Shared;
 use crate::table::{Command, Run};
@@ -49,6 +49,8 @@ pub struct Tally {
     pub began_fetch: bool,
     /// It is a command that blocks if it finds nothing.
     pub may_block: bool,
+    /// It has published, or it repeats a request that may have.
+    pub may_have_published: bool,
 }
 
 /// All that a command on keys is given.
@@ -71,6 +73,8 @@ pub struct Call<'a: 'log, 'log> {
     pub is_scripted: bool,
     /// These go out if the request takes effect, once that is saved.
     pub publications: Vec<Publication>,
+    /// It was answered from its receipt.
+    pub is_repeated: bool,
 }
 
 impl<'a> Request<'a> {
@@ -150,7 +154,7 @@ impl<'a> Request<'a> {
         // Writing adds work without checking the limit, so that is checked once more at the end.
         let result = body(&mut call).and_then(|result| call.keys.charge(0).map(|()| result));
         let result = result.and_then(|result| call.keys.check_gap().map(|()| result));
-        let first_sent_ms = call.first_sent_ms;
+        let (first_sent_ms, is_repeated) = (call.first_sent_ms, call.is_repeated);
         let (effects, publications) = (call.keys.into_effects(), call.publications);
         self.tally.work += effects.work;
         let result = match result {
@@ -185,6 +189,7 @@ impl<'a> Request<'a> {
             self.shared.stats.hits += u64::from(effects.hits);
             self.shared.stats.misses += u64::from(effects.misses);
         }
+        self.tally.may_have_published |= is_repeated || !publications.is_empty();
         publications.into_iter().for_each(|it| self.publish(it));
         Ok(result)
     }
@@ -210,12 +215,20 @@ impl<'a> Request<'a> {
             first_sent_ms: None,
             is_scripted: false,
             publications: Vec::new(),
+            is_repeated: false,
         }
     }
 
     /// A message waits as its publisher's reply does. Whoever gets it can then read what was
     /// written before it, in this request or an earlier one on the connection.
-    fn publish(&mut self, publication: Publication) {
+    fn publish(&mut self, mut publication: Publication) {
+        let myself = self.host.myself().filter(|_| !publication.is_sharded());
+        publication.stamp = myself.map(|myself| Stamp {
+            node: myself.id,
+            incarnation: myself.log,
+            // It is numbered when it goes out.
+            number: 0,
+        });
         // The reply must wait as long, or the client's next message could overtake this one.
         if !self.is_first_in_line {
             self.tally.shown = self.host.log().last_seq();

@@ -72,5 +72,22 @@ pub enum PubSubMessage {
         /// then those two.
         #[cbor(n(3), with = "blob")]
         messages: Bytes,
+        /// Each message's number among all that the publisher's incarnation has sent, which is the
+        /// same for every receiver.
+        #[cbor(n(4), default)]
+        numbers: Vec<u64>,
+        /// Set from [`SAFEGUARDS`](crate::FeatureLevel::SAFEGUARDS) on.
+        #[cbor(n(5), default)]
+        wants_confirmation: bool,
+    },
+    /// No later message can overtake the batch with this number at the node `by`, or any before it.
+    #[n(5)]
+    Delivered {
+        #[n(0)]
+        by: NodeId,
+        #[n(1)]
+        publisher: LogId,
+        #[n(2)]
+        number: u64,
     },
 }

@@ -79,6 +79,10 @@ impl Timing {
         resubscription = 60;
         /// How long a message waits to learn who wants it, before it is sent to every node.
         audience = 2;
+        /// How long a publisher waits for a node to confirm a message.
+        delivery = 12;
+        /// How long a node that has let that time pass is not waited for, unless it confirms one.
+        delivery_pause = 100;
     }
 
     // Taking over slots.

@@ -2,6 +2,9 @@
 //!
 //! Whatever the proxy keeps for a client is charged to it. When the sum passes the limit, the
 //! client that holds most is disconnected, so a slow or hostile client harms only itself.
+//!
+//! A disconnected client's requests stay until they end, which in an outage takes the whole timeout.
+//! While they keep the sum above the limit, the clients that hold more than a small share wait.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -11,7 +14,13 @@ use tokio::time::Instant;
 
 pub struct Clients {
     bytes_max: usize,
+    /// What a client may hold even while memory is short.
+    share_bytes: usize,
     bytes: Cell<usize>,
+    /// The part of `bytes` that killed clients hold, which no eviction can free.
+    lingering_bytes: Cell<usize>,
+    /// Memory has stopped being short.
+    relieved: Notify,
     evictions: Cell<u64>,
     last_id: Cell<u64>,
     by_id: RefCell<BTreeMap<u64, Weak<Client>>>,
@@ -46,10 +55,13 @@ pub struct Latch {
 }
 
 impl Clients {
-    pub fn new(bytes_max: usize) -> Rc<Clients> {
+    pub fn new(bytes_max: usize, clients_max: usize) -> Rc<Clients> {
         Rc::new(Clients {
             bytes_max,
+            share_bytes: bytes_max / 2 / clients_max.max(1),
             bytes: Cell::new(0),
+            lingering_bytes: Cell::new(0),
+            relieved: Notify::new(),
             evictions: Cell::new(0),
             last_id: Cell::new(0),
             by_id: RefCell::default(),
@@ -100,9 +112,21 @@ impl Clients {
         self.evictions.get()
     }
 
+    /// Whether a client that holds this much must wait before it reads or begins more.
+    #[inline]
+    pub fn must_wait(&self, held_bytes: usize) -> bool {
+        self.bytes() > self.bytes_max && held_bytes > self.share_bytes
+    }
+
+    /// Returns when the sum next falls below the limit.
+    pub async fn await_relief(&self) {
+        self.relieved.notified().await
+    }
+
     #[cold]
     fn evict_largest(&self) {
-        if let Some(largest) = self.all().into_iter().max_by_key(|client| client.bytes()) {
+        let living = self.all().into_iter().filter(|it| !it.killed.is_set());
+        if let Some(largest) = living.max_by_key(|client| client.bytes()) {
             tracing::warn!(
                 addr = largest.addr,
                 bytes = largest.bytes(),
@@ -125,22 +149,28 @@ impl Client {
         self.all.bytes_max / 8
     }
 
-    /// Its memory stops counting at once, or others would be evicted before it is freed.
+    /// No other client is evicted for its memory from now on, since that will be freed.
     pub fn kill(&self) {
-        self.adjust(self.bytes(), 0);
+        if !self.killed.is_set() {
+            self.all.lingering_bytes.update(|it| it + self.bytes());
+        }
         self.ending.set();
         self.killed.set();
     }
 
     #[inline]
     fn adjust(&self, before: usize, after: usize) {
+        let (all, change) = (&self.all, |bytes| bytes + after - before);
+        let was_short = all.bytes() > all.bytes_max;
+        self.bytes.update(change);
+        all.bytes.update(change);
         if self.killed.is_set() {
-            return;
+            all.lingering_bytes.update(change);
+        } else if after > before && all.bytes() - all.lingering_bytes.get() > all.bytes_max {
+            all.evict_largest();
         }
-        self.bytes.update(|bytes| bytes + after - before);
-        self.all.bytes.update(|bytes| bytes + after - before);
-        if after > before && self.all.bytes() > self.all.bytes_max {
-            self.all.evict_largest();
+        if was_short && all.bytes() <= all.bytes_max {
+            all.relieved.notify_waiters();
         }
     }
 }
@@ -205,7 +235,7 @@ mod tests {
 
     #[test]
     fn only_the_client_that_holds_most_is_evicted() {
-        let clients = Clients::new(100);
+        let clients = Clients::new(100, 10);
         let [large, small] = ["large", "small"].map(|addr| clients.add(addr.into()));
         let (much, mut little) = (Charge::new(&large, 90), Charge::new(&small, 10));
         little.add(5);

@@ -9,7 +9,8 @@ use scatterback_client::Login;
 use scatterback_client::routing::{Senders, Ticket};
 use scatterback_resp::slot::Slot;
 use scatterback_runtime::Live;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::hash::{BuildHasher, RandomState};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,8 +24,11 @@ pub struct Cluster {
     /// How long a request is tried.
     pub timeout: Duration,
     pub counters: Counters,
-    /// Its owner answers the requests that any node could.
-    pub home: Slot,
+    /// The node that last answered a question that any node could.
+    pub answerer: Cell<Option<Node>>,
+    /// Sets this process's links apart from all others' in `CLIENT FENCE`.
+    id: u128,
+    generation: Cell<i64>,
     access: Live<Access>,
     /// Those that a node has accepted, so there are as few as the cluster has users.
     logins: RefCell<Vec<Login>>,
@@ -43,6 +47,9 @@ pub struct Cluster {
 pub struct Caller {
     pub user: Option<UserId>,
     pub resp3: bool,
+    /// The request is deep in a pipeline. A node runs a link's requests in order, so it goes apart
+    /// from those of clients that send only a few at a time.
+    pub is_deep: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -52,12 +59,14 @@ pub struct UserId(u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
     Reads,
-    /// Those of clients that have lately fetched large values.
+    /// Those of clients that have lately fetched large values, or made slow reads.
     BulkReads,
     /// Their replies wait until the log is saved.
     Writes,
     /// Scans, counts and questions about a node.
     Other,
+    /// Commands with an effect that cannot go inside `ONCE`.
+    Fenced,
     /// Only for checking passwords, since it is logged in as whoever was checked last.
     Logins,
 }
@@ -75,7 +84,9 @@ impl Cluster {
         Ok(Cluster {
             timeout: config.timeout,
             counters: Counters::default(),
-            home: Slot::of(&fastrand::u64(..).to_le_bytes()),
+            answerer: Cell::new(None),
+            id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),
+            generation: Cell::new(0),
             access: config.access.clone(),
             logins: RefCell::default(),
             senders: Arc::new(Senders::new()?),
@@ -122,6 +133,14 @@ impl Cluster {
         self.roaming_senders.ticket(Slot::default())
     }
 
+    /// The name of a caller's series of fenced links, and a number above all that it has had.
+    pub fn next_in_series(&self, caller: Caller) -> (String, i64) {
+        self.generation.update(|it| it + 1);
+        let user = caller.user.map_or(0, |UserId(position)| position + 1);
+        let name = format!("{:x}-{user}-{}", self.id, u8::from(caller.resp3));
+        (name, self.generation.get())
+    }
+
     pub fn has_users(&self) -> bool {
         self.access.get().login.is_some()
     }
@@ -146,6 +165,8 @@ impl Cluster {
     }
 
     pub fn link(&self, node: Node, caller: Caller, lane: Lane) -> Rc<Link> {
+        let is_deep = caller.is_deep && matches!(lane, Lane::Reads | Lane::Writes);
+        let caller = Caller { is_deep, ..caller };
         let open = || match lane {
             Lane::Logins => Rc::new(self.open_own(node)),
             _ => Rc::new(Link::open(self.dial(node, caller))),
@@ -159,6 +180,10 @@ impl Cluster {
     }
 
     pub fn take_private(&self, node: Node, caller: Caller) -> PrivateLink {
+        let caller = Caller {
+            is_deep: false,
+            ..caller
+        };
         let mut spares = self.spares.borrow_mut();
         let spares = spares.entry((node, caller)).or_default();
         let spare = std::iter::from_fn(|| spares.pop()).find(|link| !link.is_closed());

@@ -98,6 +98,8 @@ impl Informants {
     /// A seed is asked only once, or all proxies with the same seeds would stay with those.
     async fn listen_to(&self, node: Node) -> Result<(), Error> {
         let link = self.cluster.open_own(node);
+        // The link's own limit may be shorter than the time for which a node holds the request.
+        link.allow_silence(ANSWER_TIMEOUT);
         let mut its_map = self.cluster.map();
         loop {
             if let Some(map) = next_map(&link, its_map.digest).await? {

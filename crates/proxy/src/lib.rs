@@ -12,13 +12,16 @@
 //! | `batch` | writes to one slot that go together |
 //! | `commands` | whatever cannot simply be passed on |
 //! | `request` | one request's attempts, by the Rust client's rules |
+//! | `fence`, `any_node` | requests that `ONCE` cannot guard, and those that need no particular node |
 //! | `cluster`, `link` | connections to nodes |
 //! | `map`, `informants` | who owns each slot, and how that is learned |
 
+mod any_node;
 mod batch;
 mod clients;
 mod cluster;
 mod commands;
+mod fence;
 mod informants;
 mod input;
 mod link;
@@ -100,7 +103,7 @@ impl Proxy {
         let cluster = Rc::new(Cluster::new(&config)?);
         Ok(Rc::new(Proxy {
             informants: Informants::new(cluster.clone(), config.seeds.clone()),
-            clients: Clients::new(config.buffer_bytes_max),
+            clients: Clients::new(config.buffer_bytes_max, config.clients_max),
             hub: Hub::new(cluster.clone()),
             scripts: Scripts::default(),
             sums: Sums::default(),

@@ -16,11 +16,14 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_local;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// A link that owes replies and says nothing for this long is closed, and its requests go on a new
 /// one. Failover does not wait for that: a link closes as soon as its node leaves the map.
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// A reply is slow if it comes this long after the one before it, with so many more still owed.
+const SLOW_REPLY: Duration = Duration::from_millis(2);
+const SLOW_REPLY_OWED_MIN: usize = 8;
 const READ_BYTES: usize = 16 << 10;
 /// What an empty buffer may keep for next time.
 pub const SPARE_BYTES: usize = 64 << 10;
@@ -59,6 +62,9 @@ struct Shared {
     is_lively: Cell<bool>,
     /// How much longer than usual the node may be silent.
     grace: Cell<Duration>,
+    has_joined: Cell<Option<bool>>,
+    /// The node took long over the reply that is being handed out, while many others waited.
+    is_reply_slow: Cell<bool>,
 }
 
 struct Owed {
@@ -69,11 +75,8 @@ struct Owed {
 impl Link {
     pub fn open(dial: Dial) -> Link {
         let link = Link(Rc::default());
-        // A node then refuses a request for a key that is not back yet, where it would otherwise
-        // hold it, and with it every other client's requests on this link.
-        drop(link.ask(&[Command::keyless("CLIENT").arg("NO-HOLD").arg("ON")]));
-        if dial.resp3 {
-            drop(link.ask(&[Command::keyless("HELLO").arg("3")]));
+        for greeting in dial.greetings() {
+            drop(link.ask(&[greeting]));
         }
         spawn_local(link.0.clone().run(dial));
         link
@@ -94,6 +97,16 @@ impl Link {
 
     pub fn was_connected(&self) -> bool {
         self.0.was_connected.get()
+    }
+
+    /// What the node has answered to `CLIENT FENCE`, once it has.
+    pub fn has_joined(&self) -> &Cell<Option<bool>> {
+        &self.0.has_joined
+    }
+
+    /// For a callback: whether the node took so long over its request that others had to wait.
+    pub fn is_reply_slow(&self) -> bool {
+        self.0.is_reply_slow.get()
     }
 
     /// For a blocking command, during which the node has a reason to be silent.
@@ -169,6 +182,19 @@ impl Drop for Link {
 }
 
 impl Dial {
+    fn greetings(&self) -> Vec<Command> {
+        let mut greetings = vec![
+            // A node then refuses a request for a key that is not back yet, where it would
+            // otherwise hold it, and with it every other client's requests on this link.
+            Command::keyless("CLIENT").arg("NO-HOLD").arg("ON"),
+            // Messages then keep their order, whichever nodes they are published through. An older
+            // node refuses this.
+            Command::keyless("CLIENT").arg("ORDERED").arg("ON"),
+        ];
+        greetings.extend(self.resp3.then(|| Command::keyless("HELLO").arg("3")));
+        greetings
+    }
+
     pub async fn connect(&self) -> io::Result<Box<dyn Stream>> {
         dial(
             self.node.addr,
@@ -231,9 +257,14 @@ impl Shared {
 
     async fn read(&self, mut reader: impl AsyncRead + Unpin, dial: &Dial) -> io::Result<()> {
         let (mut buffer, mut scanner) = (Vec::new(), Scanner::default());
+        let mut greetings = 0..dial.greetings().len();
         loop {
+            let is_queued = self.owed.borrow().len() > SLOW_REPLY_OWED_MIN;
+            let began = is_queued.then(Instant::now);
             read_more(&mut reader, &mut buffer).await?;
             self.is_lively.set(true);
+            let is_slow = began.is_some_and(|began| began.elapsed() >= SLOW_REPLY);
+            self.is_reply_slow.set(is_slow);
             let mut rest = &buffer[..];
             while !rest.is_empty() {
                 let count = self.owed.borrow().front().map(|owed| owed.replies);
@@ -243,12 +274,15 @@ impl Shared {
                 };
                 let replies;
                 (replies, rest) = rest.split_at(length);
-                if !dial.take_unasked.as_ref().is_some_and(|take| take(replies)) {
+                if greetings.next().is_some()
+                    || !dial.take_unasked.as_ref().is_some_and(|take| take(replies))
+                {
                     let owed = self.owed.borrow_mut().pop_front();
                     (owed
                         .ok_or_else(|| io::Error::other("it spoke unasked"))?
                         .then)(Ok(replies));
                 }
+                self.is_reply_slow.set(false);
                 if self.closed.is_set() {
                     return Err(io::Error::other("we have closed the connection"));
                 }

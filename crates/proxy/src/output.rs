@@ -18,6 +18,10 @@ const WINDOW_BYTES: usize = 2 << 20;
 const FIRST_REPLY_BYTES: usize = 32 << 10;
 /// A client with larger replies is kept apart from the others.
 const BULK_REPLY_BYTES: usize = 64 << 10;
+/// So is one with so many slow replies among its last 32. Its pipeline is kept shallow.
+const SLOW_REPLIES_MIN: u32 = 4;
+/// The most requests of one client that those of a client without a pipeline may have to wait for.
+const SHALLOW_MAX: usize = 16;
 
 pub struct Output {
     client: Rc<Client>,
@@ -49,6 +53,8 @@ struct State {
     request_bytes: usize,
     /// The largest of the latest replies.
     reply_bytes: usize,
+    /// A bit for each of the latest reads, which is set if it held up others on its link.
+    slow_replies: u32,
     /// Whole replies only, so that a published message can follow at any time.
     unsent: Vec<u8>,
     sending_bytes: usize,
@@ -70,6 +76,7 @@ impl Output {
                 first: 0,
                 request_bytes: 0,
                 reply_bytes: FIRST_REPLY_BYTES,
+                slow_replies: 0,
                 unsent: Vec::new(),
                 sending_bytes: 0,
                 charge: Charge::new(client, 0),
@@ -78,6 +85,10 @@ impl Output {
             progress: Notify::new(),
             is_progress_awaited: Cell::new(false),
         }
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
     }
 
     /// Keeps the next place for the reply to a request of this size.
@@ -154,20 +165,38 @@ impl Output {
             state.pending.len(),
             state.unsent.len() + state.sending_bytes,
         );
-        count < WINDOW_MAX
+        count
+            < if state.is_slow() {
+                SHALLOW_MAX
+            } else {
+                WINDOW_MAX
+            }
             && state.request_bytes + count * state.reply_bytes < WINDOW_BYTES
             && unread_bytes < self.client.unread_bytes_max()
     }
 
-    pub fn is_bulky(&self) -> bool {
-        self.state.borrow().reply_bytes > BULK_REPLY_BYTES
+    /// Whether the next request comes after many that are unanswered.
+    pub fn is_deep(&self) -> bool {
+        self.state.borrow().pending.len() >= SHALLOW_MAX
     }
 
-    /// Whether its replies have turned out so large that far too many requests are under way.
+    pub fn note_read(&self, was_slow: bool) {
+        let state = &mut *self.state.borrow_mut();
+        state.slow_replies = state.slow_replies << 1 | u32::from(was_slow);
+    }
+
+    /// Whether its reads are so large or so slow that they would delay other clients'.
+    pub fn is_bulky(&self) -> bool {
+        let state = self.state.borrow();
+        state.reply_bytes > BULK_REPLY_BYTES || state.is_slow()
+    }
+
+    /// Whether its replies have turned out so large or slow that far too many requests are under way.
     pub fn is_overdrawn(&self) -> bool {
         let state = self.state.borrow();
-        self.is_bulky()
-            && state.pending.len().saturating_sub(1) * state.reply_bytes > 4 * WINDOW_BYTES
+        let others = state.pending.len().saturating_sub(1);
+        state.reply_bytes > BULK_REPLY_BYTES && others * state.reply_bytes > 4 * WINDOW_BYTES
+            || state.is_slow() && others > SHALLOW_MAX
     }
 
     pub fn is_all_answered(&self) -> bool {
@@ -216,6 +245,7 @@ impl Output {
     pub fn discard(&self) {
         let state = &mut *self.state.borrow_mut();
         state.unsent = Vec::new();
+        state.charge.set(state.request_bytes);
         for pending in &mut state.pending {
             if let Pending::Reply(reply) = pending {
                 *reply = Vec::new();
@@ -234,5 +264,11 @@ impl Output {
         if self.is_progress_awaited.take() {
             self.progress.notify_one();
         }
+    }
+}
+
+impl State {
+    fn is_slow(&self) -> bool {
+        self.slow_replies.count_ones() >= SLOW_REPLIES_MIN
     }
 }

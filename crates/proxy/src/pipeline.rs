@@ -229,8 +229,9 @@ impl Pipeline {
         match outcome {
             Ok(reply) if reads.to_repeat.is_empty() && refusal(reply).is_none() => {
                 self.output.fill(read.place, reply);
+                self.output.note_read(reads.link.is_reply_slow());
                 // Other clients' reads are behind the rest of this one's. It is quicker to make them
-                // all again, this client's on a link for large replies.
+                // all again, this client's on a link for large and slow replies.
                 if reads.lane == Lane::Reads && self.output.is_overdrawn() {
                     reads.link.close();
                 }

@@ -44,10 +44,8 @@ pub enum Kind {
     Write,
     /// A write that names no key, such as a script, and may turn out to be on any slot.
     WriteAnywhere,
-    /// It is about a node rather than a key, and repeating it does no harm.
+    /// It is about a node rather than a key, and does no harm however often or late it runs.
     Question,
-    /// It has an effect but cannot go inside `ONCE`, so it is never repeated once it is in doubt.
-    Unrepeatable,
 }
 
 #[derive(Clone, Copy)]
@@ -137,7 +135,7 @@ impl Kind {
         attempts.retries.ticket = match self {
             Kind::Write => Some(cluster.ticket(slot)),
             Kind::WriteAnywhere => Some(cluster.ticket_for_any_slot()),
-            Kind::Read | Kind::BulkRead | Kind::Question | Kind::Unrepeatable => None,
+            Kind::Read | Kind::BulkRead | Kind::Question => None,
         };
         attempts
     }
@@ -147,7 +145,7 @@ impl Kind {
             Kind::Read => Lane::Reads,
             Kind::BulkRead => Lane::BulkReads,
             Kind::Write | Kind::WriteAnywhere => Lane::Writes,
-            Kind::Question | Kind::Unrepeatable => Lane::Other,
+            Kind::Question => Lane::Other,
         }
     }
 

@@ -2,14 +2,14 @@
 //!
 //! A command on keys goes into the [`Pipeline`], and the next is read at once. A command that waits
 //! alone, such as `SCAN`, `WATCH` or `BLPOP`, begins when all earlier ones are answered, and later
-//! ones begin after it.
+//! ones begin after it. A script or a transaction that may publish also waits for the earlier ones, so
+//! that its messages overtake none.
 
-use crate::Proxy;
 use crate::clients::{Charge, Client};
 use crate::commands::blocking::Blocking;
 use crate::commands::connection::{Identity, NOT_AUTHENTICATED};
 use crate::commands::plan::{self, CROSS_SLOT, Plan, Slots};
-use crate::commands::pubsub::{Family, Subscriptions};
+use crate::commands::pubsub::{Family, Subscriptions, may_publish};
 use crate::commands::rename::Rename;
 use crate::commands::watch::Watch;
 use crate::commands::{info, queues, whole};
@@ -18,6 +18,7 @@ use crate::output::{Output, Wanted};
 use crate::pipeline::Pipeline;
 use crate::replies::{self, OK, mistake};
 use crate::request::{Kind, Origin, Request};
+use crate::{Proxy, any_node};
 use scatterback_client::routing::Stream;
 use scatterback_client::{Command, Error};
 use scatterback_commands::{Command as Entry, Role};
@@ -108,6 +109,14 @@ impl Session {
                 }
                 let parsed = parser.parse(&mut buffer[start..]);
                 start += parser.take_discarded();
+                let request_bytes = match parsed {
+                    Ok(Parsed::Incomplete) => buffer.len() - start,
+                    _ => parser.extent(),
+                };
+                let held = |client: &Client| client.bytes() - charge.bytes() + request_bytes;
+                if self.proxy.clients.must_wait(held(&self.client)) {
+                    Box::pin(self.await_memory(held)).await;
+                }
                 let is_whole = !matches!(parsed, Ok(Parsed::Incomplete));
                 if self.identity.role.is_none() && !self.admit_unauthenticated(&parser, is_whole) {
                     return self.answer(Err(mistake(
@@ -151,6 +160,18 @@ impl Session {
         }
     }
 
+    /// Waits until memory is no longer short, or this client holds little of it.
+    async fn await_memory(&self, held: impl Fn(&Client) -> usize) {
+        let must_wait = || self.proxy.clients.must_wait(held(&self.client));
+        while must_wait() && !self.client.ending.is_set() {
+            tokio::select! {
+                () = self.proxy.clients.await_relief() => {}
+                () = self.pipeline.output.until(|_| !must_wait()) => {}
+                () = self.client.ending.wait() => {}
+            }
+        }
+    }
+
     async fn read(&mut self, buffer: &mut Vec<u8>) -> bool {
         let read = self.input.read(buffer, &self.client);
         match self.identity.role {
@@ -181,7 +202,8 @@ impl Session {
     async fn dispatch(&mut self, args: Args<'_>, arrived: &mut Instant) -> Dispatched {
         self.proxy.cluster.counters.commands.add(1);
         let entry = self.admit(args).map_err(|error| self.spoil(error))?;
-        let (name, caller) = (Keyword::new(args[0]), self.identity.caller);
+        let (name, mut caller) = (Keyword::new(args[0]), self.identity.caller);
+        caller.is_deep = self.pipeline.output.is_deep();
         let (name, origin) = (
             name.as_str(),
             Origin {
@@ -284,7 +306,7 @@ impl Session {
                 self.pipeline.output.want(wanted);
                 OK.to_vec()
             }
-            ("client", _) => self.identity.client(&self.proxy, args)?,
+            ("client", _) => self.identity.client(&self.proxy, origin, args).await?,
             ("cluster", _) => {
                 return Err(mistake("ERR This instance has cluster support disabled"));
             }
@@ -314,6 +336,9 @@ impl Session {
                     return blocking
                         .run(&cluster, origin, self.input.await_end(&self.client))
                         .await;
+                }
+                if may_publish(args) {
+                    self.await_turn().await;
                 }
                 let command = Command::from_words(args);
                 let (bytes, kind) = (command.bytes(), Kind::of(self.writes(entry)));
@@ -383,10 +408,12 @@ impl Session {
             _ => Family::Channel,
         };
         let ask = async |kind| {
-            Request::new(cluster.home, kind, &Command::from_words(args))
+            let slot = any_node::slot(cluster, origin).await?;
+            Request::new(slot, kind, &Command::from_words(args))
                 .run(cluster, origin)
                 .await
         };
+        let question = || any_node::question(cluster, origin, Command::from_words(args));
         let reply = match name {
             "auth" => self.identity.auth(cluster, origin, args).await,
             "hello" => {
@@ -418,9 +445,10 @@ impl Session {
             "config" if subcommand.as_str() == "set" => {
                 whole::tell_all(cluster, origin, args).await
             }
-            "command" | "config" | "slowlog" => ask(Kind::Question).await,
+            "command" | "config" | "slowlog" => question().await,
             _ if entry.fits_transaction() && self.writes(entry) => ask(Kind::WriteAnywhere).await,
-            _ if entry.fits_transaction() => ask(Kind::Question).await,
+            _ if entry.fits_transaction() && name.starts_with("eval") => ask(Kind::Question).await,
+            _ if entry.fits_transaction() => question().await,
             // It might change the state of a link that other clients share.
             _ => Err(not_available(name)),
         };
@@ -553,6 +581,9 @@ impl Session {
 
     async fn run_plan(&mut self, plan: Plan, watch: Option<Watch>, origin: Origin) -> Dispatched {
         let (slots, bytes) = (plan.slots(), plan.bytes());
+        if plan.may_publish() {
+            self.await_turn().await;
+        }
         let run = plan.run(
             self.proxy.cluster.clone(),
             self.client.clone(),

@@ -337,6 +337,7 @@ impl Node {
             let command = words.join(" ");
             replies += &match (&*command, &mut queued) {
                 _ if command.starts_with("CLUSTER NEXTMAP") => self.next_map(&words[2]),
+                _ if command == "PING" => "+PONG".into(),
                 _ if command.starts_with("CLIENT") && command != "CLIENT ROLE" => "+OK".into(),
                 ("AUTH proxy secret" | "UNWATCH", _) => "+OK".into(),
                 ("MULTI", _) => {

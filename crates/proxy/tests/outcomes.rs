@@ -380,6 +380,8 @@ fn play_node(
                 "$-1".into()
             }
             ("CLIENT NO-HOLD ON" | "HELLO 3" | "UNWATCH", _) => "+OK".into(),
+            ("CLIENT ORDERED ON", _) => "+OK".into(),
+            (fence, _) if fence.starts_with("CLIENT FENCE ") => "+OK".into(),
             ("MULTI", _) => {
                 queued = Some(String::new());
                 "+OK".into()

@@ -12,11 +12,12 @@ use crate::host::{Access, Conditions, Host};
 use crate::latency::Latencies;
 use crate::next_map::MapWaiters;
 use crate::output::Output;
-use crate::pubsub::{Peers, Scope};
+use crate::pubsub::{Peers, Scope, Subscribed};
 use crate::shared::{Config, Shared};
 use crate::sweeper::Sweeper;
 use crate::timer::Timer;
 use crate::users::User;
+use crate::view::LOOKUP_WORK;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use connections::{Connections, Visible};
@@ -25,6 +26,7 @@ use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_protocol::{Addr, Clock, Slot, Time};
 use scheduler::Scheduler;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// Work is counted in bytes copied (see `view`, and `timer`). These allow about 70
@@ -49,6 +51,8 @@ pub struct Clients {
     now: Time,
     /// The version of the map that sharded subscriptions were last checked against.
     shards_checked: Option<u64>,
+    /// The slots that have left, and still have sharded subscriptions to be ended.
+    moved_shards: BTreeSet<Slot>,
     shared: Shared,
     sweeper: Sweeper,
     /// Holds one request's arguments and writes, so that running it allocates nothing.
@@ -84,6 +88,7 @@ impl Clients {
             },
             now: Time(0),
             shards_checked: None,
+            moved_shards: BTreeSet::new(),
             shared: Shared {
                 timer: Timer::new(config.time_limit),
                 config,
@@ -147,6 +152,7 @@ impl Clients {
             && !self.shared.waiters.has_offers()
             && !self.shared.pubsub.has_deliveries()
             && !ended::are_left(&self.shared)
+            && self.moved_shards.is_empty()
         {
             wake.min(self.connections.overdue_at())
         } else {
@@ -157,13 +163,14 @@ impl Clients {
     /// Takes in what another node says about subscribers and messages.
     pub fn hear(&mut self, from: Addr, message: PubSubMessage, peers: &mut Peers) {
         self.shared.pubsub.handle(from, message, peers);
+        self.close_missed();
         self.wake_subscribing();
     }
 
     /// Tells other nodes of this one's subscribers and messages. Returns when to be called again.
     pub fn tell(&mut self, peers: &mut Peers) -> Time {
         let wake = self.shared.pubsub.poll(peers);
-        if self.wake_subscribing() {
+        if self.release_delivered() | self.wake_subscribing() {
             peers.now
         } else {
             wake
@@ -201,7 +208,7 @@ impl Clients {
             if connection.is_in_doubt() {
                 Mark::ReplyAbandoned.hit();
             }
-            connection.is_in_doubt()
+            connection.is_in_doubt() || connection.session.fence.is_some()
         });
         self.sweeper = Sweeper::default();
         self.shared.pubsub.abandon_log();
@@ -216,6 +223,16 @@ impl Clients {
             self.update(client, |connection| connection.output.release_saved(log));
         }
         self.shared.pubsub.release_saved(log);
+    }
+
+    /// Releases the replies whose messages have been delivered. Returns whether there were any.
+    fn release_delivered(&mut self) -> bool {
+        let mut has_released = false;
+        while let Some((client, ticket)) = self.shared.pubsub.next_delivered() {
+            self.update(client, |it| it.output.release_delivered(ticket));
+            has_released = true;
+        }
+        has_released
     }
 
     /// Runs again the subscriptions that wait, if they may be confirmed now. Returns whether there
@@ -237,14 +254,27 @@ impl Clients {
     fn deliver_messages(&mut self) {
         let mut work_left = SERVE_WORK;
         while let Some(delivery) = self.shared.pubsub.next_delivery(&mut work_left) {
+            self.close_missed();
             self.update(delivery.client, |connection| {
                 if connection.output.is_flooded() {
                     connection.abort();
                 } else if !connection.session.quitting {
-                    connection.output.reply.begin();
-                    delivery.write(&connection.session.subscribed, &mut connection.output.reply);
+                    let (session, reply) = (&connection.session, &mut connection.output.reply);
+                    reply.begin();
+                    delivery.write(&session.subscribed, session.is_ordered, reply);
                 }
             });
+        }
+        self.close_missed();
+    }
+
+    /// A closed connection is how a subscriber learns that it has missed a message.
+    fn close_missed(&mut self) {
+        while let Some((client, scope, name)) = self.shared.pubsub.next_missed() {
+            let connection = self.connections.get(client);
+            if connection.is_some_and(|it| it.session.subscribed.contains(scope, &name)) {
+                self.abort(client);
+            }
         }
     }
 
@@ -254,34 +284,30 @@ impl Clients {
     fn end_moved_shards(&mut self, host: &dyn Host) {
         let subscriptions = self.shared.pubsub.subscriptions();
         let version = host.map().map(|map| map.version);
-        if subscriptions.names(Scope::Shard).len() == 0
-            || version.is_some() && version == self.shards_checked
+        if version.is_none() || version != self.shards_checked {
+            self.shards_checked = version;
+            let has_left = |slot: &Slot| matches!(host.access(*slot), Access::Moved(_));
+            self.moved_shards
+                .extend(subscriptions.slots().filter(has_left));
+        }
+        let mut work = 0;
+        while work < SERVE_WORK
+            && let Some(&slot) = self.moved_shards.first()
         {
-            return;
-        }
-        self.shards_checked = version;
-        let has_left =
-            |name: &&bytes::Bytes| matches!(host.access(Slot::of(name)), Access::Moved(_));
-        let mut ended = Vec::new();
-        for name in subscriptions.names(Scope::Shard).filter(has_left) {
-            ended.extend(
-                subscriptions
-                    .subscribers(Scope::Shard, name)
-                    .map(|it| (it, name.clone())),
-            );
-        }
-        for (client, name) in ended {
-            let Some(connection) = self.connections.get_mut(client) else {
+            let Some((client, name)) = self.shared.pubsub.subscriptions().first_in(slot) else {
+                self.moved_shards.pop_first();
                 continue;
             };
-            let subscribed = &mut connection.session.subscribed;
-            // It was a closed connection's, which had the same id.
-            if !subscribed.contains(Scope::Shard, &name) {
+            work += LOOKUP_WORK + 16 * name.len();
+            let connection = self.connections.get_mut(client);
+            let subscribed = connection.map(|it| &mut it.session.subscribed);
+            let pubsub = &mut self.shared.pubsub;
+            let Some(subscribed) = subscribed.filter(|it| it.contains(Scope::Shard, &name)) else {
+                // It was a closed connection's, which may have had the same id.
+                pubsub.unsubscribe(&mut Subscribed::default(), client, Scope::Shard, &name);
                 continue;
-            }
-            self.shared
-                .pubsub
-                .unsubscribe(subscribed, client, Scope::Shard, &name);
+            };
+            pubsub.unsubscribe(subscribed, client, Scope::Shard, &name);
             self.update(client, |connection| {
                 let (session, reply) = (&connection.session, &mut connection.output.reply);
                 reply.begin();
@@ -290,8 +316,8 @@ impl Clients {
         }
     }
 
-    /// Answers `CLIENT LIST`, `INFO`, `KILL` or `UNBLOCK`, and returns the work done.
-    fn answer_inquiry(&mut self, asker: ClientId, inquiry: &Inquiry, host: &dyn Host) -> usize {
+    /// Answers `CLIENT LIST`, `INFO`, `KILL`, `FENCE` or `UNBLOCK`, and returns the work done.
+    fn answer_inquiry(&mut self, asker: ClientId, inquiry: &Inquiry, host: &mut dyn Host) -> usize {
         let connections = self.connections.iter();
         let connections =
             connections.filter(|it| !it.is_finished() && inquiry.selects(&it.session, self.now));
@@ -310,8 +336,15 @@ impl Clients {
                 );
             }
         }
+        // What the fenced connections have published must not be overtaken either.
+        let pubsub = &mut self.shared.pubsub;
+        let ticket = (inquiry.action == Action::Fence)
+            .then(|| pubsub.await_delivery(asker, pubsub.last_awaited(), host.log()));
         self.update(asker, |it| {
-            inquiry.answer(selected.len(), &lines, &mut it.output.reply)
+            inquiry.answer(selected.len(), &lines, &mut it.output.reply);
+            if let Some(ticket) = ticket.flatten() {
+                it.output.await_delivery(ticket);
+            }
         });
         for &client in selected.iter().filter(|_| inquiry.action != Action::List) {
             match inquiry.action {
@@ -339,7 +372,7 @@ impl Clients {
         self.abort_each(|Connection { session, .. }| {
             changed
                 .iter()
-                .any(|user| user.name.as_bytes() == session.user)
+                .any(|user| user.name.as_bytes() == &*session.user)
         });
     }
 

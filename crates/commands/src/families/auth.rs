@@ -33,7 +33,7 @@ pub fn log_in(request: &mut Request, name: &[u8], password: &[u8]) -> Outcome {
     }
     let role = users::role_of(users, name, password);
     request.session.role = Some(role.ok_or(error("WRONGPASS invalid username-password pair"))?);
-    request.session.user = name.to_vec();
+    request.session.user = name.into();
     Ok(())
 }
 

@@ -9,7 +9,7 @@ use crate::reply::Reply;
 use crate::request::Request;
 use crate::table::Command;
 use crate::users::Role;
-use scatterback_protocol::{Addr, Time};
+use scatterback_protocol::{Addr, LogId, Time};
 use std::collections::BTreeSet;
 
 /// One `CLIENT LIST` shows, and one `CLIENT KILL` closes, at most so many connections.
@@ -27,6 +27,14 @@ pub struct Inquiry {
     kind: Option<Kind>,
     age_s_min: u64,
     skipped_id: Option<u64>,
+    fenced_by: Option<Fence>,
+}
+
+/// A connection's place in a series, of which only the latest may have an effect.
+#[derive(Clone)]
+pub struct Fence {
+    name: Vec<u8>,
+    generation: i64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -36,6 +44,8 @@ pub enum Action {
     Kill,
     /// The old form of `CLIENT KILL`, which answers `OK` in place of a number.
     KillOne,
+    /// Closes the connections that came earlier in the asker's series.
+    Fence,
     /// Ends a blocked command as if its time were up, or with an error.
     Unblock {
         with_error: bool,
@@ -57,7 +67,7 @@ pub fn client(request: &mut Request) -> Outcome {
         ("role", []) => reply.optional(session.role.map(|role| role.name().as_bytes())),
         ("getname", []) => reply.optional(Some(&session.name[..]).filter(|name| !name.is_empty())),
         ("setname", [name]) => {
-            session.name = checked_name(name)?;
+            session.name = checked_name(name)?.into();
             reply.ok();
         }
         ("setinfo", [attribute, value]) => {
@@ -67,6 +77,25 @@ pub fn client(request: &mut Request) -> Outcome {
         ("no-hold", [switch]) => {
             session.no_hold = is_on(switch)?;
             reply.ok();
+        }
+        ("ordered", [switch]) => {
+            session.is_ordered = is_on(switch)?;
+            reply.ok();
+        }
+        ("fence", [name, generation, log]) => {
+            let (name, generation) = (checked_name(name)?, integer(generation)?);
+            // The caller takes the end of this incarnation for the end of this connection.
+            if request.host.myself().map(|it| it.log) != Some(LogId(integer(log)? as u64)) {
+                return Err(refused("TRYAGAIN this node does not have that log"));
+            }
+            let fence = Fence { name, generation };
+            session.fence = Some(Box::new(fence.clone()));
+            session.inquiry = Some(Box::new(Inquiry {
+                action: Action::Fence,
+                user: Some(user(session).to_vec()),
+                fenced_by: Some(fence),
+                ..Inquiry::default()
+            }));
         }
         // No key is ever evicted.
         ("no-evict" | "no-touch", [switch]) => is_on(switch).map(|_| reply.ok())?,
@@ -196,11 +225,18 @@ impl Inquiry {
                 .addr
                 .as_ref()
                 .is_none_or(|it| it == address(session.origin.addr).as_bytes())
-            && self.name.as_ref().is_none_or(|name| *name == session.name)
+            && self
+                .name
+                .as_ref()
+                .is_none_or(|name| **name == *session.name)
             && self.user.as_ref().is_none_or(|it| it == user(session))
             && self.kind.is_none_or(|wanted| wanted == kind)
             && (now - session.origin.opened_at).as_secs() >= self.age_s_min
             && self.skipped_id != Some(session.id)
+            && self.fenced_by.as_ref().is_none_or(|later| {
+                let fence = session.fence.as_ref();
+                fence.is_some_and(|it| it.name == later.name && it.generation < later.generation)
+            })
             && (session.wait.is_some() || !matches!(self.action, Action::Unblock { .. }))
     }
 
@@ -209,6 +245,7 @@ impl Inquiry {
         match self.action {
             Action::List => reply.text(lines),
             Action::Kill | Action::Unblock { .. } => reply.integer(selected),
+            Action::Fence => reply.ok(),
             Action::KillOne if selected > 0 => reply.ok(),
             Action::KillOne => reply.error("ERR No such client"),
         }

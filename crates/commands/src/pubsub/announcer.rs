@@ -14,6 +14,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Each pattern is kept by every node, and matched against every message.
 const PATTERNS_MAX: usize = 4096;
+/// What matching a message costs grows with the patterns' length, and delays all later messages.
+const PATTERN_BYTES_MAX: usize = 512 << 10;
 /// One turn announces so many topics, where a pattern counts once for each node.
 const ROUND_SIZE_MAX: usize = 1024;
 /// An announcement is given up after so many tries. By then a renewal has taken its place.
@@ -23,6 +25,7 @@ const TRIES_MAX: u32 = 32;
 pub struct Announcer {
     topics: BTreeMap<Topic, State>,
     patterns: usize,
+    pattern_bytes: usize,
     /// The topics that are to be announced next, each with `is_due` set.
     due: VecDeque<Topic>,
     /// Has every topic once.
@@ -63,13 +66,19 @@ struct Announcement {
 impl Announcer {
     /// Returns whether the announcement has been confirmed, or None if there are too many.
     pub fn announce(&mut self, topic: Topic) -> Option<bool> {
-        let is_pattern = matches!(topic, Topic::Pattern(_));
-        let is_full = self.topics.len() >= NAMES_MAX || is_pattern && self.patterns >= PATTERNS_MAX;
+        let (is_pattern, bytes) = match &topic {
+            Topic::Pattern(pattern) => (true, pattern.len()),
+            Topic::Channel(_) => (false, 0),
+        };
+        let is_full = self.topics.len() >= NAMES_MAX
+            || is_pattern && self.patterns >= PATTERNS_MAX
+            || self.pattern_bytes + bytes > PATTERN_BYTES_MAX;
         let state = match self.topics.entry(topic) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(_) if is_full => return None,
             Entry::Vacant(new) => {
                 self.patterns += usize::from(is_pattern);
+                self.pattern_bytes += bytes;
                 self.fresh.push(new.key().clone());
                 new.insert(State::default())
             }
@@ -168,7 +177,10 @@ impl Announcer {
                 self.renewals
                     .push_back((now + peers.timing.subscription_renewal(), topic));
             } else {
-                self.patterns -= usize::from(matches!(topic, Topic::Pattern(_)));
+                if let Topic::Pattern(pattern) = &topic {
+                    self.patterns -= 1;
+                    self.pattern_bytes -= pattern.len();
+                }
                 self.topics.remove(&topic);
             }
         }

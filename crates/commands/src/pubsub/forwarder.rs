@@ -8,7 +8,7 @@ use bytes::Bytes;
 use scatterback_probes::Mark;
 use scatterback_protocol::map::Member;
 use scatterback_protocol::pubsub::PubSubMessage;
-use scatterback_protocol::{Addr, NodeId, Time};
+use scatterback_protocol::{Addr, FeatureLevel, LogId, NodeId, Time};
 use std::collections::{BTreeMap, VecDeque};
 
 /// About a millisecond.
@@ -26,6 +26,31 @@ pub struct Forwarder {
     forwarded: u64,
     batches_sent: u64,
     queued_bytes: usize,
+    /// The batches that are waited for, in the order in which they were sent.
+    unconfirmed: VecDeque<Sent>,
+    receivers: BTreeMap<NodeId, Receiver>,
+}
+
+struct Sent {
+    to: (NodeId, LogId),
+    batch: u64,
+    /// No message in this batch or a later one has a lower number.
+    first: u64,
+    until: Time,
+}
+
+#[derive(Default)]
+struct Receiver {
+    /// The last batch that it has confirmed.
+    confirmed: u64,
+    /// It has left a batch unconfirmed, and is not waited for until then.
+    excused_until: Time,
+}
+
+#[derive(Default)]
+struct Batch {
+    frames: Vec<u8>,
+    numbers: Vec<u64>,
 }
 
 enum Audience {
@@ -39,6 +64,26 @@ impl Forwarder {
     pub fn push(&mut self, publication: Publication) {
         self.queued_bytes += publication.footprint();
         self.fresh.push_back(publication);
+    }
+
+    /// The number that the next message will have.
+    pub fn next_number(&self) -> u64 {
+        self.forwarded + (self.asked.len() + self.fresh.len()) as u64
+    }
+
+    /// All messages with lower numbers have reached the nodes that want them, apart from nodes
+    /// that are dead or silent.
+    pub fn delivered_below(&self) -> u64 {
+        self.unconfirmed
+            .front()
+            .map_or(self.forwarded, |it| it.first)
+    }
+
+    pub fn confirm(&mut self, by: NodeId, batch: u64) {
+        if let Some(receiver) = self.receivers.get_mut(&by) {
+            receiver.confirmed = receiver.confirmed.max(batch);
+            receiver.excused_until = Time(0);
+        }
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -56,16 +101,36 @@ impl Forwarder {
 
     pub fn poll(&mut self, peers: &mut Peers, directory: &Directory) -> Time {
         if self.queued_bytes == 0 {
-            return Time::NEVER;
+            return self.settle(peers);
         }
         self.ask(peers, directory);
         self.forward(peers, directory);
-        match self.asked.front() {
+        let wake = match self.asked.front() {
             _ if !self.fresh.is_empty() => peers.now,
             Some((_, Audience::Awaited(until))) => peers.now.max(*until),
             Some(_) => peers.now,
             None => Time::NEVER,
+        };
+        wake.min(self.settle(peers))
+    }
+
+    /// Drops the batches that need no more waiting for, and returns when the next one is overdue.
+    fn settle(&mut self, peers: &Peers) -> Time {
+        while let Some(sent) = self.unconfirmed.front() {
+            let (node, incarnation) = sent.to;
+            let receiver = self.receivers.entry(node).or_default();
+            if receiver.confirmed < sent.batch
+                && receiver.excused_until <= peers.now
+                && !peers.knows_dead(node, incarnation)
+            {
+                if peers.now < sent.until {
+                    return sent.until;
+                }
+                receiver.excused_until = peers.now + peers.timing.delivery_pause();
+            }
+            self.unconfirmed.pop_front();
         }
+        Time::NEVER
     }
 
     fn ask(&mut self, peers: &mut Peers, own_directory: &Directory) {
@@ -101,46 +166,68 @@ impl Forwarder {
     }
 
     fn forward(&mut self, peers: &mut Peers, directory: &Directory) {
-        let (now, mut work) = (peers.now, 0);
-        let mut batches = BTreeMap::<Addr, Vec<u8>>::new();
+        let (now, first, mut work) = (peers.now, self.forwarded, 0);
+        let mut batches = BTreeMap::<NodeId, (&Member, Batch)>::new();
         while work < TURN_WORK
             && let Some((publication, audience)) = self
                 .asked
                 .pop_front_if(|(_, it)| !matches!(it, Audience::Awaited(until) if *until > now))
         {
+            let number = self.forwarded;
             self.forwarded += 1;
             self.queued_bytes -= publication.footprint();
             let by_pattern = directory.pattern_audience(publication.channel(), now, &mut work);
             let frame = publication.frame();
             for receiver in receivers(audience, by_pattern, peers) {
-                let to = receiver.profile.peer_addr;
                 if frame.len() <= BATCHED_BYTES_MAX {
-                    batches.entry(to).or_default().extend_from_slice(frame);
+                    let entry = batches.entry(receiver.id);
+                    let (_, batch) = entry.or_insert((receiver, Batch::default()));
+                    batch.frames.extend_from_slice(frame);
+                    batch.numbers.push(number);
                 } else {
-                    let earlier = batches.remove(&to).map(Bytes::from);
-                    earlier
-                        .into_iter()
-                        .chain([frame.clone()])
-                        .for_each(|it| self.send(to, it, peers));
+                    if let Some((_, it)) = batches.remove(&receiver.id) {
+                        self.send(receiver, it.frames.into(), it.numbers, first, peers);
+                    }
+                    self.send(receiver, frame.clone(), vec![number], first, peers);
                 }
                 work += STEP_WORK + frame.len();
             }
             work += STEP_WORK;
         }
-        for (to, batch) in batches {
-            self.send(to, batch.into(), peers);
+        for (to, batch) in batches.into_values() {
+            self.send(to, batch.frames.into(), batch.numbers, first, peers);
         }
     }
 
-    fn send(&mut self, to: Addr, messages: Bytes, peers: &mut Peers) {
+    /// `first` is the number of this turn's first message.
+    fn send(
+        &mut self,
+        to: &Member,
+        messages: Bytes,
+        numbers: Vec<u64>,
+        first: u64,
+        peers: &mut Peers,
+    ) {
         self.batches_sent += 1;
+        let wants_confirmation = peers.map.feature_level >= FeatureLevel::SAFEGUARDS;
+        if wants_confirmation {
+            self.unconfirmed.push_back(Sent {
+                to: (to.id, to.log),
+                batch: self.batches_sent,
+                first,
+                until: peers.now + peers.timing.delivery(),
+            });
+            self.receivers.entry(to.id).or_default();
+        }
         let message = PubSubMessage::Deliver {
             node: peers.myself.id,
             publisher: peers.myself.log,
             number: self.batches_sent,
             messages,
+            numbers,
+            wants_confirmation,
         };
-        peers.out.send(to, message);
+        peers.out.send(to.profile.peer_addr, message);
     }
 }
 

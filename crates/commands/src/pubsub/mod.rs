@@ -6,7 +6,7 @@
 //! ```text
 //! subscriber's node ---- Announce ----> home <---- Ask, Answer ----> publisher's node
 //!         ^                                                                 |
-//!         +------------------------------ Deliver --------------------------+
+//!         +------------------------- Deliver, Delivered --------------------+
 //! ```
 //!
 //! So a `PUBLISH` costs two small messages, and one for each node that wants it. A node delivers
@@ -14,6 +14,12 @@
 //! too new to have heard from all subscribers, the message goes to every node. A crash therefore
 //! costs the surviving nodes' clients no messages. What a node sends after it was declared dead is
 //! dropped, since its clients may have published later messages elsewhere.
+//!
+//! A proxy publishes on one channel through several nodes, and moves a subscription from one node
+//! to another. So after `CLIENT ORDERED ON`, a request that publishes is answered only when the
+//! receiving nodes have confirmed its messages, and each message comes with its [`Stamp`].
+//!
+//! A node never skips a subscriber. One that cannot be given a message has its connection closed.
 //!
 //! A sharded channel is used only at its home, and needs none of this.
 //!
@@ -30,10 +36,11 @@ mod forwarder;
 mod publication;
 mod subscriptions;
 
-pub use publication::Publication;
+pub use publication::{Publication, Stamp};
 pub use subscriptions::{Delivery, Scope, Subscribed, Subscriptions};
 
 use announcer::Announcer;
+use bytes::Bytes;
 use directory::Directory;
 use forwarder::Forwarder;
 use scatterback_log::Log;
@@ -42,11 +49,14 @@ use scatterback_protocol::machine::{ClientId, Outbox};
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_protocol::{Addr, LogId, NodeId, Seq, Slot, Time, Timing};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use subscriptions::{Addressing, Subscription};
 
-/// For all messages that wait on this node. Beyond it, publishing is refused, and what comes from
-/// other nodes is dropped.
+/// For all messages that wait on this node. Beyond it, publishing is refused.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
+/// Beyond this, a message from another node is dropped, and its subscribers are closed. It is
+/// higher, so that this node's own publishers cannot cause that.
+const RECEIVED_BYTES_MAX: usize = QUEUED_BYTES_MAX + (16 << 20);
 
 /// A new map makes a node look at all of its plain or sharded channels in one turn.
 const NAMES_MAX: usize = 200_000;
@@ -62,12 +72,21 @@ pub struct PubSub {
     published: u64,
     /// Messages for this node's subscribers.
     inbox: VecDeque<Publication>,
+    /// The message that was last taken from the inbox, while it has patterns left to match.
+    addressing: Option<Addressing>,
     /// Who has yet to get the message that was last taken from the inbox.
     deliveries: VecDeque<Delivery>,
     /// Of `unsaved` and `inbox`.
     queued_bytes: usize,
     /// The last batch from each node.
     received: BTreeMap<NodeId, (LogId, u64)>,
+    /// The subscriptions that have missed a message, whose connections must be closed.
+    missed: BTreeSet<Subscription>,
+    /// Replies that wait for the messages before them, while those wait for the log. The key is as
+    /// in `unsaved`, and its second half is the reply's ticket.
+    unsaved_replies: BTreeMap<(Seq, u64), ClientId>,
+    /// Then they wait until all messages below a number are delivered.
+    undelivered_replies: VecDeque<(u64, ClientId, u64)>,
 }
 
 /// This node's place in the cluster, at one instant.
@@ -165,12 +184,53 @@ impl PubSub {
         while let Some(first) = self.unsaved.first_entry()
             && log.is_saved(first.key().0)
         {
-            let publication = first.remove();
+            let mut publication = first.remove();
+            if let Some(stamp) = &mut publication.stamp {
+                stamp.number = self.forwarder.next_number();
+            }
             if !publication.is_sharded() {
                 self.forwarder.push(publication.clone());
             }
             self.inbox.push_back(publication);
         }
+        while let Some(first) = self.unsaved_replies.first_entry()
+            && log.is_saved(first.key().0)
+        {
+            let ((_, ticket), client) = first.remove_entry();
+            let below = self.forwarder.next_number();
+            self.undelivered_replies.push_back((below, client, ticket));
+        }
+    }
+
+    /// Returns a ticket, which [`Self::next_delivered`] hands back once `after` is saved and the
+    /// messages that have gone out by then are delivered. None if that is so already.
+    pub fn await_delivery(&mut self, client: ClientId, after: Seq, log: &Log) -> Option<u64> {
+        self.release_saved(log);
+        if log.is_saved(after) && self.forwarder.delivered_below() == self.forwarder.next_number() {
+            return None;
+        }
+        self.published += 1;
+        self.unsaved_replies.insert((after, self.published), client);
+        self.release_saved(log);
+        Some(self.published)
+    }
+
+    /// What the log must have saved before all messages so far have gone out.
+    pub fn last_awaited(&self) -> Seq {
+        (self.unsaved.last_key_value()).map_or(Seq(0), |((after, _), _)| *after)
+    }
+
+    /// A client whose reply may be sent now, with the reply's ticket.
+    pub fn next_delivered(&mut self) -> Option<(ClientId, u64)> {
+        let delivered_below = self.forwarder.delivered_below();
+        let is_due = |(below, ..): &mut (u64, ClientId, u64)| *below <= delivered_below;
+        let (_, client, ticket) = self.undelivered_replies.pop_front_if(is_due)?;
+        Some((client, ticket))
+    }
+
+    /// A subscription that has missed a message.
+    pub fn next_missed(&mut self) -> Option<Subscription> {
+        self.missed.pop_first()
     }
 
     /// This node has been declared dead. The writes that unsaved messages tell of may never have
@@ -178,6 +238,8 @@ impl PubSub {
     /// since.
     pub fn abandon_log(&mut self) {
         self.forwarder = Forwarder::default();
+        self.unsaved_replies.clear();
+        self.undelivered_replies.clear();
         let abandoned = std::mem::take(&mut self.unsaved).into_values();
         self.queued_bytes -= abandoned.map(|it| it.footprint()).sum::<usize>();
     }
@@ -185,12 +247,14 @@ impl PubSub {
     /// The next message for one of this node's subscribers, if it can be found within `work_left`.
     pub fn next_delivery(&mut self, work_left: &mut usize) -> Option<Delivery> {
         while self.deliveries.is_empty() && *work_left > 0 {
-            let publication = self.inbox.pop_front()?;
-            self.queued_bytes -= publication.footprint();
-            let work = self
-                .subscriptions
-                .address(&publication, &mut self.deliveries);
-            *work_left = work_left.saturating_sub(work);
+            let addressing = self.addressing.take().or_else(|| {
+                let publication = self.inbox.pop_front()?;
+                self.queued_bytes -= publication.footprint();
+                Some(Addressing::new(publication))
+            })?;
+            let (deliveries, missed) = (&mut self.deliveries, &mut self.missed);
+            self.addressing =
+                (self.subscriptions).address(addressing, work_left, deliveries, missed);
         }
         let delivery = self.deliveries.pop_front_if(|_| *work_left > 0)?;
         *work_left = work_left.saturating_sub(delivery.work());
@@ -198,7 +262,7 @@ impl PubSub {
     }
 
     pub fn has_deliveries(&self) -> bool {
-        !self.inbox.is_empty() || !self.deliveries.is_empty()
+        !self.inbox.is_empty() || self.addressing.is_some() || !self.deliveries.is_empty()
     }
 
     /// Whether more subscriptions have become known to the cluster since the last call.
@@ -251,23 +315,63 @@ impl PubSub {
                 node,
                 publisher,
                 number,
-                mut messages,
+                messages,
+                numbers,
+                wants_confirmation,
             } => {
                 if peers.knows_dead(node, publisher) {
                     return;
+                }
+                if wants_confirmation {
+                    let by = peers.myself.id;
+                    let confirmation = PubSubMessage::Delivered {
+                        by,
+                        publisher,
+                        number,
+                    };
+                    peers.out.send(from, confirmation);
                 }
                 let last = self.received.entry(node).or_insert((LogId(0), 0));
                 if (publisher, number) <= *last && !Mutant::DeliverRepeats.is_on() {
                     return Mark::RepeatedMessageDropped.hit();
                 }
                 *last = (publisher, number);
-                while let Some(publication) = Publication::split_off(&mut messages)
-                    && self.has_room()
-                {
-                    self.queued_bytes += publication.footprint();
-                    self.inbox.push_back(publication);
-                }
+                let stamps = numbers.into_iter().map(|number| Stamp {
+                    node,
+                    incarnation: publisher,
+                    number,
+                });
+                self.receive(messages, stamps);
             }
+            PubSubMessage::Delivered {
+                by,
+                publisher,
+                number,
+            } if publisher == peers.myself.log => self.forwarder.confirm(by, number),
+            PubSubMessage::Delivered { .. } => {}
+        }
+    }
+
+    /// With no room for a message there is no time to match it either, so every subscriber to a
+    /// pattern may have missed it.
+    fn receive(&mut self, mut messages: Bytes, mut stamps: impl Iterator<Item = Stamp>) {
+        let mut dropped = BTreeSet::new();
+        while let Some(mut publication) = Publication::split_off(&mut messages) {
+            publication.stamp = stamps.next();
+            if self.queued_bytes < RECEIVED_BYTES_MAX {
+                self.queued_bytes += publication.footprint();
+                self.inbox.push_back(publication);
+            } else {
+                dropped.insert(Bytes::copy_from_slice(publication.channel()));
+            }
+        }
+        let all = &self.subscriptions;
+        for channel in &dropped {
+            self.missed.extend(all.to(Scope::Channel, channel));
+        }
+        if !dropped.is_empty() {
+            let patterns = all.names(Scope::Pattern);
+            (self.missed).extend(patterns.flat_map(|it| all.to(Scope::Pattern, it)));
         }
     }
 }

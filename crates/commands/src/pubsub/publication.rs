@@ -1,8 +1,8 @@
 //! One published message.
 
 use bytes::Bytes;
-use scatterback_protocol::Slot;
 use scatterback_protocol::pubsub::ChannelId;
+use scatterback_protocol::{LogId, NodeId, Slot};
 use siphasher::sip::SipHasher13;
 
 /// The two lengths that begin a frame.
@@ -17,6 +17,18 @@ pub struct Publication {
     frame: Bytes,
     channel_bytes: usize,
     is_sharded: bool,
+    /// None for a sharded message, which only one node delivers, and for one from an older build.
+    pub stamp: Option<Stamp>,
+}
+
+/// Names a message on every node that delivers it.
+#[derive(Clone, Copy)]
+pub struct Stamp {
+    /// Where it was published.
+    pub node: NodeId,
+    pub incarnation: LogId,
+    /// It rises with each message of that incarnation.
+    pub number: u64,
 }
 
 impl Publication {
@@ -26,6 +38,7 @@ impl Publication {
             frame: [lengths.as_flattened(), channel, payload].concat().into(),
             channel_bytes: channel.len(),
             is_sharded,
+            stamp: None,
         }
     }
 
@@ -39,6 +52,7 @@ impl Publication {
             frame: frames.split_to(end),
             channel_bytes,
             is_sharded: false,
+            stamp: None,
         })
     }
 
@@ -60,6 +74,17 @@ impl Publication {
 
     pub fn footprint(&self) -> usize {
         self.frame.len() + OVERHEAD_BYTES
+    }
+}
+
+impl Stamp {
+    /// Big-endian, so that one node's stamps can be compared as bytes.
+    pub fn to_bytes(self) -> [u8; 20] {
+        let mut bytes = [0; 20];
+        bytes[..4].copy_from_slice(&self.node.0.to_be_bytes());
+        bytes[4..12].copy_from_slice(&self.incarnation.0.to_be_bytes());
+        bytes[12..].copy_from_slice(&self.number.to_be_bytes());
+        bytes
     }
 }
 

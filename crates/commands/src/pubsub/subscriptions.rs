@@ -5,26 +5,49 @@ use crate::glob::Budget;
 use crate::reply::Reply;
 use crate::view::STEP_WORK;
 use bytes::Bytes;
+use scatterback_protocol::Slot;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::pubsub::Topic;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 
 /// What a subscription takes beyond its name.
 const OVERHEAD_BYTES: usize = 256;
-/// For matching one message against all patterns: a few milliseconds.
+/// For the matching that is done in one go: a few milliseconds.
 pub const MATCHING_WORK_MAX: usize = 8 << 20;
+/// For the count in the reply to one `PUBLISH`.
+const COUNTING_WORK_MAX: usize = 2 * MATCHING_WORK_MAX;
 
 /// The three kinds of subscription, whose names are apart from each other's.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Scope {
     Channel,
     Pattern,
     Shard,
 }
 
-/// By scope and name.
 #[derive(Default)]
-pub struct Subscriptions([BTreeMap<Bytes, BTreeSet<ClientId>>; 3]);
+pub struct Subscriptions {
+    /// By scope and name.
+    by_name: [BTreeMap<Bytes, Subscribers>; 3],
+    /// The sharded channels, so that a new map costs the same whatever their names and number.
+    by_slot: BTreeMap<Slot, BTreeSet<Bytes>>,
+}
+
+struct Subscribers {
+    clients: BTreeSet<ClientId>,
+    /// Only for a sharded channel.
+    slot: Option<Slot>,
+}
+
+pub type Subscription = (ClientId, Scope, Bytes);
+
+/// A message whose subscribers are being looked for, which may take many turns.
+pub(super) struct Addressing {
+    publication: Publication,
+    /// The last pattern that it has been matched against.
+    after: Option<Bytes>,
+}
 
 /// One connection's subscriptions.
 #[derive(Default)]
@@ -49,6 +72,13 @@ impl Scope {
         ["", "p", "s"][self as usize]
     }
 
+    fn of(publication: &Publication) -> Scope {
+        match publication.is_sharded() {
+            true => Scope::Shard,
+            false => Scope::Channel,
+        }
+    }
+
     /// What other nodes need to know of such a subscription.
     pub(super) fn topic(self, name: &[u8]) -> Option<Topic> {
         match self {
@@ -61,7 +91,7 @@ impl Scope {
 
 impl Subscriptions {
     pub fn names(&self, scope: Scope) -> impl ExactSizeIterator<Item = &Bytes> {
-        self.0[scope as usize].keys()
+        self.by_name[scope as usize].keys()
     }
 
     pub fn subscribers(
@@ -69,31 +99,88 @@ impl Subscriptions {
         scope: Scope,
         name: &[u8],
     ) -> impl ExactSizeIterator<Item = ClientId> {
-        let clients = self.0[scope as usize].get(name);
+        let clients = self.by_name[scope as usize].get(name).map(|it| &it.clients);
         clients.map(BTreeSet::iter).unwrap_or_default().copied()
     }
 
-    /// How many subscriptions a message is for, and what it cost to find that out.
-    pub fn count(&self, publication: &Publication) -> (usize, usize) {
-        let mut count = 0;
-        let work = self.visit(publication, |_, _, clients| count += clients.len());
-        (count, work)
+    /// The slots that have sharded channels with subscribers.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.by_slot.keys().copied()
     }
 
-    /// Adds a delivery for each subscription that a message is for, and returns the work done.
+    /// One of the sharded subscriptions in a slot.
+    pub fn first_in(&self, slot: Slot) -> Option<(ClientId, Bytes)> {
+        let name = self.by_slot.get(&slot)?.first()?;
+        Some((self.subscribers(Scope::Shard, name).next()?, name.clone()))
+    }
+
+    pub(super) fn to(&self, scope: Scope, name: &Bytes) -> impl Iterator<Item = Subscription> {
+        let clients = self.subscribers(scope, name);
+        clients.map(move |client| (client, scope, name.clone()))
+    }
+
+    /// How many subscriptions a message is for, and what it cost to find that out. The patterns for
+    /// which there is no time are counted as if they matched, so 0 always means nobody.
+    pub fn count(&self, publication: &Publication) -> (usize, usize) {
+        let (channel, scope) = (publication.channel(), Scope::of(publication));
+        let mut count = self.subscribers(scope, channel).len();
+        let mut budget = Budget::new(COUNTING_WORK_MAX);
+        if scope == Scope::Channel {
+            for (pattern, subscribers) in &self.by_name[Scope::Pattern as usize] {
+                let is_spent = budget.spent() > COUNTING_WORK_MAX;
+                if is_spent || budget.matches(pattern, channel) != Some(false) {
+                    count += subscribers.clients.len();
+                }
+            }
+        }
+        (count, STEP_WORK + channel.len() + budget.spent())
+    }
+
+    /// Adds a delivery for each subscription that a message is for, as far as `work_left` allows.
+    /// Returns the message if there are patterns left. The subscribers of a pattern that alone
+    /// takes too long are added to `missed`.
     pub(super) fn address(
         &self,
-        publication: &Publication,
+        mut addressing: Addressing,
+        work_left: &mut usize,
         deliveries: &mut VecDeque<Delivery>,
-    ) -> usize {
-        self.visit(publication, |scope, name, clients| {
-            deliveries.extend(clients.iter().map(|&client| Delivery {
+        missed: &mut BTreeSet<Subscription>,
+    ) -> Option<Addressing> {
+        let publication = &addressing.publication;
+        let (channel, scope) = (publication.channel(), Scope::of(publication));
+        let mut deliver = |scope, name: &Bytes, subscribers: &Subscribers| {
+            deliveries.extend(subscribers.clients.iter().map(|&client| Delivery {
                 client,
                 scope,
                 name: name.clone(),
                 publication: publication.clone(),
             }))
-        })
+        };
+        *work_left = work_left.saturating_sub(STEP_WORK + channel.len());
+        if addressing.after.is_none()
+            && let Some((name, subscribers)) = self.by_name[scope as usize].get_key_value(channel)
+        {
+            deliver(scope, name, subscribers);
+        }
+        if scope == Scope::Shard {
+            return None;
+        }
+        let start = (addressing.after.as_deref()).map_or(Bound::Unbounded, Bound::Excluded);
+        let patterns = &self.by_name[Scope::Pattern as usize];
+        for (pattern, subscribers) in patterns.range::<[u8], _>((start, Bound::Unbounded)) {
+            let mut budget = Budget::new(MATCHING_WORK_MAX);
+            match budget.matches(pattern, channel) {
+                Some(true) => deliver(Scope::Pattern, pattern, subscribers),
+                Some(false) => {}
+                None => missed.extend(self.to(Scope::Pattern, pattern)),
+            }
+            *work_left = work_left.saturating_sub(budget.spent());
+            if *work_left == 0 {
+                addressing.after = Some(pattern.clone());
+                return Some(addressing);
+            }
+        }
+        None
     }
 
     /// Returns whether the name had no subscriber before.
@@ -108,7 +195,15 @@ impl Subscriptions {
         if subscribed.names[scope as usize].insert(name.clone()) {
             subscribed.bytes += name.len() + OVERHEAD_BYTES;
         }
-        let clients = self.0[scope as usize].entry(name).or_default();
+        let entry = self.by_name[scope as usize].entry(name);
+        let Subscribers { clients, .. } = entry.or_insert_with_key(|name| {
+            let slot = (scope == Scope::Shard).then(|| Slot::of(name));
+            if let Some(slot) = slot {
+                self.by_slot.entry(slot).or_default().insert(name.clone());
+            }
+            let clients = BTreeSet::new();
+            Subscribers { clients, slot }
+        });
         clients.insert(client) && clients.len() == 1
     }
 
@@ -121,40 +216,26 @@ impl Subscriptions {
         name: &[u8],
     ) -> bool {
         subscribed.disown(scope, name);
-        let by_name = &mut self.0[scope as usize];
+        let by_name = &mut self.by_name[scope as usize];
         let was_last = by_name
             .get_mut(name)
-            .is_some_and(|it| it.remove(&client) && it.is_empty());
-        if was_last {
-            by_name.remove(name);
+            .is_some_and(|it| it.clients.remove(&client) && it.clients.is_empty());
+        if was_last
+            && let Some(slot) = by_name.remove(name).and_then(|it| it.slot)
+            && let Some(names) = self.by_slot.get_mut(&slot)
+            && names.remove(name)
+            && names.is_empty()
+        {
+            self.by_slot.remove(&slot);
         }
         was_last
     }
+}
 
-    /// Patterns are left out once matching has taken too long. Returns the work done.
-    fn visit(
-        &self,
-        publication: &Publication,
-        mut visit: impl FnMut(Scope, &Bytes, &BTreeSet<ClientId>),
-    ) -> usize {
-        let channel = publication.channel();
-        let scope = if publication.is_sharded() {
-            Scope::Shard
-        } else {
-            Scope::Channel
-        };
-        if let Some((name, clients)) = self.0[scope as usize].get_key_value(channel) {
-            visit(scope, name, clients);
-        }
-        let mut budget = Budget::new(MATCHING_WORK_MAX);
-        if scope == Scope::Channel {
-            for (pattern, clients) in &self.0[Scope::Pattern as usize] {
-                if budget.matches(pattern, channel) == Some(true) {
-                    visit(Scope::Pattern, pattern, clients);
-                }
-            }
-        }
-        STEP_WORK + channel.len() + budget.spent()
+impl Addressing {
+    pub(super) fn new(publication: Publication) -> Addressing {
+        let after = None;
+        Addressing { publication, after }
     }
 }
 
@@ -204,16 +285,20 @@ impl Delivery {
     }
 
     /// Writes the message, unless the client has unsubscribed since it was addressed.
-    pub fn write(&self, subscribed: &Subscribed, reply: &mut Reply) {
+    pub fn write(&self, subscribed: &Subscribed, with_stamp: bool, reply: &mut Reply) {
         if !subscribed.names[self.scope as usize].contains(&self.name) {
             return;
         }
-        reply.push(3 + usize::from(self.scope == Scope::Pattern));
+        let stamp = self.publication.stamp.filter(|_| with_stamp);
+        reply.push(3 + usize::from(self.scope == Scope::Pattern) + usize::from(stamp.is_some()));
         reply.bulk(["message", "pmessage", "smessage"][self.scope as usize]);
         if self.scope == Scope::Pattern {
             reply.bulk(&self.name);
         }
         reply.bulk(self.publication.channel());
         reply.bulk(self.publication.payload());
+        if let Some(stamp) = stamp {
+            reply.bulk(stamp.to_bytes());
+        }
     }
 }

@@ -11,6 +11,7 @@ mod holding;
 mod hostile;
 mod leaving;
 mod maps;
+mod messages;
 mod operating;
 mod ordering;
 mod prices;

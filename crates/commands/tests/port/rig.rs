@@ -31,6 +31,8 @@ pub struct Scripted {
     /// Writes are backlogged once the log has gone beyond this.
     pub backlogged_after: Option<Seq>,
     pub requests: u64,
+    /// How often it has been asked about a slot.
+    pub accesses: std::cell::Cell<usize>,
     myself: Member,
     disk_rate: u64,
 }
@@ -58,6 +60,7 @@ impl Rig {
             writes: Writes::Open,
             backlogged_after: None,
             requests: 0,
+            accesses: Default::default(),
             disk_rate: 0,
         };
         let mut clients = Clients::new(config);
@@ -283,6 +286,7 @@ impl Host for Scripted {
     }
 
     fn access(&self, _: Slot) -> Access<'_> {
+        self.accesses.update(|it| it + 1);
         self.access
     }
 

@@ -1,10 +1,10 @@
 //! Commands about a client's connection, which the proxy answers itself.
 
-use crate::Proxy;
 use crate::clients::Client;
 use crate::cluster::{Caller, Cluster, Lane};
 use crate::replies::{self, OK, mistake, unexpected, unless_error};
-use crate::request::{Attempts, Kind, Origin};
+use crate::request::Origin;
+use crate::{Proxy, any_node};
 use scatterback_client::{Command, Error, Login};
 use scatterback_commands::{REDIS_VERSION, Role};
 use scatterback_resp::frames;
@@ -95,7 +95,12 @@ impl Identity {
     }
 
     /// `LIST` and `KILL` are about this proxy's own clients.
-    pub fn client(&self, proxy: &Proxy, args: Args) -> Result<Vec<u8>, Error> {
+    pub async fn client(
+        &self,
+        proxy: &Proxy,
+        origin: Origin,
+        args: Args<'_>,
+    ) -> Result<Vec<u8>, Error> {
         let resp3 = self.caller.resp3;
         let describe_all = |clients: &[Rc<Client>]| {
             let lines: String = clients.iter().map(|client| describe(client)).collect();
@@ -112,9 +117,9 @@ impl Identity {
             ("setname", [name]) => self.set_name(name).map(|()| OK.to_vec()),
             ("setinfo", [_, _]) | ("no-evict" | "no-touch", [_]) => Ok(OK.to_vec()),
             ("info", []) => Ok(describe_all(std::slice::from_ref(&self.client))),
-            ("list" | "kill", _) if self.role < Some(Role::Admin) => Err(mistake(
-                "NOPERM only an admin may see or close other connections",
-            )),
+            ("list" | "kill", _) if !self.is_admin_now(&proxy.cluster, origin).await? => Err(
+                mistake("NOPERM only an admin may see or close other connections"),
+            ),
             ("list", filters) => Ok(describe_all(&select(proxy, filters)?)),
             ("kill", [addr]) => {
                 let client = select(proxy, &[b"addr", addr])?.pop();
@@ -134,6 +139,16 @@ impl Identity {
         }
     }
 
+    /// The user may have been removed, or given another role or password, since it logged in. A
+    /// node has then closed its links.
+    async fn is_admin_now(&self, cluster: &Cluster, origin: Origin) -> Result<bool, Error> {
+        if self.caller.user.is_none() {
+            return Ok(self.role == Some(Role::Admin));
+        }
+        let reply = any_node::question(cluster, origin, Command::keyless("CLIENT").arg("ROLE"));
+        Ok(frames::string(&reply.await?) == Some(Role::Admin.name().as_bytes()))
+    }
+
     /// The proxy has no passwords of its own to compare with. A node checks this one, and the
     /// client's requests then go on links that have logged in with it. A failure changes nothing.
     async fn log_in(
@@ -147,19 +162,8 @@ impl Identity {
             Command::keyless("AUTH").arg(user).arg(password),
             Command::keyless("CLIENT").arg("ROLE"),
         ];
-        let mut attempts = Attempts::new(cluster, cluster.home, origin);
-        let replies = loop {
-            let node = attempts.next_node().await?;
-            let link = cluster.link(node, Caller::default(), Lane::Logins);
-            match attempts.in_time(link.ask(&check)).await {
-                Ok(replies) => break unless_error(replies)?,
-                Err(error) => {
-                    attempts
-                        .pause_after(Kind::Question.weigh(error), node)
-                        .await?
-                }
-            }
-        };
+        let replies = any_node::ask(cluster, origin, (Caller::default(), Lane::Logins), &check);
+        let replies = unless_error(replies.await?)?;
         let name = frames::replies(&replies).nth(1).and_then(frames::string);
         let role = Role::ALL
             .into_iter()

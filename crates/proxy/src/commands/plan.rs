@@ -1,7 +1,9 @@
 //! Transactions, and commands whose keys are in several slots. Both are cut into one part for each
 //! slot, and the parts' replies are put together again. Each part is atomic, and runs exactly once.
 
+use super::pubsub::may_publish;
 use super::watch::Watch;
+use crate::any_node;
 use crate::clients::{Charge, Client};
 use crate::cluster::Cluster;
 use crate::replies::{self, OK, mistake, unexpected};
@@ -30,7 +32,11 @@ pub struct Plan {
     by_slot: HashMap<Slot, usize>,
     /// One for each of the client's commands.
     merges: Vec<Merge>,
+    /// Each `PUBLISH` and `SPUBLISH`, as its position in `merges` and its channel's slot.
+    messages: Vec<(usize, Slot)>,
     bytes: usize,
+    /// Where a transaction without keys goes.
+    any_slot: Slot,
 }
 
 struct Part {
@@ -38,6 +44,8 @@ struct Part {
     slot: Option<Slot>,
     commands: Vec<Command>,
     has_effect: bool,
+    /// Then it runs after the other parts, since a message must not come before its writes.
+    may_publish: bool,
 }
 
 /// A command of a part: the part's position, and its own.
@@ -83,7 +91,9 @@ impl Plan {
             parts: Vec::new(),
             by_slot: HashMap::default(),
             merges: Vec::new(),
+            messages: Vec::new(),
             bytes: 0,
+            any_slot: Slot::default(),
         }
     }
 
@@ -94,6 +104,10 @@ impl Plan {
     /// The slots that it touches. Empty if none of its commands has a key.
     pub fn slots(&self) -> Vec<Slot> {
         self.parts.iter().filter_map(|part| part.slot).collect()
+    }
+
+    pub fn may_publish(&self) -> bool {
+        self.parts.iter().any(|part| part.may_publish)
     }
 
     /// Adds one of the client's commands. `has_effect` if repeating it could do harm.
@@ -107,6 +121,14 @@ impl Plan {
             (Slots::Several, Some(Split::AllOk)) if !self.splits_writes => return Err(needs_flag()),
             (Slots::Several, Some(split)) => self.split(entry, args, split)?,
         };
+        if let Merge::Whole((part, _)) = merge
+            && may_publish(args)
+        {
+            match args[0].eq_ignore_ascii_case(b"eval") {
+                true => self.parts[part].may_publish = true,
+                false => self.messages.push((self.merges.len(), Slot::of(args[1]))),
+            }
+        }
         self.merges.push(merge);
         Ok(())
     }
@@ -119,21 +141,69 @@ impl Plan {
         if self.parts.len() > 1 && !self.splits_writes {
             return Err(needs_flag());
         }
+        match &mut self.parts[..] {
+            [only] => only.may_publish |= !self.messages.is_empty(),
+            _ => self.move_messages_last(),
+        }
         Ok(())
+    }
+
+    /// Gives the messages parts of their own, in their order. A `PING` keeps each one's old place.
+    fn move_messages_last(&mut self) {
+        let first_new = self.parts.len();
+        for (merge, slot) in std::mem::take(&mut self.messages) {
+            let Merge::Whole((part, position)) = self.merges[merge] else {
+                continue;
+            };
+            let old = &mut self.parts[part].commands[position];
+            let message = std::mem::replace(old, Command::keyless("PING"));
+            if self.parts[first_new..]
+                .last()
+                .is_none_or(|it| it.slot != Some(slot))
+            {
+                self.parts.push(Part {
+                    slot: Some(slot),
+                    commands: Vec::new(),
+                    has_effect: true,
+                    may_publish: true,
+                });
+            }
+            let last = self.parts.len() - 1;
+            self.merges[merge] = Merge::Whole((last, self.parts[last].commands.len()));
+            self.parts[last].commands.push(message);
+        }
+    }
+
+    /// The parts that run next: all that cannot publish, and then the others one by one. None of
+    /// those runs after a part has failed.
+    fn next_parts(&self, results: &[Option<Result<Vec<u8>, Error>>]) -> Vec<usize> {
+        let mut open = (0..results.len()).filter(|&part| results[part].is_none());
+        let silent = open.clone().filter(|&part| !self.parts[part].may_publish);
+        let mut next: Vec<_> = silent.collect();
+        if next.is_empty() && results.iter().flatten().all(Result::is_ok) {
+            next.extend(open.next());
+        }
+        next
     }
 
     /// The watched slot's part goes first, and the others run only if it has.
     pub async fn run(
-        self,
+        mut self,
         cluster: Rc<Cluster>,
         client: Rc<Client>,
         origin: Origin,
         watch: Option<Watch>,
     ) -> Result<Vec<u8>, Error> {
+        if self.parts.iter().any(|part| part.slot.is_none()) {
+            self.any_slot = match self.messages.first() {
+                Some(&(_, channel_slot)) => channel_slot,
+                None => any_node::slot(&cluster, origin).await?,
+            };
+        }
         let mut results: Vec<Option<Result<Vec<u8>, Error>>> = vec![None; self.parts.len()];
         if let Some(watch) = watch {
             let part = self.by_slot[&watch.slot];
-            let request = self.request(part, &cluster);
+            let request = self.request(part);
             let Some(reply) = watch.commit(&cluster, origin, &request).await? else {
                 return Ok(replies::build(origin.caller.resp3, |reply| {
                     reply.null_array()
@@ -146,9 +216,10 @@ impl Plan {
         let mut charge = Charge::new(&client, 0);
         let mut must_persist = self.may_have_effect(&results);
         loop {
-            let open: Vec<_> = (0..results.len())
-                .filter(|&part| results[part].is_none())
-                .collect();
+            let open = self.next_parts(&results);
+            if open.is_empty() {
+                break;
+            }
             let run = |part| self.run_part(part, &cluster, origin, must_persist);
             let mut runs = stream::iter(open).map(run).buffer_unordered(PARTS_AT_ONCE);
             while let Some((part, mut result)) = runs.next().await {
@@ -164,7 +235,7 @@ impl Plan {
             }
             drop(runs);
             if must_persist || !self.may_have_effect(&results) {
-                break;
+                continue;
             }
             must_persist = true;
             for result in &mut results {
@@ -188,7 +259,7 @@ impl Plan {
         origin: Origin,
         must_persist: bool,
     ) -> (usize, Result<Vec<u8>, Error>) {
-        let request = self.request(part, cluster);
+        let request = self.request(part);
         let mut attempts = request.attempts(cluster, origin);
         attempts.retries.in_doubt = must_persist;
         (
@@ -202,10 +273,10 @@ impl Plan {
         writes.any(|(_, result)| matches!(result, Some(Ok(_) | Err(Error::Unknown(_)))))
     }
 
-    fn request(&self, part: usize, cluster: &Cluster) -> Request<'_> {
+    fn request(&self, part: usize) -> Request<'_> {
         let part = &self.parts[part];
         Request {
-            slot: part.slot.unwrap_or(cluster.home),
+            slot: part.slot.unwrap_or(self.any_slot),
             kind: match part.slot {
                 None if part.has_effect => Kind::WriteAnywhere,
                 _ => Kind::of(part.has_effect),
@@ -268,6 +339,7 @@ impl Plan {
                 slot,
                 commands: Vec::new(),
                 has_effect: false,
+                may_publish: false,
             });
         }
         if let Some(slot) = slot {

@@ -1,17 +1,20 @@
 //! Publish and subscribe.
 //!
 //! The proxy subscribes once for all its clients of one user that want a channel or a pattern, at
-//! the owner of the name's slot. When that connection is lost it subscribes again, and what was
-//! published in between is missed. A `PUBLISH` that may have gone out is never repeated.
+//! the owner of the name's slot. When that node dies it subscribes again, and what was published in
+//! between is missed. Whenever a subscription lapses for any other reason, its clients' connections
+//! are closed. A `PUBLISH` that may have gone out is never repeated.
 
 use super::whole;
+use crate::any_node;
 use crate::clients::{Charge, Client};
 use crate::cluster::{Caller, Cluster, UserId};
+use crate::fence::{self, Fate};
 use crate::link::{Dial, Link, SILENCE_MAX, encode_all};
 use crate::map::Node;
 use crate::pipeline::Pipeline;
 use crate::replies::{self, unless_error};
-use crate::request::{Attempts, Kind, Origin, Request, unless_refused};
+use crate::request::{Attempts, Kind, Origin, unless_refused};
 use foldhash::HashMap;
 use scatterback_client::{Command, Error};
 use scatterback_commands::glob;
@@ -34,6 +37,8 @@ const REFUSED_PAUSE: Duration = Duration::from_secs(1);
 const NODE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The most pairs of bytes that are compared to count the patterns that one `PUBLISH` matches.
 const MATCH_WORK_MAX: usize = 64 << 10;
+/// A message's stamp is the id of the node where it was published, and then a number that rises.
+const STAMP_NODE_BYTES: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Family {
@@ -59,6 +64,9 @@ struct Topic {
     listeners: RefCell<BTreeMap<u64, (Rc<Pipeline>, bool)>>,
     /// Only this feed's messages count, so a subscription that lingers elsewhere repeats none.
     feed: RefCell<Option<Rc<Feed>>>,
+    /// The stamp of the last message from each node. After a change of feed, the new node may yet
+    /// receive and deliver messages that the old one has delivered.
+    heard: RefCell<BTreeMap<[u8; STAMP_NODE_BYTES], u128>>,
     /// None while it is being made.
     state: watch::Sender<Option<Result<(), Error>>>,
     /// The node has ended the subscription, because the channel's slot has left it.
@@ -72,6 +80,8 @@ struct Feed {
     link: Link,
     /// The error that the latest command got, if any.
     error: Rc<Cell<Option<Vec<u8>>>>,
+    /// Found out once for all its topics, when the link has closed.
+    fate: tokio::sync::OnceCell<Fate>,
 }
 
 /// One client's subscriptions.
@@ -80,6 +90,20 @@ pub struct Subscriptions {
     pipeline: Rc<Pipeline>,
     topics: BTreeMap<(Family, Vec<u8>), (Rc<Topic>, Charge)>,
     shard_count: usize,
+}
+
+/// Whether a command publishes. Of a script that can only be guessed, from its text and arguments.
+pub fn may_publish(args: Args) -> bool {
+    const WORD: &[u8] = b"publish";
+    let is_command = |word: &[u8]| matches!(Keyword::new(word).as_str(), "publish" | "spublish");
+    match args {
+        [name, text, rest @ ..] if name.eq_ignore_ascii_case(b"eval") => {
+            text.windows(WORD.len())
+                .any(|it| it.eq_ignore_ascii_case(WORD))
+                || rest.iter().any(|word| is_command(word))
+        }
+        _ => is_command(args[0]),
+    }
 }
 
 impl Family {
@@ -102,7 +126,8 @@ impl Hub {
         })
     }
 
-    /// `PUBLISH` or `SPUBLISH`. A message that is in doubt is reported as having reached nobody.
+    /// `PUBLISH` or `SPUBLISH`. A message whose answer was lost is reported as having reached
+    /// nobody, once it can no longer arrive after later ones.
     pub async fn publish(
         &self,
         origin: Origin,
@@ -110,10 +135,14 @@ impl Hub {
         args: Args<'_>,
     ) -> Result<Vec<u8>, Error> {
         let (channel, command) = (args[1], Command::from_words(args));
-        let request = Request::new(Slot::of(channel), Kind::Unrepeatable, &command);
-        let reply = match request.run(&self.cluster, origin).await {
-            Err(Error::Unknown(_)) => return Ok(replies::integer(0)),
-            result => result?,
+        let mut attempts = Attempts::new(&self.cluster, Slot::of(channel), origin);
+        let reply = loop {
+            let node = attempts.next_node().await?;
+            match fence::send(&self.cluster, &attempts, (node, origin.caller), &command).await {
+                Ok(Some(reply)) => break reply,
+                Ok(None) => return Ok(replies::integer(0)),
+                Err(error) => attempts.pause_after(error, node).await?,
+            }
         };
         let mut more = self.uncounted(family, channel);
         if family == Family::Channel {
@@ -125,10 +154,7 @@ impl Hub {
     /// `PUBSUB`. Each node knows only its own subscribers.
     pub async fn pubsub(&self, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
         let (cluster, subcommand) = (&*self.cluster, Keyword::new(args[1]));
-        let command = Command::from_words(args);
-        let first = Request::new(cluster.home, Kind::Question, &command)
-            .run(cluster, origin)
-            .await;
+        let first = any_node::question(cluster, origin, Command::from_words(args)).await;
         let first = unless_error(first?)?;
         let caller = Caller {
             resp3: false,
@@ -217,6 +243,7 @@ impl Hub {
                 key: key.clone(),
                 listeners: RefCell::default(),
                 feed: RefCell::default(),
+                heard: RefCell::default(),
                 state: watch::Sender::new(None),
                 was_ended: Rc::default(),
                 keeper: OnceCell::new(),
@@ -241,22 +268,38 @@ impl Hub {
                         () = feed.link.closed() => {}
                         () = was_ended.notified() => {}
                     }
+                    report(None);
+                    if feed.link.is_closed() && self.fate_of(&feed, key.2).await != Fate::Dead {
+                        self.dismiss_listeners(&key);
+                    }
                 }
                 Err(error) => {
+                    self.dismiss_listeners(&key);
                     report(Some(Err(error)));
                     sleep(REFUSED_PAUSE).await;
+                    report(None);
                 }
             }
-            report(None);
+        }
+    }
+
+    async fn fate_of(&self, feed: &Feed, user: Option<UserId>) -> Fate {
+        let (caller, deadline) = (Feed::caller(user), Instant::now() + self.cluster.timeout);
+        let find_out = || fence::fate_of(&self.cluster, feed.node, caller, deadline);
+        *feed.fate.get_or_init(find_out).await
+    }
+
+    /// As at a node, a closed connection tells a subscriber that it may have missed messages.
+    fn dismiss_listeners(&self, key: &TopicKey) {
+        let listeners = self.find(key).map(|topic| topic.listeners.take());
+        for (pipeline, _) in listeners.unwrap_or_default().values() {
+            pipeline.output.client().ending.set();
         }
     }
 
     async fn subscribe(self: &Rc<Hub>, key: &TopicKey) -> Result<Rc<Feed>, Error> {
         let (family, name, user) = key;
-        let caller = Caller {
-            user: *user,
-            resp3: true,
-        };
+        let caller = Feed::caller(*user);
         let origin = Origin {
             caller,
             arrived: Instant::now(),
@@ -302,7 +345,12 @@ impl Hub {
             take_unasked: Some(Box::new(take_unasked)),
             ..self.cluster.dial(node, caller)
         });
-        let feed = Rc::new(Feed { node, link, error });
+        let feed = Rc::new(Feed {
+            node,
+            link,
+            error,
+            fate: Default::default(),
+        });
         feeds.retain(|_, feed| feed.strong_count() > 0);
         feeds.insert((node, caller), Rc::downgrade(&feed));
         spawn_local(Feed::keep_pinging(Rc::downgrade(&feed)));
@@ -328,17 +376,34 @@ impl Hub {
             topic.was_ended.notify_one();
             return None;
         }
-        let as_array = [b"*", &push[1..]].concat();
+        let count = 3 + usize::from(family == Family::Pattern);
+        let stamp = frames::items(push)?.nth(count);
+        if let Some(stamp) = stamp
+            && !topic.is_news(frames::string(stamp)?)
+        {
+            return None;
+        }
+        // Both counts have one digit.
+        let body = &push[2..push.len() - stamp.map_or(0, <[u8]>::len)];
+        let [as_array, as_push] = [b'*', b'>'].map(|it| [&[it, b'0' + count as u8], body].concat());
         for (pipeline, resp3) in topic.listeners.borrow().values() {
             pipeline
                 .output
-                .interject(if *resp3 { push } else { &as_array });
+                .interject(if *resp3 { &as_push } else { &as_array });
         }
         Some(())
     }
 }
 
 impl Feed {
+    fn caller(user: Option<UserId>) -> Caller {
+        Caller {
+            user,
+            resp3: true,
+            is_deep: false,
+        }
+    }
+
     /// The command's own reply is a push, which looks like one that nobody asked for. So a `PING`
     /// follows it, whose reply says that the command is done.
     fn command(
@@ -376,6 +441,22 @@ impl Feed {
             drop(alive);
             sleep(SILENCE_MAX).await;
         }
+    }
+}
+
+impl Topic {
+    /// Notes a message's stamp, and returns whether it is later than all from its node so far.
+    fn is_news(&self, stamp: &[u8]) -> bool {
+        let parts = stamp.split_first_chunk::<STAMP_NODE_BYTES>();
+        let Some((&node, Ok(number))) = parts.map(|(node, rest)| (node, rest.try_into())) else {
+            return true;
+        };
+        let (number, mut heard) = (u128::from_be_bytes(number), self.heard.borrow_mut());
+        let is_news = heard.get(&node).is_none_or(|&last| last < number);
+        if is_news {
+            heard.insert(node, number);
+        }
+        is_news
     }
 }
 

@@ -5,6 +5,7 @@
 //! proxies can find it.
 
 use super::whole;
+use crate::any_node;
 use crate::cluster::Cluster;
 use crate::replies::{self, unless_error};
 use crate::request::{Kind, Origin, Request};
@@ -104,7 +105,7 @@ impl Scripts {
                 self.0.take();
                 Ok(reply)
             }
-            _ => ask(cluster.home).await,
+            _ => any_node::question(cluster, origin, command.clone()).await,
         }
     }
 }

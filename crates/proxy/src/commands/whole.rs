@@ -5,6 +5,7 @@
 
 use crate::clients::{Charge, Client};
 use crate::cluster::{Cluster, Lane};
+use crate::fence;
 use crate::map::{Node, after};
 use crate::replies::{self, OK, mistake, unexpected, unless_error};
 use crate::request::{Attempts, Kind, Origin, Request};
@@ -32,6 +33,13 @@ struct Cursor {
     slot: Slot,
     place: u32,
     incarnation: u64,
+}
+
+/// What a command would do if it ran late.
+#[derive(Clone, Copy)]
+enum Effect {
+    None,
+    Some,
 }
 
 /// Of a node's 32 bits for a place. Rounding down can only repeat a key, which `SCAN` may.
@@ -68,11 +76,9 @@ pub async fn keys(
 
 /// It is not atomic, on a node or here, so a failure may have deleted some keys.
 pub async fn flush(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
-    match in_all_ranges(cluster, origin, args, |_| Some(())).await {
-        Ok(()) => Ok(OK.to_vec()),
-        Err(Error::NoEffect(why)) => Err(Error::Unknown(why)),
-        Err(error) => Err(error),
-    }
+    let cover = |slots| in_range(cluster, origin, slots, args, Effect::Some, |_| Some(()));
+    let runs = stream::iter(cluster.map().ranges()).map(cover);
+    sum_up(runs.buffer_unordered(RANGES_AT_ONCE).collect().await)
 }
 
 pub async fn scan(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
@@ -141,27 +147,32 @@ pub async fn ask_all(
 /// For a setting that each node keeps for itself. It is repeated until every live node has it.
 pub async fn tell_all(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
     let command = Command::from_words(args);
-    let request = Request::new(cluster.home, Kind::Question, &command);
     let tell = async |node: Node| {
-        let mut attempts = request.attempts(cluster, origin);
+        let mut attempts = Attempts::new(cluster, Slot::default(), origin);
         while !cluster.map().has_lost(node) {
-            let link = cluster.link(node, origin.caller, Lane::Other);
-            match attempts.in_time(request.send(&link, None)).await {
+            let to = (node, origin.caller);
+            match fence::send_repeatable(cluster, &mut attempts, to, &command).await {
                 Ok(reply) => return unless_error(reply).map(drop),
-                Err(error) => {
-                    attempts
-                        .pause_after(Kind::Question.weigh(error), node)
-                        .await?
-                }
+                Err(error) => attempts.pause_after(error, node).await?,
             }
         }
         Ok(())
     };
     let results = join_all(cluster.map().nodes().iter().copied().map(tell)).await;
+    sum_up(results)
+}
+
+/// The reply to a command with several parts that have effects. An error goes to the client as it
+/// is only if every part got one.
+fn sum_up(results: Vec<Result<(), Error>>) -> Result<Vec<u8>, Error> {
+    let is_refused = |result: &Result<(), Error>| matches!(result, Err(Error::Server(_)));
+    let are_all_refused = results.iter().all(is_refused);
     match results.into_iter().collect() {
         Ok(()) => Ok(OK.to_vec()),
-        Err(Error::NoEffect(why)) => Err(Error::Unknown(why)),
-        Err(error) => Err(error),
+        Err(error) if are_all_refused => Err(error),
+        Err(Error::NoEffect(why) | Error::Unknown(why) | Error::Server(why)) => {
+            Err(Error::Unknown(why))
+        }
     }
 }
 
@@ -187,7 +198,7 @@ async fn scan_step(
         first: cursor.slot,
         ..SlotRange::ALL
     };
-    let (reply, node, last) = in_first_range(cluster, origin, rest, command).await?;
+    let (reply, node, last) = in_first_range(cluster, origin, rest, Effect::None, command).await?;
     let mut read = || {
         let mut items = frames::items(&reply)?;
         let next: u64 = str::from_utf8(frames::string(items.next()?)?)
@@ -216,15 +227,8 @@ async fn in_all_ranges(
     take: impl FnMut(&[u8]) -> Option<()>,
 ) -> Result<(), Error> {
     let take = RefCell::new(take);
-    let words = |_| args.iter().map(|word| word.to_vec()).collect();
-    let cover = async |mut slots: SlotRange| loop {
-        let (reply, _, last) = in_first_range(cluster, origin, slots, words).await?;
-        take.borrow_mut()(&reply).ok_or_else(unexpected)?;
-        match after(last).filter(|&next| next <= slots.last) {
-            Some(next) => slots.first = next,
-            None => return Ok(()),
-        }
-    };
+    let take = |reply: &[u8]| take.borrow_mut()(reply);
+    let cover = |slots| in_range(cluster, origin, slots, args, Effect::None, take);
     let mut runs = stream::iter(cluster.map().ranges())
         .map(cover)
         .buffer_unordered(RANGES_AT_ONCE);
@@ -234,12 +238,33 @@ async fn in_all_ranges(
     Ok(())
 }
 
+/// The range may have several owners by now.
+async fn in_range(
+    cluster: &Cluster,
+    origin: Origin,
+    mut slots: SlotRange,
+    args: Args<'_>,
+    effect: Effect,
+    take: impl Fn(&[u8]) -> Option<()>,
+) -> Result<(), Error> {
+    let words = |_| args.iter().map(|word| word.to_vec()).collect();
+    loop {
+        let (reply, _, last) = in_first_range(cluster, origin, slots, effect, words).await?;
+        take(&reply).ok_or_else(unexpected)?;
+        match after(last).filter(|&next| next <= slots.last) {
+            Some(next) => slots.first = next,
+            None => return Ok(()),
+        }
+    }
+}
+
 /// Runs a command on as many of these slots, from the first on, as have one owner. Returns the
 /// reply, that owner, and the last of those slots.
 async fn in_first_range(
     cluster: &Cluster,
     origin: Origin,
     slots: SlotRange,
+    effect: Effect,
     words: impl Fn(Node) -> Vec<Vec<u8>>,
 ) -> Result<(Vec<u8>, Node, Slot), Error> {
     let mut attempts = Attempts::new(cluster, slots.first, origin);
@@ -250,16 +275,22 @@ async fn in_first_range(
             .arg(slots.first.to_string())
             .arg(last.to_string());
         let command = words(node).iter().fold(scope, Command::arg);
-        let request = Request::new(slots.first, Kind::Question, &command);
-        let link = cluster.link(node, origin.caller, Lane::Other);
-        match attempts.in_time(request.send(&link, None)).await {
-            Ok(reply) => return Ok((unless_error(reply)?, node, last)),
-            Err(error) => {
-                attempts.note_loss(&error, node);
-                attempts
-                    .pause_after(Kind::Question.weigh(error), node)
-                    .await?
+        let reply = match effect {
+            Effect::None => {
+                let request = Request::new(slots.first, Kind::Question, &command);
+                let link = cluster.link(node, origin.caller, Lane::Other);
+                let reply = attempts.in_time(request.send(&link, None)).await;
+                let reply = reply.inspect_err(|error| attempts.note_loss(error, node));
+                reply.map_err(|error| Kind::Question.weigh(error))
             }
+            Effect::Some => {
+                let to = (node, origin.caller);
+                fence::send_repeatable(cluster, &mut attempts, to, &command).await
+            }
+        };
+        match reply {
+            Ok(reply) => return Ok((unless_error(reply)?, node, last)),
+            Err(error) => attempts.pause_after(error, node).await?,
         }
     }
 }

@@ -11,6 +11,7 @@ use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::world::process::Step;
 use scatterback_sim::{Promise, Setup, World};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 #[test]
 fn messages_keep_their_order_and_go_only_to_nodes_that_want_them() {
@@ -88,6 +89,94 @@ fn a_message_from_a_node_that_was_declared_dead_does_not_come_after_later_ones()
     }
 }
 
+/// As when a proxy publishes in a transaction and then alone, or the channel's slot moves.
+#[test]
+fn ordered_connections_keep_the_order_of_messages_through_two_nodes() {
+    play_with(setup, |world| {
+        publish_through_two_nodes(world, SECOND / 5, false)
+    });
+}
+
+#[test]
+fn a_fence_is_answered_after_the_messages_of_the_connection_that_it_closes() {
+    play_with(setup, |world| {
+        publish_through_two_nodes(world, SECOND / 5, true)
+    });
+}
+
+#[test]
+#[should_panic(expected = "a subscriber heard [\"2\", \"1\"], not [\"1\", \"2\"]")]
+fn known_bug_a_message_that_is_delayed_for_long_between_living_nodes_is_overtaken() {
+    play_with(setup, |world| {
+        publish_through_two_nodes(world, SECOND * 2, false)
+    });
+}
+
+#[test]
+fn a_silent_subscriber_holds_up_an_ordered_publisher_only_once() {
+    play_with(setup, |world| {
+        world.run_for(world.setup.timing.resubscription());
+        let [_, subscriber, node] = cast(world);
+        subscribe(world, subscriber, "SUBSCRIBE news");
+        let publisher = subscribe(world, node, "CLIENT ORDERED ON");
+        world.obstruct(Fate::Lost, FOREVER, is_delivery);
+        for answered in 1..=10 {
+            world.say(publisher, "PUBLISH news 1");
+            let patience = if answered == 1 { SECOND } else { SECOND / 5 };
+            assert!(world.run_until(patience, |it| it.heard(publisher).len() > answered));
+        }
+    });
+}
+
+#[test]
+fn a_message_has_the_same_stamp_on_every_node() {
+    play_with(setup, |world| {
+        world.run_for(world.setup.timing.resubscription());
+        let listeners = cast(world).map(|node| {
+            let listener = subscribe(world, node, "CLIENT ORDERED ON");
+            world.say(listener, "SUBSCRIBE news");
+            listener
+        });
+        subscribe(world, cast(world)[1], "SUBSCRIBE other");
+        world.run_for(SECOND);
+        let publisher = world.listen(cast(world)[0], "PUBLISH news same");
+        world.say(publisher, "PUBLISH other 1");
+        world.say(publisher, "PUBLISH news same");
+        world.run_for(SECOND);
+        let heard = listeners.map(|listener| &world.heard(listener)[2..]);
+        assert!(matches!(heard[0], [first, second] if first != second));
+        assert!(heard[0] == heard[1] && heard[0] == heard[2]);
+    });
+}
+
+/// The first node's messages are delayed. Message 2 is published at another as soon as the first has
+/// answered, on the connection of message 1 or on one that fences it.
+fn publish_through_two_nodes(world: &mut World, delay: Duration, is_fenced: bool) {
+    world.run_for(world.setup.timing.resubscription());
+    let [home, subscriber, other] = cast(world);
+    let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+    let [mut first, second] = [other, home].map(|it| subscribe(world, it, "CLIENT ORDERED ON"));
+    world.obstruct(Fate::Held, delay, move |it| {
+        it.from == other && is_delivery(it)
+    });
+    world.say(first, "PUBLISH news 1");
+    if is_fenced {
+        let mut log = None;
+        world.run_until_sent(SECOND, |packet| {
+            if let Message::PubSub(PubSubMessage::Deliver { publisher, .. }) = packet.message {
+                log = Some(publisher.0);
+            }
+            log.is_some()
+        });
+        first = world.listen(other, "PING");
+        world.say(first, &format!("CLIENT FENCE proxy 2 {}", log.unwrap()));
+    }
+    assert!(world.run_until(SECOND, |world| world.heard(first).len() == 2));
+    world.say(second, "PUBLISH news 2");
+    world.run_for(delay);
+    expect_messages(world, listener, [1, 2]);
+}
+
 #[test]
 fn a_script_that_is_never_saved_publishes_nothing() {
     play_with(setup, script_publishes_and_its_master_dies);
@@ -160,6 +249,13 @@ fn cast(world: &World) -> [Id; 3] {
         .owner(Slot::of(b"news"))
         .expect("every slot has an owner");
     [0, 1, 2].map(|offset| (home + offset) % world.setup.nodes)
+}
+
+fn is_delivery(packet: &Packet) -> bool {
+    matches!(
+        packet.message,
+        Message::PubSub(PubSubMessage::Deliver { .. })
+    )
 }
 
 fn is_announcement(packet: &Packet) -> bool {

@@ -1,0 +1,111 @@
+//! No subscriber is skipped, and a connection that has been replaced has no further effect.
+
+use crate::rig::{Rig, addr, encode, member};
+use scatterback_commands::{Access, Peers};
+use scatterback_protocol::Timing;
+use scatterback_protocol::machine::{ClientId, ClientPort, Outbox};
+use scatterback_protocol::pubsub::PubSubMessage;
+use scatterback_protocol::{LogId, NodeId};
+
+#[test]
+fn a_fence_closes_only_the_earlier_connections_of_its_series() {
+    let mut rig = Rig::new();
+    for (client, fence) in [(1, "a 5"), (2, "b 1"), (3, "a 4")] {
+        rig.send(client, &format!("CLIENT FENCE {fence} 1"));
+        assert_eq!(rig.read(client), "+OK");
+    }
+    assert!(!rig.is_closed(1), "a late fence has closed a later one");
+    assert_eq!(rig.ask("CLIENT FENCE a 6 1; SET k new"), "+OK +OK");
+    assert_eq!([1, 2, 3].map(|it| rig.is_closed(it)), [true, false, true]);
+    rig.send(1, "FLUSHALL");
+    assert_eq!(rig.ask("EXISTS k"), ":1");
+}
+
+#[test]
+fn a_fenced_connection_belongs_to_one_incarnation() {
+    let mut rig = Rig::new();
+    assert!(rig.ask("CLIENT FENCE a 1 2").starts_with("-TRYAGAIN"));
+    rig.send(1, "CLIENT FENCE a 2 1");
+    rig.recover();
+    assert_eq!([0, 1].map(|it| rig.is_closed(it)), [false, true]);
+}
+
+#[test]
+fn costly_patterns_mute_no_other_pattern() {
+    let mut rig = Rig::new();
+    rig.send(1, "PSUBSCRIBE match:*");
+    let (class, mut accepted) = ("!".repeat(4000), 0);
+    for number in 0..200 {
+        rig.send(2, &format!("PSUBSCRIBE *[{class}]{number}"));
+        accepted += usize::from(!rig.read(2).starts_with('-'));
+    }
+    assert!((100..200).contains(&accepted));
+    rig.discard_output(1);
+    let reply = rig.ask("PUBLISH match:eu-west:0123456789:scores hello");
+    assert!(reply.starts_with(':') && reply != ":0", "{reply}");
+    assert!(rig.read(1).ends_with("hello") && rig.read(2).is_empty());
+}
+
+#[test]
+fn the_subscriber_of_a_pattern_that_alone_takes_too_long_is_closed() {
+    let mut rig = Rig::new();
+    rig.send(1, "PSUBSCRIBE a*");
+    rig.send(2, &format!("PSUBSCRIBE *{}b", "a".repeat(2000)));
+    rig.ask(&format!("PUBLISH {}b hello", "a".repeat(4000)));
+    assert!(rig.read(1).ends_with("hello") && rig.is_closed(2));
+}
+
+#[test]
+fn the_subscribers_of_a_message_that_finds_no_room_are_closed() {
+    let mut rig = Rig::new();
+    rig.send(1, "SUBSCRIBE news");
+    rig.send(2, "PSUBSCRIBE n*");
+    rig.send(3, "SUBSCRIBE other");
+    let flood = (0..100).map(|_| ("loud", 1 << 20));
+    for (number, (channel, bytes)) in (1..).zip(flood.chain([("news", 1)])) {
+        let lengths = [channel.len(), bytes].map(|it| (it as u32).to_le_bytes());
+        let frame = [lengths.as_flattened(), channel.as_bytes(), &vec![0; bytes]].concat();
+        let message = PubSubMessage::Deliver {
+            node: NodeId(2),
+            publisher: LogId(2),
+            number,
+            messages: frame.into(),
+            numbers: vec![number],
+            wants_confirmation: false,
+        };
+        let mut peers = Peers {
+            now: rig.clock.now,
+            timing: Timing::default(),
+            map: rig.host.map.as_ref().unwrap(),
+            myself: &member(1),
+            out: &mut Outbox::default(),
+        };
+        rig.clients.hear(addr(2), message, &mut peers);
+    }
+    rig.serve();
+    assert_eq!([1, 2, 3].map(|it| rig.is_closed(it)), [true, true, false]);
+}
+
+#[test]
+fn a_new_map_costs_the_same_however_many_sharded_channels_a_slot_has() {
+    let mut rig = Rig::new();
+    for number in 0..1000 {
+        let name = format!("{number:04000}{{tag}}");
+        rig.send_bytes(1, &encode(&["SSUBSCRIBE", &name]));
+        rig.discard_output(1);
+    }
+    let new_map = |rig: &mut Rig| {
+        rig.host.map.as_mut().unwrap().version += 1;
+        rig.host.accesses.set(0);
+        rig.clients.serve(rig.clock, &mut rig.host);
+    };
+    new_map(&mut rig);
+    assert!(rig.host.accesses.get() < 10);
+
+    rig.host.access = Access::Moved(addr(2));
+    new_map(&mut rig);
+    let ended = |rig: &Rig| rig.clients.output(ClientId(1)).len() / 4000;
+    assert!(ended(&rig) < 100, "all were ended in one turn");
+    rig.serve();
+    assert_eq!(rig.read(1).matches("sunsubscribe").count(), 1000);
+}

@@ -1,0 +1,143 @@
+//! Roles, memory, fairness, and nodes that are out of reach.
+
+use crate::rig::{Request, Rig, stay_silent, with_users};
+use std::io::Write;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+#[test]
+fn an_admin_who_has_lost_that_role_cannot_list_or_close_clients() {
+    let role = Arc::new(Mutex::new("+admin"));
+    let at_nodes = role.clone();
+    let rig = Rig::with(1, with_users, move |it| {
+        (it.command == "CLIENT ROLE").then(|| at_nodes.lock().unwrap().to_string())
+    });
+    let mut boss = rig.connect();
+    assert!(boss.ask("AUTH boss a;CLIENT LIST", 2).contains("user=boss"));
+    *role.lock().unwrap() = "+read-only";
+    for command in ["CLIENT LIST", "CLIENT KILL USER game"] {
+        assert!(boss.ask(command, 1).starts_with("-NOPERM"));
+    }
+}
+
+#[test]
+fn logins_and_questions_do_not_wait_for_a_silent_node() {
+    for (command, reply) in [("AUTH game b", "+OK"), ("TIME", ":1")] {
+        // Whichever node is asked first falls silent.
+        let silent = Mutex::new(None);
+        let rig = Rig::with(3, with_users, move |it| {
+            let is_asked = it.command == command;
+            if is_asked && *silent.lock().unwrap().get_or_insert(it.node) == it.node {
+                stay_silent()
+            }
+            match &*it.command {
+                "CLIENT ROLE" => Some("+admin".into()),
+                _ => is_asked.then(|| reply.into()),
+            }
+        });
+        let mut client = rig.connect();
+        assert_eq!(client.ask("AUTH game a", 1), "+OK");
+        assert_eq!(client.ask(command, 1), reply);
+    }
+}
+
+#[test]
+fn a_script_without_keys_does_not_wait_for_a_silent_node() {
+    for (commands, replies) in [("EVAL script 0", 1), ("MULTI;TIME;EXEC", 3)] {
+        let silent = Mutex::new(None);
+        let rig = Rig::new(3, move |it| {
+            let is_greeting = it.command.starts_with("CLIENT");
+            if !is_greeting && *silent.lock().unwrap().get_or_insert(it.node) == it.node {
+                stay_silent()
+            }
+            None
+        });
+        assert!(!rig.connect().ask(commands, replies).contains('-'));
+    }
+}
+
+#[test]
+fn a_proxy_with_a_short_timeout_stays_ready() {
+    let rig = Rig::with(1, |it| it.timeout = Duration::from_millis(500), |_| None);
+    assert_eq!(rig.connect().ask("PING", 1), "+PONG");
+    std::thread::sleep(Duration::from_secs(6));
+    assert!(rig.stats().has_map);
+}
+
+#[test]
+fn the_requests_of_evicted_clients_count_against_the_limit_on_memory() {
+    const VALUE_BYTES: usize = 500_000;
+    let is_silent = Arc::new(AtomicBool::new(true));
+    let at_node = is_silent.clone();
+    let rig = Rig::with(
+        1,
+        |it| it.buffer_bytes_max = 8 * VALUE_BYTES,
+        move |it| {
+            while it.command.starts_with("SET") && at_node.load(SeqCst) {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            None
+        },
+    );
+    let value = "v".repeat(VALUE_BYTES);
+    let request = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${VALUE_BYTES}\r\n{value}\r\n");
+    assert_eq!(rig.connect().ask("PING", 1), "+PONG");
+    for _ in 0..40 {
+        let mut client = rig.connect().0;
+        let patience = Duration::from_millis(20);
+        client.set_write_timeout(Some(patience)).unwrap();
+        let _ = client.write_all(request.as_bytes());
+        std::thread::sleep(patience);
+    }
+    let taken = rig.stats().counters.commands.get() - 1;
+    assert!(taken <= 16, "it holds {taken} requests, and has room for 8");
+    assert_eq!(rig.connect().ask("GET k", 1), "+OK");
+    is_silent.store(false, SeqCst);
+    while rig.stats().clients > 0 {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let mut client = rig.connect();
+    client.0.write_all(request.as_bytes()).unwrap();
+    assert_eq!(client.read(1), "+OK");
+}
+
+/// A client that has made many quick requests pipelines 400 slow ones.
+/// Returns how many of them the node has run by when another client is answered.
+fn slow_requests_run_before(name: &str, tag: &str, depth: usize) -> usize {
+    let run = Arc::new(AtomicUsize::new(0));
+    let at_node = run.clone();
+    let rig = Rig::new(1, move |it: &Request| {
+        if it.command.contains("slow") {
+            std::thread::sleep(Duration::from_millis(10));
+            at_node.fetch_add(1, SeqCst);
+        }
+        None
+    });
+    let (mut greedy, mut modest) = (rig.connect(), rig.connect());
+    greedy.ask(&["GET quick"; 300].join(";"), 300);
+    let slow = Vec::from_iter((0..400).map(|number| format!("{name} {tag}slow{number}")));
+    greedy.ask(&slow.join(";"), 0);
+    rig.await_request("slow", 2);
+    let quick = Vec::from_iter((0..depth).map(|number| format!("{name} quick{number}")));
+    assert!(!modest.ask(&quick.join(";"), depth).contains('-'));
+    run.load(SeqCst)
+}
+
+#[test]
+fn a_pipeline_of_slow_reads_holds_up_no_other_client() {
+    assert!(slow_requests_run_before("SCARD", "", 1) < 200);
+    assert!(slow_requests_run_before("SCARD", "{one-slot}", 1) < 200);
+}
+
+#[test]
+fn a_pipeline_of_slow_writes_holds_up_no_other_client() {
+    assert!(slow_requests_run_before("SPOP", "", 1) < 200);
+}
+
+#[test]
+#[should_panic(expected = "one deep pipeline has waited for another")]
+fn known_bug_a_pipeline_of_slow_writes_holds_up_other_deep_pipelines() {
+    let run = slow_requests_run_before("SPOP", "", 40);
+    assert!(run < 200, "one deep pipeline has waited for another");
+}

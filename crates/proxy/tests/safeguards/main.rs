@@ -1,0 +1,6 @@
+//! What the proxy does about late requests, lost subscriptions, silent nodes and greedy clients,
+//! against several scripted nodes.
+
+mod limits;
+mod messages;
+mod rig;

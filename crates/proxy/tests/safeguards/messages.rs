@@ -1,0 +1,165 @@
+//! Commands that cannot go inside `ONCE`, and subscriptions.
+
+use crate::rig::{Request, Rig, stay_silent};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+/// With the text by which a node knows each, and its reply after a lost attempt.
+const UNGUARDED: [(&str, &str, &str); 4] = [
+    ("FLUSHALL", "FLUSHALL", "+OK"),
+    ("CONFIG SET disk-rate 1", "CONFIG SET", "+OK"),
+    ("SCRIPT FLUSH", "SCRIPT FLUSH", "+OK"),
+    ("PUBLISH news 1", "PUBLISH", ":0"),
+];
+
+#[test]
+fn a_lost_attempt_is_fenced_before_its_command_is_answered() {
+    for (command, text, reply) in UNGUARDED {
+        let rig = Rig::new(1, move |it| {
+            (it.command.contains(text) && it.repeats == 0).then(|| it.hang_up())?
+        });
+        assert_eq!(rig.connect().ask(command, 1), reply);
+        let (lost, fences) = (rig.await_request(text, 0), rig.seen("CLIENT FENCE"));
+        let [own, later] = [true, false].map(|is_own| {
+            let mut fences = fences.iter();
+            let fence = fences.find(|it| it.shares_connection_with(&lost) == is_own);
+            let words = Vec::from_iter(fence.expect("a fence").command.split(' '));
+            (words[2], words[3].parse::<u64>().unwrap())
+        });
+        assert!(own.0 == later.0 && own.1 < later.1, "{command}");
+    }
+}
+
+#[test]
+fn a_lost_attempt_that_cannot_be_fenced_stays_in_doubt() {
+    let old_node = |_| Some("-ERR unknown subcommand".into());
+    let unreachable_node = |is_lost: bool| is_lost.then(|| stay_silent());
+    for fence in [old_node as fn(bool) -> Option<String>, unreachable_node] {
+        for (command, text, _) in UNGUARDED {
+            let is_lost = AtomicBool::new(false);
+            let script = move |it: &Request| match &it.command {
+                command if command.starts_with("CLIENT FENCE") => fence(is_lost.load(SeqCst)),
+                command if command.contains(text) && !is_lost.swap(true, SeqCst) => it.hang_up(),
+                _ => None,
+            };
+            let rig = Rig::with(1, |it| it.timeout = Duration::from_secs(2), script);
+            let reply = rig.connect().ask(command, 1);
+            assert!(reply.starts_with("-INDOUBT"), "{command}: {reply}");
+        }
+    }
+}
+
+#[test]
+fn a_lost_attempt_needs_no_fence_once_its_node_has_left_the_map() {
+    let rig = Rig::new(2, |it| {
+        (it.node == 0 && it.command.contains("FLUSHALL")).then(|| stay_silent())
+    });
+    let mut client = rig.connect();
+    client.ask("FLUSHALL", 0);
+    rig.await_request("FLUSHALL", 1);
+    rig.declare_dead(0);
+    assert_eq!(client.read(1), "+OK");
+}
+
+#[test]
+fn a_subscriber_is_closed_if_its_subscription_lapses_at_a_living_node() {
+    let rig = Rig::new(1, |_| None);
+    let mut subscriber = rig.connect();
+    subscriber.ask("SUBSCRIBE news", 1);
+    rig.await_request("subscribe news", 0).hang_up();
+    assert!(subscriber.is_closed_by_the_proxy());
+}
+
+#[test]
+fn a_subscriber_is_closed_if_its_subscription_cannot_be_renewed() {
+    let rig = Rig::new(2, |it| {
+        let is_refused = it.node == 1 && it.command.starts_with("subscribe");
+        is_refused.then(|| "-ERR there are too many subscriptions".into())
+    });
+    let mut subscriber = rig.connect();
+    subscriber.ask(&format!("SUBSCRIBE {}", rig.name_at(0)), 1);
+    rig.declare_dead(0);
+    assert!(subscriber.is_closed_by_the_proxy());
+}
+
+#[test]
+fn a_node_that_does_not_know_of_stamps_takes_subscriptions() {
+    let rig = Rig::new(1, |it| {
+        (it.command == "CLIENT ORDERED ON").then(|| "-ERR unknown subcommand".into())
+    });
+    let mut subscriber = rig.connect();
+    assert!(subscriber.ask("SUBSCRIBE news", 1).ends_with("news :1"));
+    let feed = rig.await_request("subscribe news", 0);
+    feed.write(b">3\r\n+message\r\n+news\r\n+hello\r\n");
+    assert_eq!(subscriber.read(1), "*3 +message +news +hello");
+}
+
+#[test]
+fn a_message_is_passed_on_once_although_two_nodes_deliver_it() {
+    let rig = Rig::new(2, |_| None);
+    let (mut subscriber, channel) = (rig.connect(), rig.name_at(0));
+    let deliver = |feed: &Request, publisher: u8, number: u8| {
+        let mut asked = rig.seen("CLIENT ORDERED ON").into_iter();
+        let is_stamped = asked.any(|it| it.shares_connection_with(feed));
+        let count = 3 + u8::from(is_stamped);
+        let mut push = format!(">{count}\r\n+message\r\n+{channel}\r\n+{publisher}.{number}\r\n");
+        if is_stamped {
+            push += &format!("$20\r\n{publisher:04}{number:016}\r\n");
+        }
+        feed.write(push.as_bytes());
+    };
+    subscriber.ask(&format!("SUBSCRIBE {channel}"), 1);
+    deliver(&rig.await_request("subscribe name", 0), 7, 2);
+    assert_eq!(subscriber.read(1), format!("*3 +message +{channel} +7.2"));
+    rig.declare_dead(0);
+    let feed = rig.await_request("subscribe name", 1);
+    deliver(&feed, 7, 2);
+    deliver(&feed, 8, 1);
+    assert_eq!(subscriber.read(1), format!("*3 +message +{channel} +8.1"));
+}
+
+/// Sends commands, in which the node is slow to run the one with `slow`. Returns whether any with a
+/// message arrived meanwhile.
+fn is_overtaken(commands: &str, replies: usize) -> bool {
+    let (is_done, is_overtaken) = (AtomicBool::new(false), Arc::new(AtomicBool::new(false)));
+    let noted = is_overtaken.clone();
+    let rig = Rig::new(3, move |it| {
+        if it.command.contains("slow") {
+            std::thread::sleep(Duration::from_millis(300));
+            is_done.store(true, SeqCst);
+        } else if it.command.contains("news") && !is_done.load(SeqCst) {
+            noted.store(true, SeqCst);
+        }
+        None
+    });
+    let commands = commands.replace("KEY0", &rig.name_at(0));
+    let commands = commands.replace("KEY2", &rig.name_at(2));
+    let answers = rig.connect().ask(&commands, replies);
+    assert!(
+        !answers.contains('-') && !rig.seen("news").is_empty(),
+        "{answers}"
+    );
+    is_overtaken.load(SeqCst)
+}
+
+#[test]
+fn the_message_of_a_split_transaction_waits_for_all_its_writes() {
+    for publish in [
+        "PUBLISH news 1",
+        "SPUBLISH news 1",
+        "EVAL publish(news) 1 KEY0",
+    ] {
+        let commands = format!("MULTI;SET KEY0 1;SET KEY2 slow;{publish};EXEC");
+        assert!(!is_overtaken(&commands, 5), "{publish}");
+    }
+}
+
+#[test]
+fn pipelined_transactions_and_scripts_publish_in_order() {
+    let transactions =
+        "MULTI;SET KEY2 1;PUBLISH news slow;EXEC;MULTI;SET KEY0 1;PUBLISH news 2;EXEC";
+    assert!(!is_overtaken(transactions, 8));
+    let scripts = "EVAL publish(news) 1 KEY2 slow;EVAL publish(news) 1 KEY0";
+    assert!(!is_overtaken(scripts, 2));
+}

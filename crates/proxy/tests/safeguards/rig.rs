@@ -1,0 +1,292 @@
+//! A proxy in front of scripted nodes, which share the slots evenly.
+
+use scatterback_client::Login;
+use scatterback_proxy::{Access, Config, Listener, Proxy, Stats};
+use scatterback_resp::frames::Scanner;
+use scatterback_resp::parser::{Parsed, Parser};
+use scatterback_resp::slot::{SLOT_COUNT, Slot};
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use tokio::sync::{mpsc, oneshot};
+
+/// Nothing takes this long unless a test is failing.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+pub struct Rig {
+    proxy: SocketAddr,
+    pub nodes: Arc<Nodes>,
+    stats: mpsc::UnboundedSender<oneshot::Sender<Stats>>,
+}
+
+/// Returns the answer, or None for that of a healthy node that has nothing to say.
+type Script = dyn Fn(&Request) -> Option<String> + Send + Sync;
+
+pub struct Nodes {
+    addrs: Vec<SocketAddr>,
+    script: Box<Script>,
+    /// Those that have left the map. The slots of each go to the next.
+    dead: Mutex<Vec<usize>>,
+    /// In the order in which they arrived.
+    seen: Mutex<Vec<Request>>,
+}
+
+/// A command without its `ONCE`. A transaction's commands are joined by commas.
+#[derive(Clone)]
+pub struct Request {
+    pub node: usize,
+    pub command: String,
+    /// How often this command has come before, at any node.
+    pub repeats: usize,
+    pub socket: Arc<TcpStream>,
+}
+
+pub struct Connection(pub TcpStream);
+
+impl Rig {
+    pub fn new(
+        nodes: usize,
+        script: impl Fn(&Request) -> Option<String> + Send + Sync + 'static,
+    ) -> Rig {
+        Rig::with(nodes, |_| {}, script)
+    }
+
+    pub fn with(
+        nodes: usize,
+        adjust: fn(&mut Config),
+        script: impl Fn(&Request) -> Option<String> + Send + Sync + 'static,
+    ) -> Rig {
+        let bind = || TcpListener::bind("127.0.0.1:0").unwrap();
+        let (listeners, proxy) = (Vec::from_iter((0..nodes).map(|_| bind())), bind());
+        let nodes = Arc::new(Nodes {
+            addrs: Vec::from_iter(listeners.iter().map(|it| it.local_addr().unwrap())),
+            script: Box::new(script),
+            dead: Mutex::default(),
+            seen: Mutex::default(),
+        });
+        for (node, listener) in listeners.into_iter().enumerate() {
+            let nodes = nodes.clone();
+            std::thread::spawn(move || {
+                for socket in listener.incoming().flatten() {
+                    let nodes = nodes.clone();
+                    std::thread::spawn(move || nodes.converse(node, Arc::new(socket)));
+                }
+            });
+        }
+        let mut config = Config {
+            seeds: nodes.addrs.clone(),
+            splits_writes: true,
+            timeout: PATIENCE / 2,
+            clients_max: 1000,
+            buffer_bytes_max: 16 << 20,
+            access: scatterback_runtime::Live::fixed(Access::default()),
+            client_tls: None,
+        };
+        adjust(&mut config);
+        let (addr, (stats, questions)) = (proxy.local_addr().unwrap(), mpsc::unbounded_channel());
+        std::thread::spawn(move || run_proxy(proxy, config, questions));
+        Rig {
+            proxy: addr,
+            nodes,
+            stats,
+        }
+    }
+
+    pub fn connect(&self) -> Connection {
+        let socket = TcpStream::connect(self.proxy).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        Connection(socket)
+    }
+
+    pub fn stats(&self) -> Stats {
+        let (question, answer) = oneshot::channel();
+        self.stats.send(question).unwrap();
+        answer.blocking_recv().unwrap()
+    }
+
+    /// A name whose slot is at this node, while all live.
+    pub fn name_at(&self, node: usize) -> String {
+        let share = SLOT_COUNT.div_ceil(self.nodes.addrs.len());
+        let mut names = (0..).map(|number| format!("name{number}"));
+        (names.find(|name| Slot::of(name.as_bytes()).index() / share == node)).unwrap()
+    }
+
+    pub fn declare_dead(&self, node: usize) {
+        self.nodes.dead.lock().unwrap().push(node);
+    }
+
+    /// The requests so far that contain this text.
+    pub fn seen(&self, text: &str) -> Vec<Request> {
+        let seen = self.nodes.seen.lock().unwrap();
+        Vec::from_iter(seen.iter().filter(|it| it.command.contains(text)).cloned())
+    }
+
+    /// Waits for the request with this text that comes after so many others with it.
+    pub fn await_request(&self, text: &str, earlier: usize) -> Request {
+        let began = Instant::now();
+        while self.seen(text).len() <= earlier {
+            assert!(began.elapsed() < PATIENCE, "no node got {text}");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        self.seen(text).swap_remove(earlier)
+    }
+}
+
+pub fn with_users(config: &mut Config) {
+    let (user, password) = ("proxy".into(), b"secret".to_vec());
+    let login = Some(Login { user, password });
+    config.access = scatterback_runtime::Live::fixed(Access { login, tls: None });
+}
+
+pub fn stay_silent() -> ! {
+    loop {
+        std::thread::park()
+    }
+}
+
+impl Request {
+    pub fn hang_up(&self) -> Option<String> {
+        let _ = self.socket.shutdown(Shutdown::Both);
+        None
+    }
+
+    pub fn write(&self, bytes: &[u8]) {
+        let _ = (&*self.socket).write_all(bytes);
+    }
+
+    pub fn shares_connection_with(&self, other: &Request) -> bool {
+        Arc::ptr_eq(&self.socket, &other.socket)
+    }
+}
+
+impl Connection {
+    /// Sends commands, separated by semicolons. Returns so many replies, with a space for each
+    /// line's end.
+    pub fn ask(&mut self, commands: &str, replies: usize) -> String {
+        let commands = format!("{}\r\n", commands.replace(';', "\r\n"));
+        self.0.write_all(commands.as_bytes()).unwrap();
+        self.read(replies)
+    }
+
+    pub fn read(&mut self, replies: usize) -> String {
+        let (mut bytes, mut scanner) = (Vec::new(), Scanner::default());
+        while scanner.scan(&bytes, replies).unwrap().is_none() {
+            read_more(&self.0, &mut bytes).expect("a reply");
+        }
+        let text = String::from_utf8_lossy(&bytes);
+        text.trim_end().replace("\r\n", " ")
+    }
+
+    pub fn is_closed_by_the_proxy(&mut self) -> bool {
+        matches!(self.0.read(&mut [0]), Ok(0))
+    }
+}
+
+impl Nodes {
+    fn converse(&self, node: usize, socket: Arc<TcpStream>) -> Option<()> {
+        let (mut bytes, mut parser, mut queued) = (Vec::new(), Parser::default(), None::<String>);
+        socket.set_nodelay(true).ok()?;
+        loop {
+            while parser.parse(&mut bytes).unwrap() != Parsed::Request {
+                read_more(&socket, &mut bytes)?;
+            }
+            let words = parser.arguments().iter().map(|it| &bytes[it.clone()]);
+            let words = Vec::from_iter(words.map(String::from_utf8_lossy));
+            let command = words[if words[0] == "ONCE" { 5 } else { 0 }..].join(" ");
+            bytes.drain(..parser.finish());
+            let answer = match (&*command, &mut queued) {
+                ("MULTI", _) => {
+                    queued = Some(String::new());
+                    "+OK".into()
+                }
+                ("EXEC", _) => self.answer(node, queued.take()? + "EXEC", &socket),
+                (_, Some(queued)) => {
+                    *queued += &format!("{command},");
+                    "+QUEUED".into()
+                }
+                (_, None) => match command.strip_prefix("CLUSTER NEXTMAP ") {
+                    Some(digest) => self.next_map(digest.parse().unwrap()),
+                    None => self.answer(node, command, &socket),
+                },
+            };
+            (&*socket)
+                .write_all(format!("{answer}\r\n").as_bytes())
+                .ok()?;
+        }
+    }
+
+    fn answer(&self, node: usize, command: String, socket: &Arc<TcpStream>) -> String {
+        let mut seen = self.seen.lock().unwrap();
+        let request = Request {
+            node,
+            repeats: seen.iter().filter(|it| it.command == command).count(),
+            command,
+            socket: socket.clone(),
+        };
+        seen.push(request.clone());
+        drop(seen);
+        let queued = request.command.matches(',').count();
+        (self.script)(&request).unwrap_or_else(|| match &request.command {
+            it if it.contains("subscribe ") => ">1\r\n+subscribe".into(),
+            it if it.ends_with("EXEC") => format!("*{queued}{}", "\r\n:1".repeat(queued)),
+            _ => "+OK".into(),
+        })
+    }
+
+    /// Like a real node, it answers after more than a second if nothing changes.
+    fn next_map(&self, digest: i64) -> String {
+        for _ in 0..120 {
+            let dead = self.dead.lock().unwrap().clone();
+            if dead.len() as i64 != digest {
+                return self.map_without(&dead);
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        "$-1".into()
+    }
+
+    fn map_without(&self, dead: &[usize]) -> String {
+        let (count, version) = (self.addrs.len(), dead.len());
+        let living = Vec::from_iter((0..count).filter(|node| !dead.contains(node)));
+        let mut map = format!("*4\r\n:{version}\r\n:{version}\r\n*{}", 2 * living.len());
+        for &node in &living {
+            map += &format!("\r\n+{}\r\n:{}", self.addrs[node], node + 1);
+        }
+        map += &format!("\r\n*{}", 2 * count);
+        for node in 0..count {
+            let last = SLOT_COUNT.min((node + 1) * SLOT_COUNT.div_ceil(count)) - 1;
+            let owner = living.iter().position(|&it| it >= node).unwrap_or(0);
+            map += &format!("\r\n:{last}\r\n:{owner}");
+        }
+        map
+    }
+}
+
+fn run_proxy(
+    listener: TcpListener,
+    config: Config,
+    mut questions: mpsc::UnboundedReceiver<oneshot::Sender<Stats>>,
+) {
+    listener.set_nonblocking(true).unwrap();
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_all().build().unwrap();
+    tokio::task::LocalSet::new().block_on(&runtime, async {
+        let listeners = vec![Listener::Tcp(listener.try_into().unwrap())];
+        let proxy = Proxy::new(config).unwrap();
+        let until_the_test_ends = async {
+            while let Some(question) = questions.recv().await {
+                let _ = question.send(proxy.stats());
+            }
+        };
+        let run = proxy.clone().run(listeners, until_the_test_ends);
+        run.await.unwrap()
+    });
+}
+
+fn read_more(mut socket: &TcpStream, bytes: &mut Vec<u8>) -> Option<()> {
+    let mut chunk = [0; 4096];
+    let length = socket.read(&mut chunk).ok().filter(|&length| length > 0)?;
+    bytes.extend_from_slice(&chunk[..length]);
+    Some(())
+}

@@ -1,0 +1,13 @@
+# A subscriber behind the proxy got a message twice
+
+**State:** fixed.
+
+**How it showed.** When a node stopped, or packets were lost (the audit's `messages`, `partitions` and `island`).
+
+**The cause.** A message reaches nodes at different times. The proxy got it from one node, lost that node, and subscribed at another that the message had yet to reach.
+
+**The fix.** Each message has a stamp, of its publisher's node and a rising number, which is the same on every node. Nodes show it to the proxy, which passes on only what is later than the last from that node on that subscription.
+
+**The tests.** `a_message_is_passed_on_once_although_two_nodes_deliver_it` in `crates/proxy/tests/safeguards`, and the simulator's `a_message_has_the_same_stamp_on_every_node`.
+
+**The cost.** A field in `Deliver` that the last release ignores, 27 bytes for each message to a proxy, and about 40 bytes for each subscription and node that has published to it. Messages that pass through a node of the last release have no stamp.

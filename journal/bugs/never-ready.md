@@ -1,0 +1,13 @@
+# A proxy with a short timeout never said that it was ready
+
+**State:** fixed.
+
+**How it showed.** With `--timeout 500ms`, `/ready` answered 503 for ever (`proxy/never_ready`).
+
+**The cause.** The links that wait for the next map were closed as silent before the nodes' periodic answer.
+
+**The fix.** Those links may be silent for as long as a node may hold the request.
+
+**The tests.** `a_proxy_with_a_short_timeout_stays_ready` in `crates/proxy/tests/safeguards`.
+
+**The cost.** None.

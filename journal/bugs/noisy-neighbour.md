@@ -1,0 +1,16 @@
+# One client's pipeline of slow commands stalled the proxy's other clients
+
+**State:** partly fixed.
+
+**How it showed.** 500 reads of 15 ms each held another client's `GET` for 8 s (`proxy/noisy_neighbour`).
+
+**The cause.** Clients share a connection to each node, and a node runs a connection's requests in order.
+
+**The fix.** Commands beyond a client's first 16 go on separate connections. Reads of one slot must stay on one connection, so a client whose replies keep others waiting is moved away as one with large replies is, and its window shrinks to 16.
+
+**The tests.** The tests named `a_pipeline_of_slow_...` in `crates/proxy/tests/safeguards`.
+
+**The cost.** Up to two more connections to each node, if clients pipeline deeply.
+
+**What remains.** Deep pipelines share their connections, so one of slow writes or scripts still delays the others, and slow readers delay each other and readers of large values. A connection for each such client would end that, but could take thousands at each node.
+`known_bug_a_pipeline_of_slow_writes_holds_up_other_deep_pipelines` shows it.
