@@ -2,7 +2,7 @@
 //! and the receipts of quiet clients. Its deletions are requests like any.
 
 use crate::connection::{Context, Session};
-use crate::host::Access;
+use crate::host::{Access, Writes};
 use crate::outcome::Outcome;
 use crate::receipts;
 use crate::reply::Reply;
@@ -35,6 +35,8 @@ struct PageSweeper {
     next_turn: Time,
     /// Work that it may do beyond what time allows.
     credit: usize,
+    /// Some attempt failed in its last turn, so credit does not bring the next one sooner.
+    is_hindered: bool,
 }
 
 /// Goes round the log's index of receipts.
@@ -68,14 +70,18 @@ impl PageSweeper {
         let earned = std::mem::take(&mut context.shared.pages_written) * CREDIT_PER_PAGE;
         let mut next = context.host.log().orphan_candidates().first();
         self.credit = next.map_or(0, |_| self.credit.saturating_add(earned));
-        if next.is_none() || context.clock.now < self.next_turn && self.credit < TURN_WORK {
+        let is_eager = self.credit >= TURN_WORK && !self.is_hindered;
+        if next.is_none() || context.clock.now < self.next_turn && !is_eager {
             return;
         }
-        self.next_turn = context.clock.now + BETWEEN_TURNS;
+        (self.next_turn, self.is_hindered) = (context.clock.now + BETWEEN_TURNS, false);
         let allowed = self.credit.clamp(TURN_WORK, CREDIT_PER_TURN_MAX);
-        let mut work = 0;
-        while let Some(candidate) = next.filter(|_| work < allowed) {
-            let is_unfinished = run(context, candidate.slot, &[], &mut work, |call| {
+        let (mut work, mut wasted) = (0, 0);
+        while let Some(candidate) = next.filter(|_| work < allowed && wasted < TURN_WORK)
+            && context.host.writes() != Writes::Backlogged
+        {
+            let mut cost = 0;
+            let is_unfinished = run(context, candidate.slot, &[], &mut cost, |call| {
                 if Mutant::KeepDeadPages.is_on() {
                     return Ok(false);
                 }
@@ -87,8 +93,13 @@ impl PageSweeper {
                 Some(false) => candidates.dismiss(candidate),
                 None => candidates.after_slot_of(candidate),
             };
+            match is_unfinished {
+                Some(_) => work += cost,
+                None => (wasted, self.is_hindered) = (wasted + cost, true),
+            }
         }
-        self.credit = next.map_or(0, |_| self.credit.saturating_sub(work));
+        // The log is backlogged after every large write, which is just when the credit is needed.
+        self.credit = self.credit.saturating_sub(work);
     }
 }
 

@@ -346,3 +346,33 @@ fn a_pipeline_gets_the_answers_that_its_commands_get_one_by_one() {
         assert!(round != 999 || piped.count(Kind::Page) > 100);
     }
 }
+
+#[test]
+fn the_sweeper_keeps_its_credit_while_the_log_is_backlogged() {
+    use scatterback_commands::{Access, Writes};
+    use scatterback_log::Kind::Page;
+    let mut rig = Rig::new();
+    let members = String::from_iter((0..3000).map(|number| format!(" {number} m{number}")));
+    // While the slot is not open, dead pages pile up, and so does the credit for them.
+    rig.host.access = Access::Restoring {
+        final_above: scatterback_protocol::Seq(0),
+        progress: 0,
+        blocked: None,
+    };
+    rig.ask("SET board 1");
+    for _ in 0..20 {
+        assert_eq!(
+            rig.ask(&format!("DEL board;ZADD board{members}")),
+            ":1 :3000"
+        );
+    }
+    let before = rig.count(Page);
+    (rig.host.access, rig.host.writes) = (Access::Open, Writes::Backlogged);
+    rig.wait_ms(100);
+    assert_eq!(rig.count(Page), before);
+    rig.host.writes = Writes::Open;
+    for _ in 0..10 {
+        rig.serve();
+    }
+    assert_eq!(rig.count(Page), before / 20);
+}
