@@ -25,6 +25,7 @@
 //! | `blocking` | requests that wait for a key to be written |
 //! | `table`, `families` | the commands |
 //! | `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
+//! | `walks` | keeping moves from cutting scans and flushes short |
 //! | `next_map` | pushing the map to proxies |
 //! | `pubsub` | subscribers, and how messages reach them from any node |
 //! | `script_cache`, `stats` | compiled scripts, and the counters of `INFO` |
@@ -59,6 +60,7 @@ mod sweeper;
 mod table;
 mod timer;
 mod users;
+mod walks;
 mod watches;
 
 use scatterback_keyspace::{outcome, view};

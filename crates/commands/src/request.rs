@@ -345,6 +345,7 @@ impl<'a> Request<'a> {
             }
         }
         Mark::WriteOutOfMemory.hit();
+        self.shared.last_out_of_memory = Some(self.clock.now);
         refused("OOM command not allowed: there is no room for more data")
     }
 

@@ -11,6 +11,7 @@ use crate::script_cache::ScriptCache;
 use crate::stats::Stats;
 use crate::timer::{TimeLimit, Timer};
 use crate::users::User;
+use crate::walks::Walks;
 use crate::watches::Watches;
 use scatterback_keyspace::read_ahead::Hint;
 use scatterback_lua::Sandbox;
@@ -66,6 +67,9 @@ pub struct Shared {
     pub buffer_bytes: usize,
     /// How many pages of collections were written since the sweeper last looked.
     pub pages_written: usize,
+    pub walks: Walks,
+    /// When a write was last refused for lack of memory.
+    pub last_out_of_memory: Option<Time>,
 }
 
 impl Default for Config {

@@ -30,6 +30,8 @@ pub struct Sources<'a> {
     pub map: &'a ClusterMap,
     pub traffic: &'a Traffic,
     pub expiry: &'a ExpiryClock,
+    pub is_walked: bool,
+    pub is_out_of_memory: bool,
 }
 
 impl Sources<'_> {
@@ -58,6 +60,8 @@ impl Sources<'_> {
             map_version: self.map.version,
             largest_slots,
             inherited_bytes,
+            is_walked: self.is_walked,
+            is_out_of_memory: self.is_out_of_memory,
             ..self.master.health(now)
         }
     }
@@ -77,6 +81,7 @@ impl Sources<'_> {
             is_disk_low: health.is_disk_low,
             requests_per_second: self.traffic.exact_rate(),
             hottest: health.hottest,
+            is_walked: health.is_walked,
             reads,
             writes,
             replicas: disk.replicas as u64,

@@ -258,6 +258,9 @@ pub struct Figures {
     /// Its busiest slot, and that slot's requests a second.
     #[n(18)]
     pub hottest: Option<(Slot, u32)>,
+    /// A client has lately scanned or flushed it, for which rebalancing waits.
+    #[cbor(n(47), default)]
+    pub is_walked: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]

@@ -64,6 +64,12 @@ pub struct Health {
     /// The map that these figures go with.
     #[n(13)]
     pub map_version: u64,
+    /// A client has lately scanned or flushed it, and may be visiting each master in turn.
+    #[cbor(n(21), default)]
+    pub is_walked: bool,
+    /// It has lately refused a write for lack of memory.
+    #[cbor(n(22), default)]
+    pub is_out_of_memory: bool,
 }
 
 impl Health {

@@ -242,6 +242,9 @@ impl Timing {
         slow_write = 5;
         /// How long it counts as overloaded afterwards. The coordinator hears of it within this.
         overload = 32;
+        /// How long rebalancing waits for the next step of a client's scan or flush, and how long it
+        /// goes ahead all the same after a write was refused for lack of memory.
+        walk_pause = 600;
     }
 
     // Requests in general.

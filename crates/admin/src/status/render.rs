@@ -137,6 +137,15 @@ pub fn render(status: &Status, all: bool) -> String {
         .join("\n\n")
 }
 
+fn balance_line(status: &Status) -> Option<String> {
+    let mut nodes = status.nodes.iter();
+    let walked = nodes.find(|node| node.health.as_ref().is_some_and(|it| it.is_walked))?;
+    Some(format!(
+        "moves that can wait are put off, because a client has used SCAN, KEYS or FLUSHALL on {}",
+        walked.member.profile.name
+    ))
+}
+
 fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
     let copies = match summary.segments_short {
         0 => format!("all {} segments have three copies", summary.segments),
@@ -189,6 +198,7 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         ("Traffic", Some(traffic)),
         ("Latency", latency_line(summary)),
         ("Upgrade", upgrade_line(status)),
+        ("Balance", balance_line(status)),
         (
             "Hot nodes",
             ranking(&summary.hot_nodes, |it| {

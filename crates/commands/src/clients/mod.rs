@@ -182,6 +182,16 @@ impl Clients {
         &self.shared.latencies
     }
 
+    /// When a client last ran a step of `SCAN`, `KEYS` or `FLUSHALL` on whatever slots are here.
+    pub fn last_walked(&self) -> Option<Time> {
+        self.shared.walks.last_step
+    }
+
+    /// When a write was last refused for lack of memory.
+    pub fn last_out_of_memory(&self) -> Option<Time> {
+        self.shared.last_out_of_memory
+    }
+
     /// The counters as they are now.
     pub fn stats(&self) -> ClientStats {
         let Shared {

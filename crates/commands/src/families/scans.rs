@@ -1,5 +1,5 @@
-//! Commands on all keys of this node. A cursor has a slot in its upper 32 bits, and a place in that
-//! slot below.
+//! Commands on all keys of this node. A cursor has a place in a slot in its lower 32 bits, that
+//! slot above those, and then a [`Stamp`].
 
 use super::cluster::my_slots;
 use crate::arguments::{Args, Keyword, excerpt, integer};
@@ -7,6 +7,7 @@ use crate::glob;
 use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from};
 use crate::request::Request;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, check_work};
+use crate::walks::Stamp;
 use scatterback_keyspace::collection::Type;
 use scatterback_log::Kind;
 use scatterback_protocol::{Slot, SlotRange};
@@ -25,6 +26,13 @@ const FLUSH_ENTRIES_PER_STEP: usize = 64;
 const MATCH_WORK: usize = 4;
 /// A scan goes no further once matching what it has found may cost this much.
 pub const MATCHING_WORK_MAX: usize = REQUEST_WORK_MAX / 4;
+
+const SCAN_OUTRUN: Stop =
+    error("ERR this node's slots have changed during the scan: begin again, on every master");
+const FLUSH_OUTRUN: Stop = error(
+    "ERR this node's slots have changed during the flush, and some keys are left: \
+     flush every master again",
+);
 
 /// The options of `SCAN`, and of the scans of collections.
 pub struct Scan<'a> {
@@ -93,10 +101,14 @@ pub fn dbsize(request: &mut Request) -> Outcome {
 pub fn scan(request: &mut Request) -> Outcome {
     let cursor = Scan::cursor(request.args[1])?;
     let scan = Scan::parse(&request.args[2..], Subject::Keys)?;
+    let stamp = begin_step(request)?;
+    let cursor = stamp.take_off(cursor).ok_or(SCAN_OUTRUN)?;
     let (found, next) = walk(request, cursor, scan.count, Some(&scan))?;
     let keys = select(request, found, &scan)?;
     request.reply.array(2);
-    request.reply.bulk(next.unwrap_or(0).to_string());
+    request
+        .reply
+        .bulk(next.map_or(0, |it| stamp.put_on(it)).to_string());
     request.reply.bulks(&keys);
     Ok(())
 }
@@ -131,6 +143,7 @@ pub fn randomkey(request: &mut Request) -> Outcome {
 }
 
 pub fn keys(request: &mut Request) -> Outcome {
+    begin_step(request)?;
     let (found, None) = walk(request, 0, KEYS_ENTRIES_MAX, None)? else {
         return Err(error("ERR this node has too many keys for KEYS: use SCAN"));
     };
@@ -144,7 +157,7 @@ pub fn keys(request: &mut Request) -> Outcome {
 }
 
 /// Deletes key by key, over many turns. It is not atomic, so once it has begun it cannot be
-/// refused: the connection is closed instead.
+/// refused: the connection is closed instead. Its own error says that it has had an effect.
 pub fn flushall(request: &mut Request) -> Outcome {
     match request.args {
         [_] => {}
@@ -156,16 +169,21 @@ pub fn flushall(request: &mut Request) -> Outcome {
             "ERR flushing is disabled: start the node with --allow-flush",
         ));
     }
-    let cursor = request.session.flush_cursor.unwrap_or(0);
+    let stamp = begin_step(request)?;
+    let Some(cursor) = stamp.take_off(request.session.flush_cursor.unwrap_or(0)) else {
+        request.session.flush_cursor = None;
+        request.tally.shown = request.host.log().last_seq();
+        return Err(FLUSH_OUTRUN);
+    };
     let (found, next) = walk(request, cursor, FLUSH_ENTRIES_PER_STEP, None)?;
     for Found { slot, key, .. } in found {
         request.on_slot(Some(slot), |call| {
             call.keys.delete(key);
             Ok(())
         })?;
-        request.session.flush_cursor = Some(cursor);
+        request.session.flush_cursor = Some(stamp.put_on(cursor));
     }
-    request.session.flush_cursor = next;
+    request.session.flush_cursor = next.map(|it| stamp.put_on(it));
     if next.is_some() {
         return Err(Stop::Unfinished);
     }
@@ -254,6 +272,14 @@ fn known_type(name: &[u8]) -> Outcome<Keyword> {
             "ERR unknown type name '{}'",
             excerpt(name)
         ))),
+    }
+}
+
+/// Within `INSLOTS` the client follows the slots itself, so moves do it no harm.
+fn begin_step(request: &mut Request) -> Outcome<Stamp> {
+    match request.scope {
+        Some(_) => Ok(Stamp::default()),
+        None => request.shared.walks.step(request.host, request.clock.now),
     }
 }
 

@@ -1,6 +1,7 @@
 //! What the node says about itself and the cluster.
 
 use crate::rig::{Rig, assignment, member};
+use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::map::{MapChange, Member};
 
 /// Each range, and its owner's port.
@@ -135,4 +136,62 @@ fn a_count_of_some_slots_is_refused_unless_they_are_here() {
     assert_eq!(rig.ask("INSLOTS 0 9 GET a"), "-ERR syntax error");
     rig.host.access = scatterback_commands::Access::Moved(member(2).profile.client_addr);
     assert!(rig.ask("INSLOTS 0 3300 DBSIZE").starts_with("-MOVED"));
+}
+
+/// Fills many slots, begins a scan, and returns the command for its second step.
+fn begin_scan(rig: &mut Rig) -> String {
+    (0..200).for_each(|key| drop(rig.ask(&format!("SET {key} 1"))));
+    let cursor = rig.ask("SCAN 0").split(' ').nth(2).unwrap().to_owned();
+    assert!((1..1 << 53).contains(&cursor.parse::<u64>().unwrap()));
+    format!("SCAN {cursor}")
+}
+
+#[test]
+fn a_scan_ends_with_an_error_if_slots_leave_arrive_or_leave_and_return() {
+    let MapChange::Assignment(mut returned) = assignment(1, 9000, 9999) else {
+        unreachable!()
+    };
+    returned.epoch = returned.epoch.next();
+    let returned = MapChange::Assignment(returned);
+    for moved in [assignment(2, 9000, 9999), assignment(1, 0, 9), returned] {
+        let mut rig = Rig::new();
+        change(
+            &mut rig,
+            [MapChange::Member(member(2)), assignment(2, 0, 9)],
+        );
+        let step = begin_scan(&mut rig);
+        change(
+            &mut rig,
+            [MapChange::Member(member(3)), assignment(3, 0, 9)],
+        );
+        assert!(rig.ask(&step).starts_with("*2"));
+        change(&mut rig, [moved]);
+        assert!(
+            rig.ask(&step)
+                .starts_with("-ERR this node's slots have changed")
+        );
+        let step = begin_scan(&mut rig);
+        assert!(rig.ask(&step).starts_with("*2"));
+    }
+}
+
+#[test]
+fn a_flush_whose_slots_change_does_not_say_ok() {
+    let mut rig = Rig::new();
+    (0..200).for_each(|key| drop(rig.ask(&format!("SET {key} 1"))));
+    rig.clients.receive(ClientId(0), b"FLUSHALL\r\n");
+    // One turn has time for only some of the keys, since each of the empty slots costs work too.
+    rig.clients.serve(rig.clock, &mut rig.host);
+    assert!((1..200).contains(&rig.host.log.usage().keys));
+    change(
+        &mut rig,
+        [MapChange::Member(member(2)), assignment(2, 16_000, 16_383)],
+    );
+    rig.serve();
+    rig.save();
+    assert!(
+        rig.read(0)
+            .starts_with("-ERR this node's slots have changed")
+    );
+    assert_eq!(rig.ask("FLUSHALL;DBSIZE"), "+OK :0");
 }

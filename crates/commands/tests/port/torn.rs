@@ -90,6 +90,7 @@ fn a_collection_that_survives_a_loss_behaves_like_a_fresh_copy_of_it() {
         kept_count += 1;
         assert_eq!(rig.ask(&format!("COPY {key} {{t}}copy")), ":1");
         rig.wait_ms(100);
+        rig.save();
         for step in 399..800 {
             let commands = format!("{};{}", change(of, step, &mut rng), reads(of, &mut rng));
             let [found, wanted] = [key, "{t}copy"].map(|it| rig.ask(&commands.replace('@', it)));
@@ -128,6 +129,7 @@ fn of_two_keys_that_share_their_pages_after_a_lost_rename_the_newer_keeps_them()
         rig.ask(&format!("HSET {new} field-0 9"));
         assert_eq!(lose(&mut rig, lost), [old]);
         rig.wait_ms(1000);
+        rig.save();
         assert_eq!(rig.ask(&format!("HGET {new} field-0")), "$1 9");
         assert_eq!(rig.ask(&format!("EXISTS {old}")), ":0");
     }
@@ -141,6 +143,7 @@ fn the_sweeper_spares_a_collection_whose_rename_was_lost_and_whose_old_key_is_re
     rig.ask("HSET {t}new field-0 9;SET {t}old 1");
     assert_eq!(lose(&mut rig, lost), [""; 0]);
     rig.wait_ms(1000);
+    rig.save();
     assert_eq!(rig.ask("HGET {t}new field-499"), "$3 499");
 }
 

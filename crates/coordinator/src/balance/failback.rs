@@ -8,6 +8,7 @@
 
 use super::load::{MOVE_BYTES_MAX, NodeLoad};
 use super::preferred_owners::PreferredOwners;
+use super::survey::awaits_walks;
 use super::{Inputs, Offer};
 use crate::Config;
 use crate::store::{State, Store};
@@ -28,6 +29,7 @@ pub struct EarlyFailback<'a> {
     inputs: Inputs<'a>,
     owners: &'a PreferredOwners,
     config: &'a Config,
+    may_rebalance: bool,
 }
 
 /// What the owner of a replayed assignment should do about copying it.
@@ -54,6 +56,7 @@ impl<'a> EarlyFailback<'a> {
             inputs,
             owners,
             config,
+            may_rebalance: config.rebalance && !awaits_walks(&draft.map, inputs.detector),
         }
     }
 
@@ -127,7 +130,7 @@ impl<'a> EarlyFailback<'a> {
         let health = self.inputs.detector.health(owner.id);
         let has_slack = health.is_some_and(|it| it.free_bytes() >= it.capacity_bytes / 8);
         let is_ready = recovery.has_replayed(assignment.id) && slots == assignment.slots;
-        (self.config.rebalance && is_ready && both_stay && has_slack).then_some(preferred)
+        (self.may_rebalance && is_ready && both_stay && has_slack).then_some(preferred)
     }
 }
 

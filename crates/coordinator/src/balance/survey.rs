@@ -6,6 +6,7 @@ use super::preferred_owners::PreferredOwners;
 use super::selection::SLOT_WEIGHT;
 use super::{Inputs, MOVES_MAX};
 use crate::Turn;
+use crate::membership::Detector;
 use crate::recovery::Recovery;
 use crate::store::Store;
 use crate::view::View;
@@ -74,11 +75,19 @@ pub fn survey(
     }
     let may_rebalance = turn.config.rebalance
         && all_answer
+        && !(awaits_walks(map, detector) && tally.stranded_owners.is_empty())
         && tally.moves.len() / 2 < MOVES_MAX
         && inputs.recoveries.running().all(|it| tally.is_stalled(it));
     ClusterLoad::new(nodes, live_bytes, may_rebalance, |nodes| {
         holders(nodes, map, owners, inputs)
     })
+}
+
+/// Whether a client may be scanning or flushing the masters one by one, so that a move would hide
+/// keys from it. It is not waited for while some node refuses writes for lack of memory.
+pub fn awaits_walks(map: &ClusterMap, detector: &Detector) -> bool {
+    let reports = || map.up().filter_map(|it| detector.health(it.id));
+    reports().any(|it| it.is_walked) && !reports().any(|it| it.is_out_of_memory)
 }
 
 /// What one walk through the assignments shows.

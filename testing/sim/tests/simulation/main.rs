@@ -30,6 +30,7 @@ mod stage;
 mod stranded;
 mod torn;
 mod upgrades;
+mod walks;
 
 use scatterback_probes::Mark;
 use scatterback_sim::{QUIET_SEEDS, Sweep};

@@ -1,0 +1,155 @@
+//! Clients that scan or flush the masters one by one, while the coordinator has reason to move
+//! slots.
+
+use crate::failback;
+use crate::stage::{SECOND, Stage, play_with};
+use scatterback_sim::clients::{KeyKind, Reply};
+use scatterback_sim::world::Id;
+use scatterback_sim::{Promise, Setup, World};
+use std::collections::BTreeSet;
+
+fn setup(seed: u64) -> Setup {
+    Setup {
+        cold_keys: 1500,
+        memory_bytes: 1 << 20,
+        ..failback::setup(seed)
+    }
+}
+
+fn ask(world: &mut World, node: Id, command: &str) -> Option<Reply> {
+    let request = world.workload.text(0, command);
+    world.try_at(node, request)
+}
+
+fn scan(world: &mut World, node: Id) -> Vec<Vec<u8>> {
+    let (mut cursor, mut keys) = ("0".to_owned(), Vec::new());
+    loop {
+        let reply = ask(world, node, &format!("SCAN {cursor} COUNT 100"));
+        let Some(Reply::Array(parts)) = &reply else {
+            panic!("SCAN got {reply:?}");
+        };
+        let [Reply::Bulk(next), Reply::Array(found)] = &parts[..] else {
+            panic!("SCAN got {reply:?}");
+        };
+        keys.extend(found.iter().filter_map(|it| match it {
+            Reply::Bulk(key) => Some(key.clone()),
+            _ => None,
+        }));
+        cursor = String::from_utf8_lossy(next).into();
+        if cursor == "0" {
+            return keys;
+        }
+    }
+}
+
+fn slots_of(world: &World, node: Id) -> usize {
+    let assignments = world.observer.map.assignments();
+    let own = assignments.filter(|it| world.observer.owner(it.slots.first) == Some(node));
+    own.map(|it| it.slots.count()).sum()
+}
+
+/// Scans each master, lets `between` act on what it found, and demands that no cold key is missed.
+fn scan_each_master(world: &mut World, between: impl Fn(&mut World, Id, &[Vec<u8>])) {
+    let mut met = BTreeSet::new();
+    for node in world.nodes() {
+        let keys = scan(world, node);
+        between(world, node, &keys);
+        met.extend(keys);
+    }
+    let keys = world.workload.keys.iter();
+    let mut cold = keys.filter(|it| it.kind == KeyKind::Cold);
+    if !cold.all(|it| met.contains(it.name.as_bytes())) {
+        Promise::RightAnswers.fail("a scan of each master has missed keys");
+    }
+}
+
+/// Scans this node now and then, for so many seconds.
+fn keep_scanning(world: &mut World, node: Id, seconds: u32) {
+    for _ in 0..seconds {
+        ask(world, node, "SCAN 0");
+        world.run_for(SECOND);
+    }
+}
+
+#[test]
+fn a_job_that_deletes_what_it_scans_misses_nothing_and_balancing_goes_on_afterwards() {
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        let before = slots_of(world, 0);
+        scan_each_master(world, |world, node, found| {
+            let is_found = |name: &String| found.iter().any(|it| it == name.as_bytes());
+            for key in world.keys(|it| node < 2 && it.kind == KeyKind::Cold && is_found(&it.name)) {
+                world.delete(key);
+            }
+            world.run_for(SECOND * 2);
+        });
+        assert_eq!(slots_of(world, 0), before);
+        world.run_for(SECOND * 40);
+        assert!(slots_of(world, 0) > before);
+    });
+}
+
+#[test]
+fn slots_do_not_fail_back_during_a_scan() {
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        world.kill(0);
+        world.run_for(SECOND * 3);
+        world.start(0);
+        assert!(world.run_until(SECOND * 5, |world| world.observer.log_of(0).is_some()));
+        while ask(world, 0, "DBSIZE") != Some(Reply::Integer(0)) {
+            world.run_for(SECOND / 1000);
+        }
+        scan_each_master(world, |world, _, _| world.run_for(SECOND));
+    });
+}
+
+#[test]
+fn a_client_that_scans_for_ever_stops_neither_a_drain_nor_a_recovery() {
+    play_with(setup, |world| {
+        keep_scanning(world, 0, 2);
+        world.operator().drain(1, false);
+        keep_scanning(world, 0, 20);
+        assert_eq!(slots_of(world, 1), 0);
+        world.kill(2);
+        keep_scanning(world, 0, 5);
+        let mut assignments = world.observer.map.assignments();
+        assert!(assignments.all(|it| it.sources.is_empty()) && slots_of(world, 2) == 0);
+    });
+}
+
+#[test]
+fn a_client_that_scans_for_ever_does_not_keep_a_node_out_of_memory() {
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        let before = slots_of(world, 1);
+        let mut keys = world.keys(|_| true);
+        keys.retain(|&it| world.observer.owner(world.workload.keys[it].slot) == Some(1));
+        keep_scanning(world, 0, 1);
+        for (index, &key) in keys.iter().cycle().enumerate() {
+            let key = &world.workload.keys[key];
+            let command = format!("SET {}-{index} {}", key.name, "x".repeat(800));
+            if ask(world, 1, &command).is_some_and(|it| it.is_error("OOM")) {
+                break;
+            }
+            ask(world, 0, "SCAN 0");
+            assert_eq!(slots_of(world, 1), before);
+        }
+        keep_scanning(world, 0, 10);
+        assert!(slots_of(world, 1) < before);
+    });
+}
+
+/// The node that is drained cannot know that the client has visited the others before.
+#[test]
+#[should_panic(expected = "a scan of each master has missed keys")]
+fn known_bug_a_drain_between_the_visits_to_two_masters_hides_keys_from_a_scan() {
+    play_with(setup, |world| {
+        scan_each_master(world, |world, node, _| {
+            if node + 2 == world.nodes().end {
+                world.operator().drain(node + 1, false);
+                world.run_for(SECOND * 20);
+            }
+        });
+    });
+}
