@@ -62,6 +62,9 @@ pub struct Attempts<'c> {
     caller: Caller,
     pub retries: Retries,
     pub losses: Losses<Node>,
+    /// What is sent cannot be what kills masters, so their deaths do not end it.
+    pub is_innocent: bool,
+    is_ended_by_deaths: bool,
     overdue: Option<Rc<Latch>>,
     /// A redirection holds for one attempt, and never changes the map. So a node with an old map
     /// cannot send later requests to a dead one.
@@ -168,6 +171,8 @@ impl<'c> Attempts<'c> {
             caller: origin.caller,
             retries: Retries::new(origin.arrived, cluster.timeout),
             losses: Losses::default(),
+            is_innocent: false,
+            is_ended_by_deaths: false,
             overdue: None,
             redirected: None,
             waiting: None,
@@ -183,7 +188,10 @@ impl<'c> Attempts<'c> {
 
     /// Tries a request on the shared links until it has a reply that holds for all its attempts.
     pub async fn run(&mut self, request: &Request<'_>) -> Result<Vec<u8>, Error> {
-        let reply = self.until_answered(request).await?;
+        let reply = match self.until_answered(request).await {
+            Ok(reply) => reply,
+            Err(error) => return self.settle_if_fatal(request, error).await,
+        };
         let reply = self.confirm(request, reply).await?;
         // A node runs a script whose slot may vary only outside `ONCE`, so it cannot be repeated.
         if request.kind == Kind::WriteAnywhere
@@ -230,6 +238,22 @@ impl<'c> Attempts<'c> {
         Ok(saved.map_or(reply, <[u8]>::to_vec))
     }
 
+    /// A write that must outlast its doubt is not sent again after too many deaths either. But
+    /// asking for its receipt does not run it.
+    pub async fn settle_if_fatal(
+        &mut self,
+        request: &Request<'_>,
+        error: Error,
+    ) -> Result<Vec<u8>, Error> {
+        if !self.is_ended_by_deaths || self.overdue.is_none() {
+            return Err(error);
+        }
+        self.is_innocent = true;
+        let reply =
+            b"-ERR masters failed while they had this request, and it has had no effect\r\n";
+        self.confirm(request, reply.to_vec()).await
+    }
+
     /// `failure` must not have been weighed.
     pub fn note_loss(&mut self, failure: &Error, node: Node) {
         if let Error::Unknown(_) = failure {
@@ -259,7 +283,12 @@ impl<'c> Attempts<'c> {
         let (cluster, slot) = (self.cluster, self.slot);
         loop {
             if let Some(node) = self.redirected.take().or_else(|| cluster.owner(slot)) {
-                return self.losses.permit(&node).map(|()| node);
+                let permitted = match self.is_innocent {
+                    true => Ok(()),
+                    false => self.losses.permit(&node),
+                };
+                self.is_ended_by_deaths = permitted.is_err();
+                return permitted.map(|()| node);
             }
             self.become_waiter();
             let owned = cluster.await_map(|map| map.owner(slot).is_some());

@@ -189,6 +189,41 @@ fn a_move_is_finished_under_its_users_new_password() {
 }
 
 #[test]
+fn a_move_under_which_three_masters_die_strands_no_element() {
+    let taken = "*1\r\n$3\r\njob";
+    for (command, fatal, receipt, last) in [
+        ("LMOVE jobs taken LEFT RIGHT", "ONCE LMOVE", taken, "DEL"),
+        (
+            "BLMOVE jobs taken LEFT RIGHT 1",
+            "ONCE BLMOVE",
+            taken,
+            "DEL",
+        ),
+        ("LMOVE jobs taken LEFT RIGHT", "ONCE RPUSH", "*0", "LMOVE"),
+        ("LMOVE jobs taken LEFT RIGHT", "ONCE DEL", "*0", "DEL"),
+    ] {
+        let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| {
+            let deaths = earlier.iter().filter(|it| it.starts_with(fatal)).count();
+            match request {
+                _ if request.starts_with("SETTLE") => receipt,
+                _ if request.starts_with(fatal) && deaths < 3 => DIE,
+                _ => JOB,
+            }
+            .into()
+        });
+        let reply = rig.connect().ask(command, 1);
+        assert!(!reply.starts_with("-INDOUBT"), "{fatal} ended in {reply}");
+        assert_eq!(rig.count(fatal), 3 + usize::from(fatal == "ONCE DEL"));
+        assert!(
+            rig.seen()
+                .last()
+                .unwrap()
+                .starts_with(&format!("ONCE {last} {{"))
+        );
+    }
+}
+
+#[test]
 fn an_element_that_its_destination_refuses_is_put_back() {
     for (refusal, expected) in [("-TRYAGAIN", "-UNAVAILABLE"), ("-OOM full", "-OOM")] {
         let rig = Rig::new(TIMEOUT, move |request, _| {

@@ -107,7 +107,14 @@ impl Blocking {
             attempts.outlast_doubt(overdue);
         }
         loop {
-            let node = attempts.next_node().await?;
+            let node = match attempts.next_node().await {
+                Ok(node) => node,
+                Err(error) => {
+                    let command = self.waiting_for(SLICE_MIN);
+                    let request = Request::new(self.slot, kind, &command);
+                    return attempts.settle_if_fatal(&request, error).await.map(Some);
+                }
+            };
             let (private, began) = (cluster.take_private(node, origin.caller), Instant::now());
             let wait = end.saturating_duration_since(began).max(SLICE_MIN);
             private.link.allow_silence(wait);

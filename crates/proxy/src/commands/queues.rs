@@ -197,7 +197,7 @@ impl Move {
     }
 
     /// A write that is tried for as long as it is in doubt. With `must_succeed`, it is tried again
-    /// after refusals too.
+    /// after refusals too, and through any number of deaths.
     async fn step(
         &self,
         key: &[u8],
@@ -212,7 +212,7 @@ impl Move {
         };
         let mut attempts = request.attempts(&self.cluster, origin);
         attempts.outlast_doubt(&self.overdue);
-        attempts.retries.in_doubt = must_succeed;
+        (attempts.retries.in_doubt, attempts.is_innocent) = (must_succeed, must_succeed);
         unless_error(attempts.run(&request).await?)
     }
 }
