@@ -1,6 +1,6 @@
 # An `LMOVE` between slots left its element in neither list
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** `proxy/stranded_job`: each worker that hung up during a move lost one job. A destination that was out of reach for longer than `--timeout` did the same.
 
@@ -12,4 +12,4 @@
 
 **Cost.** An unfinished move keeps its element in the proxy's memory, and its client counts toward the limit of clients until it ends.
 
-**What remains.** The element stays in its `-moving-` key if the proxy dies, as the manual has always said. It also stays if a step is in doubt for over ten minutes, and the node has by then dropped the receipts of that time. Nothing can then tell whether the element was pushed, and pushing it again could double it. So the proxy logs the key.
+**What remains.** The element stays in its `-moving-` key if the proxy dies, as the manual has always said. It also stays if a step is in doubt for over ten minutes, and the node has by then dropped the receipts of that time. Nothing can then tell whether the element was pushed, and pushing it again could double it. So the proxy logs the key. `known_bug_a_move_whose_receipt_is_forgotten_leaves_its_element_in_transit` shows that.

@@ -224,6 +224,19 @@ fn a_move_under_which_three_masters_die_strands_no_element() {
 }
 
 #[test]
+#[should_panic(expected = "the element is left in transit")]
+fn known_bug_a_move_whose_receipt_is_forgotten_leaves_its_element_in_transit() {
+    let rig = Rig::new(LONG_TIMEOUT, |request, earlier| match earlier.len() {
+        _ if !request.contains("RPUSH") => JOB.into(),
+        1 => HANG_UP.into(),
+        _ => "-FORGOTTEN this request may have run before".into(),
+    });
+    rig.connect().ask("LMOVE jobs taken LEFT RIGHT", 1);
+    let cleared = rig.count("ONCE DEL {") + rig.count("ONCE LMOVE {");
+    assert!(cleared > 0, "the element is left in transit");
+}
+
+#[test]
 fn an_element_that_its_destination_refuses_is_put_back() {
     for (refusal, expected) in [("-TRYAGAIN", "-UNAVAILABLE"), ("-OOM full", "-OOM")] {
         let rig = Rig::new(TIMEOUT, move |request, _| {
