@@ -62,5 +62,26 @@ Its first version drew everything at random, and missed the slow float in 40 tri
 every slow value in every position, and on the old code it finds both known requests within 12 s. The test suite runs
 only that beginning.
 
+It still missed all that the later review found, for four reasons.
+
+- **It tried only a command's plainest form**, with one slow argument, on a key that did not exist. So it never sent
+  `WEIGHTS`, `WITHSCORES`, `NX` or `CONFIG GET`, nor many slow arguments at once. It now tries each option, with each
+  sharp argument in each place, and on collections of slow numbers.
+- **It lacked the slow values.** Its ties lay near 1, where rounding is quick. It had no score that is slow to print,
+  no colliding members, and no overlong key.
+- **It followed the slowest request**, which is mostly one that is rightly charged much. It now also follows the one
+  with the most time for each unit of work that it was charged, and enlarges that.
+- **It knew one state:** one connection, a few megabytes, all saved, and a map that never changed. A slip even kept the
+  long values out of its lists, sets and streams. It now sends pipelines on 32 connections at once, and
+  [`states`](../crates/commands/tests/port/expensive/states.rs) runs every command on values of 200 MB and on keys with
+  unsaved versions. That also lets 32 connections leave watches, subscriptions or blocked keys behind, and then changes
+  the map, ends the lease, moves all slots, or hangs up.
+
+On 3f21284, the test suite's run now finds slow parsing in nine commands and in scripts, slow printing, colliding members,
+`DUMP`, unsaved versions, hanging up, and sharded channels. It found `CONFIG GET` in one run of two, since that is near
+the test's limit. It follows one form of each command, so the long key of `ZADD` shows only once its slow scores are
+fixed. It finds no slow value that it has not been given, which is why the limit on time exists. It runs without that
+limit, so that it tests the prices.
+
 The fuzzer measures the client port alone. It does not see sockets or TLS. Nor does it see the replication of what a
 request wrote, which is bounded by one segment.

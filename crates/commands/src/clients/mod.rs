@@ -55,6 +55,8 @@ pub struct Clients {
     moved_shards: BTreeSet<Slot>,
     shared: Shared,
     sweeper: Sweeper,
+    /// What all requests have been charged.
+    work: u64,
     /// Holds one request's arguments and writes, so that running it allocates nothing.
     arena: Bump,
 }
@@ -70,6 +72,8 @@ pub struct ClientStats {
     pub requests: u64,
     /// How many of those entered the slow log.
     pub slow_requests: u64,
+    /// The work that all requests have been charged, in bytes copied.
+    pub work: u64,
     /// The memory that counts against [`Config::buffer_bytes_max`].
     pub buffer_bytes: usize,
 }
@@ -95,6 +99,7 @@ impl Clients {
                 ..Shared::default()
             },
             sweeper: Sweeper::default(),
+            work: 0,
             arena: Bump::new(),
         }
     }
@@ -207,6 +212,7 @@ impl Clients {
             connections_held,
             requests,
             slow_requests,
+            work: self.work,
             buffer_bytes,
         }
     }
@@ -417,6 +423,7 @@ impl Clients {
             }
             wake = wake.min(self.scheduler.held_until(client).unwrap_or(Time::NEVER));
         }
+        self.work += work as u64;
         // So that requests cannot add to the tables faster than they are emptied.
         ended::forget(&mut self.shared, &self.connections, work);
         wake

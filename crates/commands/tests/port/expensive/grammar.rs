@@ -2,6 +2,7 @@
 
 use crate::rig::encode;
 use fastrand::Rng;
+use std::collections::BTreeSet;
 
 /// A command as the documentation shows it, such as `HSET key field value [field value ...]`.
 pub struct Usage {
@@ -20,6 +21,9 @@ enum Item {
         repeats: bool,
     },
 }
+
+/// The words of one way to use a command, and for each whether it is repeated.
+type Form<'u> = Vec<(bool, &'u Item)>;
 
 /// A request, in a form that is short to print and easy to vary.
 #[derive(Clone, Debug)]
@@ -46,6 +50,8 @@ enum Word {
     /// Differs each time, after a common prefix of this length.
     Serial(usize),
     SerialKey(usize),
+    /// The first half of the repeats are one member, and the others one with the same hash.
+    Colliding,
     /// The number of repeated items, for an argument that counts them.
     Count,
 }
@@ -69,8 +75,23 @@ const SHORT: &[&str] = &[
 const LONG_TIE: &str = "1.0000000000000000000542101086242752217003726400434970855712890625";
 const DOUBLE_TIE: &str = "1.00000000000000011102230246251565404236316680908203125";
 
+/// Short numbers for which the standard library turns to long arithmetic.
+pub const HARD_TO_PARSE: Text = Text("1.7976931348623158079e308", "", 0, "");
+pub const HARD_TO_PRINT: Text = Text("8.3003569327432705e+307", "", 0, "");
+
+/// Arguments that cost much for their length, so that a request can have many.
+const SHARP: &[Word] = &[
+    Word::Text(HARD_TO_PARSE),
+    Word::Colliding,
+    Word::Text(Text("*[", "#", 4000, "]")),
+    Word::Text(Text("-200000", "", 0, "")),
+];
+/// It is far too long to be stored.
+const LONG_KEY: Word = Word::Text(Text("{t}", "k", 500_000, ""));
+
 /// Values that are slow to parse, to compare or to match.
 pub const LONG: &[Text] = &[
+    HARD_TO_PARSE,
     Text("", "a", 2000, ""),
     Text("", "a", 1 << 20, ""),
     Text("", "\0", 1 << 20, ""),
@@ -110,6 +131,8 @@ const SCRIPTS: &[Text] = &[
     Text("local t = {} for i = 1, 22 do t = {t, t} end return #cjson.encode(t)", "", 0, ""),
     Text("local t = {} for i = 1, 22 do t = {t, t} end return #cmsgpack.pack(t)", "", 0, ""),
     Text("local t = {} while true do t = {t} collectgarbage() end", "", 0, ""),
+    Text("while true do loadstring('return {", "1.7976931348623158079e308,", 1000, "}') end"),
+    Text("while true do redis.pcall('x'", ",4.3991422116918313e-308", 200, ") end"),
     Text("local a ", "a = 1 ", 1_000_000, ""),
     Text("local a if a ", "or a ", 30_000, "then end"),
     Text("return 1", "", 0, ""),
@@ -155,6 +178,59 @@ impl Usage {
         template
     }
 
+    /// Each of its forms, with each sharp argument for each placeholder in turn.
+    pub fn sharp(&self, repeats: usize) -> Vec<Template> {
+        let mut all = Vec::new();
+        for form in forms(&self.items, false) {
+            let names = form.iter().filter_map(|(_, item)| match item {
+                Item::Placeholder(name) => Some(name.as_str()),
+                _ => None,
+            });
+            for chosen in names.collect::<BTreeSet<_>>() {
+                let words = match chosen {
+                    "script" => SCRIPTS.iter().copied().map(Word::Text).collect(),
+                    _ if is_key(chosen) => vec![LONG_KEY],
+                    _ => SHARP.to_vec(),
+                };
+                for word in words {
+                    all.push(self.fill(&form, repeats, &|name| match name {
+                        _ if name == chosen => word.clone(),
+                        "count" if chosen == "script" => Word::Text(Text("0", "", 0, "")),
+                        _ => fitting_word(name, Word::Key(KEYS[0]), 0),
+                    }));
+                }
+            }
+        }
+        all
+    }
+
+    /// Each of its forms that repeats something, with keys and names that all differ, after a common
+    /// prefix of this length.
+    pub fn many_names(&self, repeats: usize, prefix: usize) -> Vec<Template> {
+        let mut forms = forms(&self.items, false);
+        forms.retain(|form| form.iter().any(|&(is_repeated, _)| is_repeated));
+        let word = |name: &str| match name {
+            // Channels that are sharded must share a slot too.
+            "channel" => Word::SerialKey(prefix),
+            _ => fitting_word(name, Word::SerialKey(prefix), prefix),
+        };
+        forms
+            .iter()
+            .map(|it| self.fill(it, repeats, &word))
+            .collect()
+    }
+
+    fn fill(&self, form: &Form, repeats: usize, word: &dyn Fn(&str) -> Word) -> Template {
+        let mut template = Template::named(&self.name, repeats);
+        for &(is_repeated, item) in form {
+            let item = std::slice::from_ref(item);
+            template.extend(item, is_repeated, &mut |_, _, _| None, &mut |name| {
+                word(name)
+            });
+        }
+        template
+    }
+
     /// Its plainest form, on this key, with arguments that differ each time. The one that is
     /// `padded.0` from the end has a prefix of `padded.1` bytes.
     pub fn plain(&self, key: &'static str, repeats: usize, padded: (usize, usize)) -> Template {
@@ -170,7 +246,8 @@ impl Usage {
                 false => Word::Serial(0),
             },
         );
-        let (_, last_run) = template.runs.last_mut().unwrap();
+        let is_spelled = |(is_repeated, _): &&mut (bool, _)| !is_repeated || repeats > 0;
+        let (_, last_run) = template.runs.iter_mut().rfind(is_spelled).unwrap();
         if let Some(word @ Word::Serial(_)) = last_run.iter_mut().rev().nth(padded.0) {
             *word = Word::Serial(padded.1);
         }
@@ -192,6 +269,19 @@ impl Template {
             None => next.repeats = rng.choice(REPEATS).copied().unwrap(),
         }
         next
+    }
+
+    pub fn has_repeats(&self) -> bool {
+        self.runs.iter().any(|&(is_repeated, _)| is_repeated)
+    }
+
+    /// The same with this text as the repeated argument that is so many from the end.
+    pub fn with_repeated(mut self, from_end: usize, text: Text) -> Template {
+        let (_, last_run) = self.runs.last_mut().unwrap();
+        if let Some(word @ Word::Serial(_)) = last_run.iter_mut().rev().nth(from_end) {
+            *word = Word::Text(text);
+        }
+        self
     }
 
     /// Each of its first arguments that is no key, replaced by each of the slow values in turn.
@@ -281,6 +371,9 @@ impl Word {
             Word::Text(text) => text.spell(),
             Word::Serial(prefix) => format!("{}{serial}", "0".repeat(*prefix)),
             Word::SerialKey(prefix) => format!("{{t}}{}{serial}", "0".repeat(*prefix)),
+            Word::Colliding => {
+                ["1d7a40a193bca", "77a8715bd47cc"][serial % count * 2 / count].into()
+            }
             Word::Count => count.to_string(),
         }
     }
@@ -291,7 +384,7 @@ impl Word {
                 prefix.len() + unit.len() * count + suffix.len()
             }
             Word::Serial(prefix) | Word::SerialKey(prefix) => prefix + 10,
-            Word::Keyword(_) | Word::Key(_) | Word::Count => 10,
+            Word::Keyword(_) | Word::Key(_) | Word::Colliding | Word::Count => 13,
         }
     }
 }
@@ -322,6 +415,47 @@ fn parse_group<'a>(tokens: &mut impl Iterator<Item = &'a str>, is_optional: bool
     }
 }
 
+/// The plainest form, and then each that differs from it in one choice.
+fn forms(items: &[Item], is_repeated: bool) -> Vec<Form<'_>> {
+    let alternatives = |item| match item {
+        &Item::Group {
+            ref choices,
+            is_optional,
+            repeats,
+        } => {
+            let chosen = choices
+                .iter()
+                .flat_map(|it| forms(it, is_repeated || repeats));
+            let omitted = (is_optional && !repeats).then(Vec::new);
+            omitted.into_iter().chain(chosen).collect()
+        }
+        _ => vec![vec![(is_repeated, item)]],
+    };
+    let parts: Vec<Vec<Form>> = items.iter().map(alternatives).collect();
+    let with = |changed: usize, choice: usize| {
+        let parts = parts.iter().enumerate();
+        parts
+            .flat_map(|(at, it)| it[if at == changed { choice } else { 0 }].clone())
+            .collect()
+    };
+    let changes = (0..parts.len()).flat_map(|at| (1..parts[at].len()).map(move |it| (at, it)));
+    [(0, 0)]
+        .into_iter()
+        .chain(changes)
+        .map(|(at, it)| with(at, it))
+        .collect()
+}
+
+/// An argument with which the command probably gets past its checks.
+fn fitting_word(name: &str, key: Word, prefix: usize) -> Word {
+    match name {
+        _ if is_key(name) => key,
+        "count" | "numkeys" => Word::Count,
+        "timeout" | "ms" | "id" | "cursor" => Word::Text(Text("0", "", 0, "")),
+        _ => Word::Serial(prefix),
+    }
+}
+
 fn is_key(name: &str) -> bool {
     let names_key = ["key", "source", "destination"]
         .iter()
@@ -340,7 +474,8 @@ fn random_word(name: &str, rng: &mut Rng) -> Word {
         0..5 if name == "count" || name.starts_with("num") => Word::Count,
         0..3 => short(rng.choice(SMALL)),
         3..5 => short(rng.choice(SHORT)),
-        5..8 => Word::Serial(prefix),
+        5..7 => Word::Serial(prefix),
+        7 => rng.choice(SHARP).unwrap().clone(),
         _ => Word::Text(*rng.choice(LONG).unwrap()),
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! For each command of the table it tries requests on data of many shapes, and varies those that
 //! took the most CPU time. The worst are then repeated, in a transaction and in a pipeline, which
-//! shows work that is not charged. The test tries only the obvious cases. For a search:
+//! shows work that is not charged. So is whichever of its forms took the most time for the work that
+//! it was charged. `states` covers what no single request on saved data shows. The test tries only the obvious cases. For a search:
 //!
 //! ```sh
 //! TRIES=500 SEED=7 cargo test --release -p scatterback-commands no_request_holds -- --nocapture
@@ -11,11 +12,12 @@
 //! `COMMANDS=GET,SET` narrows it.
 
 mod grammar;
+mod states;
 
-use crate::rig::{Rig, encode};
+use crate::rig::{Rig, encode, processor_time};
 use fastrand::Rng;
-use grammar::{KEYS, LONG, Template, Usage};
-use rustix::time::{ClockId, clock_gettime};
+use grammar::{HARD_TO_PARSE, HARD_TO_PRINT, KEYS, LONG, Template, Usage};
+use scatterback_commands::Writes;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use std::collections::BTreeSet;
 use std::sync::Mutex;
@@ -28,12 +30,18 @@ const READ_BYTES: usize = 64 << 10;
 const SENT_BYTES_MAX: usize = 8_000_000;
 /// A pipeline is given up after this much time in all. Only its longest turn matters.
 const PIPELINE_TIME_MAX: Duration = Duration::from_millis(30);
+/// So many connections send the same requests at once, or hang up together.
+const CROWD: usize = 32;
+/// A request is first tried with few repeats, and with more only if it seems to be charged too little.
+const SHARP_REPEATS: [usize; 3] = [2000, 16_000, 64_000];
 
 /// What the node holds before a request.
 struct Data {
     description: String,
     /// Those of the family that made it are the likeliest to work on it.
     family: String,
+    /// Its items are slow to parse or to print.
+    is_sharp: bool,
     records: Vec<u8>,
 }
 
@@ -44,7 +52,17 @@ struct Case {
     before: Option<(usize, Template)>,
     request: Template,
     times: usize,
-    in_transaction: bool,
+    manner: Manner,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Manner {
+    Pipeline,
+    Transaction,
+    /// Many connections each send as much of the pipeline as the driver reads at a time.
+    Crowd,
+    /// Writes are refused once they are complete, so that the data need not be loaded again.
+    WithoutEffect,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -52,6 +70,7 @@ struct Cost {
     longest_turn: Duration,
     total: Duration,
     sent_bytes: usize,
+    charged: u64,
 }
 
 /// Runs cases, and keeps its node for as long as they leave the data unchanged.
@@ -209,14 +228,64 @@ impl Runner<'_> {
                 repeat_new(self, &best);
             }
         }
+        if let Some(mut case) = self.most_undercharged(usage) {
+            self.repeat(case.clone(), &mut worst);
+            let grows = case.request.has_repeats();
+            for &repeats in SHARP_REPEATS[1..].iter().filter(|_| grows) {
+                case.request.repeats = repeats;
+                self.repeat(case.clone(), &mut worst);
+            }
+        }
         worst
+    }
+
+    /// The slowest requests are mostly those that are rightly charged much, and hide the others. So
+    /// this judges all forms of the command by their time for each unit of work.
+    fn most_undercharged(&mut self, usage: &Usage) -> Option<Case> {
+        let has_own = (self.data.iter()).any(|it| it.is_sharp && it.family == usage.family);
+        let fits = |it: &Data| match has_own {
+            true => it.is_sharp && it.family == usage.family,
+            false => it.is_sharp && usage.family == "Keys",
+        };
+        let all = self.data;
+        let (mut requests, mut worst) = (usage.sharp(SHARP_REPEATS[0]), (0, None));
+        requests.retain(Template::has_repeats);
+        requests.append(&mut usage.sharp(0));
+        for data in (0..all.len()).filter(|&at| at == 0 || fits(&all[at])) {
+            for request in &requests {
+                let case = Case {
+                    data,
+                    before: None,
+                    request: request.clone(),
+                    times: 1,
+                    manner: Manner::WithoutEffect,
+                };
+                let mut score = u128::MAX;
+                for _ in 0..2 {
+                    if score > worst.0 {
+                        let cost = self.run(&case);
+                        // The constant keeps the noise of very short runs from winning.
+                        let work = u128::from(cost.charged) + 200_000;
+                        score = score.min(cost.longest_turn.as_nanos() * 1000 / work);
+                    }
+                }
+                if score > worst.0 {
+                    worst = (score, Some(case));
+                }
+            }
+        }
+        worst.1
     }
 
     /// Sends the request ever more often, so that one that is far too slow is never run for long.
     fn repeat(&mut self, mut case: Case, worst: &mut (Duration, Case)) {
-        for in_transaction in [false, true] {
-            (case.in_transaction, case.times) = (in_transaction, 1);
-            while worst.0 <= LIMIT {
+        let request_bytes = case.request.encode(&mut 0).len();
+        for manner in [Manner::Pipeline, Manner::Transaction, Manner::Crowd] {
+            (case.manner, case.times) = (manner, 1);
+            if manner == Manner::Crowd {
+                case.times = READ_BYTES / request_bytes;
+            }
+            while worst.0 <= LIMIT && case.times > 0 {
                 let cost = self.run(&case);
                 let mut time = cost.longest_turn;
                 // Other programs can make a run slower, but never faster.
@@ -229,7 +298,8 @@ impl Runner<'_> {
                     *worst = (time, case.clone());
                 }
                 let room = SENT_BYTES_MAX / (cost.sent_bytes + 150 * case.times);
-                if room < 2 || !in_transaction && cost.total > PIPELINE_TIME_MAX {
+                let is_long = manner == Manner::Pipeline && cost.total > PIPELINE_TIME_MAX;
+                if room < 2 || is_long || manner == Manner::Crowd {
                     break;
                 }
                 case.times *= room.min(16);
@@ -249,7 +319,7 @@ impl Runner<'_> {
             before: relative.map(|usage| (rng.usize(..2), usage.random(rng))),
             request: usage.random(rng),
             times: 1,
-            in_transaction: false,
+            manner: Manner::Pipeline,
         }
     }
 
@@ -272,11 +342,22 @@ impl Runner<'_> {
         let mut bytes: Vec<_> = (0..case.times)
             .map(|_| case.request.encode(serial))
             .collect();
-        if case.in_transaction {
-            bytes.insert(0, encode(&["MULTI"]));
-            bytes.push(encode(&["EXEC"]));
+        match case.manner {
+            Manner::Pipeline => {}
+            Manner::Transaction => {
+                bytes.insert(0, encode(&["MULTI"]));
+                bytes.push(encode(&["EXEC"]));
+            }
+            Manner::Crowd => {
+                for client in (2..CROWD).map(ClientId) {
+                    rig.clients.open(client);
+                    rig.clients.receive(client, &bytes.concat());
+                }
+            }
+            Manner::WithoutEffect => rig.host.writes = Writes::Refused("only a trial"),
         }
         send(rig, 0, &bytes.concat(), &mut cost);
+        (rig.host.writes, cost.charged) = (Writes::Open, rig.clients.stats().work);
         cost.time(|| rig.clients.close(ClientId(0)));
         self.loaded.take_if(|_| rig.host.log.last_seq() != last_seq);
         cost
@@ -285,10 +366,9 @@ impl Runner<'_> {
 
 impl Cost {
     fn time<T>(&mut self, turn: impl FnOnce() -> T) -> T {
-        let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
-        let began = now();
+        let began = processor_time();
         let result = turn();
-        let took = now() - began;
+        let took = processor_time() - began;
         self.longest_turn = self.longest_turn.max(took);
         self.total += took;
         result
@@ -307,7 +387,7 @@ fn obvious_cases(usage: &Usage, data: &[Data]) -> impl Iterator<Item = Case> {
         before: None,
         request,
         times: 1,
-        in_transaction: false,
+        manner: Manner::Pipeline,
     })
 }
 
@@ -339,23 +419,25 @@ fn send(rig: &mut Rig, client: usize, bytes: &[u8], cost: &mut Cost) {
     }
 }
 
-/// Nothing, strings that are slow to parse, many keys, and each type of value in several shapes. A
-/// type is made by the first command that makes one from nothing.
+/// Nothing, strings that are slow to parse, many keys, and each type of value in several shapes.
 fn make_data(usages: &[Usage]) -> Vec<Data> {
     let mut all = Vec::new();
-    let mut add = |description, family: &str, requests: &mut dyn Iterator<Item = Vec<u8>>| {
-        let mut rig = Rig::new();
-        for request in requests {
-            rig.send_bytes(0, &request);
-            rig.save();
-            rig.discard_output(0);
-        }
-        all.push(Data {
-            description,
-            family: family.to_owned(),
-            records: rig.saved,
-        });
-    };
+    let mut add =
+        |description: String, family: &str, requests: &mut dyn Iterator<Item = Vec<u8>>| {
+            let is_sharp = description.starts_with("hard numbers");
+            let mut rig = Rig::new();
+            for request in requests {
+                rig.send_bytes(0, &request);
+                rig.save();
+                rig.discard_output(0);
+            }
+            all.push(Data {
+                description,
+                family: family.to_owned(),
+                is_sharp,
+                records: rig.saved,
+            });
+        };
     add("nothing".to_owned(), "", &mut std::iter::empty());
     for text in LONG {
         let requests = KEYS.map(|key| encode(&["SET", key, &text.spell()]));
@@ -377,15 +459,7 @@ fn make_data(usages: &[Usage]) -> Vec<Data> {
             &mut (0..count).map(set),
         );
     }
-    let mut types = vec!["+none".to_owned(), "+string".to_owned()];
-    for usage in usages {
-        let mut rig = Rig::new();
-        rig.send_bytes(1, &usage.plain(KEYS[0], 0, (0, 0)).encode(&mut 0));
-        rig.save();
-        let made = rig.ask(&format!("TYPE {}", KEYS[0]));
-        if types.contains(&made) {
-            continue;
-        }
+    for usage in makers(usages) {
         for (requests, repeats, padded) in [
             (100, 0, (0, 0)),
             (5000, 0, (0, 0)),
@@ -405,8 +479,33 @@ fn make_data(usages: &[Usage]) -> Vec<Data> {
                 &mut KEYS.into_iter().flat_map(requests_on),
             );
         }
-        types.push(made);
+        let hard = |(from_end, text)| {
+            let plain = usage.plain(KEYS[0], 500, (0, 0));
+            let (template, mut serial) = (plain.with_repeated(from_end, text), 0);
+            (0..40).map(move |_| template.encode(&mut serial))
+        };
+        let mut requests = [(0, HARD_TO_PARSE), (1, HARD_TO_PRINT)]
+            .into_iter()
+            .flat_map(hard);
+        add(
+            format!("hard numbers by {}", usage.name),
+            &usage.family,
+            &mut requests,
+        );
     }
-    assert!(types.contains(&"+hash".to_owned()), "{types:?}");
     all
+}
+
+/// For each type of collection, the first command that makes one from nothing.
+fn makers(usages: &[Usage]) -> Vec<&Usage> {
+    let mut types = BTreeSet::from(["+none".to_owned(), "+string".to_owned()]);
+    let makes_new_type = |usage: &&Usage| {
+        let mut rig = Rig::new();
+        rig.send_bytes(1, &usage.plain(KEYS[0], 0, (0, 0)).encode(&mut 0));
+        rig.save();
+        types.insert(rig.ask(&format!("TYPE {}", KEYS[0])))
+    };
+    let makers: Vec<_> = usages.iter().filter(makes_new_type).collect();
+    assert!(types.contains("+hash"), "{types:?}");
+    makers
 }
