@@ -54,3 +54,7 @@ and those of the client port for up to 300,000 inputs or 10 minutes each. They f
 happened to ask itself for the map. A master without a lease or a coordinator now
 [asks several nodes](bugs/limit-backup-fails-without-coordinator.md), so it always learns of its death first. That script
 is unchanged and still runs. The mutant is now hunted with a second one, in which the zombie gets no map from anyone.
+## Changes for the default of `confirm-disks`
+
+Not yet reviewed. The test that starts this build on each release's archived disks now sets `confirm-disks off`, since those disks have no proof that they are whole. It checks the same answers.
+Scripted simulations and quiet seeds keep that setting too, as they always had. Half of the random seeds now use the new default, and their operator confirms a log once all nodes that are not gone for good have answered. Requests to accept a loss now carry what `status` showed.

@@ -7,6 +7,9 @@ coordinator every 0.2 s, and a log that falls short of that *durable mark* is no
 found out too. A rollback of less than 0.2 s cannot be told from a power cut, so an optional setting makes an operator
 vouch for restarted disks.
 
+Since this was written, waiting for the operator has become the default, and the cluster proves what it can without one
+([bugs/head-disks-go-back.md](bugs/head-disks-go-back.md)).
+
 ## The problem
 
 The wrong answer needs two disks that have gone back in time, and a third that is harmed too. The model finds this case

@@ -9,7 +9,7 @@ use crate::housekeeping::{self, Checkpoints, Housekeeping, IdentityFile};
 use crate::inventory::{self, Inventories};
 use crate::journal::Journal;
 use crate::membership::Membership;
-use crate::replicas::contents::{self, Contents};
+use crate::replicas::contents::{self, Contents, Setting};
 use crate::replicas::copies::{self, Copies, Ended};
 use crate::replicas::reads::{Finished, ReadResult, Reads, Subject};
 use crate::replicas::scrubber::Scrubber;
@@ -27,7 +27,7 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster};
-use scatterback_protocol::segment::{ReplicaState, SEGMENT_BYTES_MAX};
+use scatterback_protocol::segment::{NoteChange, ReplicaState, SEGMENT_BYTES_MAX};
 use scatterback_protocol::takeover::{Read, ReadPart};
 use scatterback_protocol::{Addr, ClusterId, LogId, NodeId, SegmentId, Time};
 
@@ -57,6 +57,8 @@ pub struct Backup {
     inventories: Inventories,
     housekeeping: Housekeeping,
     scheduler: Scheduler,
+    /// The heads that are gone, and whose notes have yet to be cleared.
+    unwanted_notes: Vec<Key>,
 }
 
 impl Backup {
@@ -82,6 +84,7 @@ impl Backup {
             inventories: Inventories::new(timing.inventory()),
             housekeeping: Housekeeping::new(&config),
             scheduler: Scheduler::new(config.disk_rate, config.disk_seek),
+            unwanted_notes: Vec::new(),
             config,
         }
     }
@@ -154,7 +157,8 @@ impl Backup {
                 heads.append(from, append, &mut cx, out);
             }
             ToBackup::Close { log, segment } => {
-                self.heads.close(from, log, segment, &self.seals, out)
+                let (heads, mut cx) = self.heads(now);
+                heads.close(from, log, segment, &mut cx, out)
             }
             ToBackup::Free {
                 log,
@@ -182,6 +186,11 @@ impl Backup {
             ToBackup::ReadDigest { log, segment } => {
                 self.reads
                     .serve_digest(&self.catalog, from, (log, segment), out)
+            }
+            ToBackup::CheckPrefix { log, prefix } => {
+                let parties = (from, me.incarnation());
+                self.reads
+                    .check_prefix(&self.catalog, parties, (log, prefix))
             }
             ToBackup::Read(read) => self.serve_read(now, from, read, out),
             ToBackup::Retired { log } => self.retire(log),
@@ -227,6 +236,7 @@ impl Backup {
                     self.heads.reject(key, &self.seals, out);
                     self.mark_damaged(key);
                 }
+                self.heads.follow_checkpoints(&self.checkpoints);
             }
             DiskLane::Background => {
                 let ended = self.copies.written(now, &done.results, &mut self.scheduler);
@@ -242,9 +252,11 @@ impl Backup {
         }
         self.directories
             .set_stored(map.feature_level >= FeatureLevel::KEY_DIRECTORIES);
-        let (journal, scheduler) = (&mut self.journal, &mut self.scheduler);
+        let unwanted = self.unwanted_notes.drain(..);
+        (out.notes).extend(unwanted.map(|key| NoteChange::Clear(key.log, key.segment)));
+        let (files, scheduler) = ((&mut self.journal, &mut self.identity), &mut self.scheduler);
         let deadlines = [
-            self.heads.start_batches(now, journal, scheduler, out),
+            self.heads.start_batches(now, files, scheduler, out),
             self.dead_logs.poll(scheduler, now, out),
             self.poll_reads(now, out),
             self.fetch_copies(now, out),
@@ -374,6 +386,9 @@ impl Backup {
     fn delete(&mut self, key: Key) {
         self.housekeeping.delete(key, self.catalog.remove(key));
         self.heads.forget(key);
+        if key == Key::head(key.log, key.segment) {
+            self.unwanted_notes.push(key);
+        }
         self.copies.forget(key);
         self.directories.forget(key);
     }
@@ -523,11 +538,13 @@ impl Backup {
                 self.take_step(now, step, out);
             }
             Finished::Read(Subject::Identity, read) => {
-                match read.map(|bytes| Identity::read_from(&bytes)) {
-                    Ok(Ok(identity)) => self.identity.loaded(identity),
-                    Ok(Err(Unread::OtherVersion(it))) => refuse_format(IDENTITY_FILE, it, out),
-                    _ => {}
+                let bytes = read.unwrap_or_default();
+                match Identity::read_from(&bytes) {
+                    Ok(identity) => self.identity.loaded(identity),
+                    Err(Unread::OtherVersion(it)) => refuse_format(IDENTITY_FILE, it, out),
+                    Err(_) => {}
                 }
+                self.identity.loaded_second(&bytes);
             }
             Finished::Read(Subject::Identify { key, whole }, read) => {
                 self.identify(now, key, whole, read, out)
@@ -570,6 +587,9 @@ impl Backup {
                 self.spares.found(name);
             }
         }
+        let notes = self.config.notes.iter();
+        let noted = notes.map(|note| Key::head(note.log, note.confirmed.id));
+        (self.unwanted_notes).extend(noted.filter(|&key| self.catalog.get(key).is_none()));
     }
 
     /// Records what a file holds of which nothing was known.
@@ -583,8 +603,13 @@ impl Backup {
             self.scrubber.read_later(now, key);
             return self.mark_damaged(key);
         };
-        let (cluster, boot_id) = (self.identity().cluster, self.config.boot_id);
-        match contents::identify(key, &bytes, whole, cluster, boot_id) {
+        let mut notes = self.config.notes.iter().copied();
+        let setting = Setting {
+            cluster: self.identity().cluster,
+            boot_id: self.config.boot_id,
+            note: notes.find(|note| Key::head(note.log, note.confirmed.id) == key),
+        };
+        match contents::identify(key, &bytes, whole, setting) {
             Contents::Holds(header, segment, state) => {
                 self.identity.set_cluster(header.cluster);
                 self.catalog.set_header(key, header);
@@ -616,6 +641,7 @@ impl Backup {
             disk: DiskState {
                 is_low: self.housekeeping.space().is_disk_low(),
                 write_rate: self.scheduler.write_rate(now),
+                counter: self.identity.held_counter(),
             },
             seals: &self.seals,
             catalog: &mut self.catalog,
@@ -623,6 +649,7 @@ impl Backup {
             checkpoints: &mut self.checkpoints,
             spares: &mut self.spares,
             journal: &mut self.journal,
+            identity: &mut self.identity,
         };
         (&mut self.heads, cx)
     }

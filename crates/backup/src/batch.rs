@@ -14,6 +14,8 @@ use std::ops::Range;
 pub struct Batch {
     pub shares: Vec<Share>,
     pub journal_record: Option<Range<usize>>,
+    /// A counter of the store that a master waits for, and what puts it on the disk.
+    pub counter: Option<(u64, Range<usize>)>,
 }
 
 /// One head's part of a batch.
@@ -117,6 +119,7 @@ impl Batch {
                     Watermark {
                         segment,
                         is_final: false,
+                        is_whole: false,
                     }
                     .write_to(&share.key.file_name()),
                 );

@@ -47,6 +47,7 @@ pub fn open(custody: Custody) -> ReplicaState {
         backups: Vec::new(),
         lease: LEASE,
         custody,
+        is_whole: false,
     })
 }
 

@@ -1,6 +1,7 @@
 //! One open head: what has arrived for it, what has yet to be written, and what is confirmed.
 
 use crate::batch::{Achievement, Share};
+use crate::housekeeping::Checkpoints;
 use bytes::Bytes;
 use scatterback_format::replica::{BLOCKS_BYTES, Closing, Header, Key};
 use scatterback_probes::Mutant;
@@ -30,6 +31,11 @@ pub struct Head {
     is_split: bool,
     /// Set once the master has closed the head, until that is on the disk.
     closing: Option<SegmentInfo>,
+    /// It confirms before it syncs, and its digest has not been synced yet.
+    is_unsynced: bool,
+    /// The checkpoints for which its digest and its close are waiting.
+    digest_checkpoint: Option<u64>,
+    close_checkpoint: Option<u64>,
 }
 
 /// What each answer says of the backup's disk.
@@ -37,6 +43,7 @@ pub struct Head {
 pub struct DiskState {
     pub is_low: bool,
     pub write_rate: Option<u32>,
+    pub counter: u64,
 }
 
 /// One operation, and what is achieved once it and all before it are held.
@@ -92,6 +99,7 @@ impl Head {
                 backups: terms.backups.clone(),
                 lease: terms.lease,
                 custody: Custody::Unbroken,
+                is_whole: false,
             },
             received,
             whole: received,
@@ -100,6 +108,9 @@ impl Head {
             unwritten: VecDeque::new(),
             is_split: false,
             closing: None,
+            is_unsynced: terms.boot_id.is_some(),
+            digest_checkpoint: None,
+            close_checkpoint: None,
         }
     }
 
@@ -141,16 +152,40 @@ impl Head {
         fit
     }
 
-    /// Queues the closing block. Returns false if the head lacks some of that segment.
-    pub fn close(&mut self, segment: SegmentInfo) -> bool {
+    /// Queues the closing block, at once or after the checkpoint that `sync` returns. Returns false
+    /// if the head lacks some of that segment.
+    pub fn close(&mut self, segment: SegmentInfo, sync: impl FnOnce() -> Option<u64>) -> bool {
         if self.closing.is_none() && segment.length <= self.whole.length {
-            self.unwritten.push_back(Step {
-                op: Closing(segment).write_to_head(&self.file),
-                achieves: Some(Achievement::Closed(segment)),
-            });
-            self.closing = Some(segment);
+            (self.closing, self.close_checkpoint) = (Some(segment), sync());
+            if self.close_checkpoint.is_none() {
+                self.queue_closing_block();
+            }
         }
         self.closing.is_some()
+    }
+
+    /// Has a digest that was confirmed unsynced put into a checkpoint, once.
+    pub fn sync_digest(&mut self, checkpoints: &mut Checkpoints) {
+        if self.is_unsynced && self.digest_checkpoint.is_none() {
+            self.digest_checkpoint = Some(checkpoints.demand(self.key));
+        }
+    }
+
+    /// Goes on with whatever waited for a checkpoint that has ended.
+    pub fn follow_checkpoints(&mut self, checkpoints: &Checkpoints) {
+        let has_ended = |checkpoint: &mut u64| checkpoints.has_ended(*checkpoint);
+        self.is_unsynced &= self.digest_checkpoint.take_if(has_ended).is_none();
+        if self.close_checkpoint.take_if(has_ended).is_some() {
+            self.queue_closing_block();
+        }
+    }
+
+    fn queue_closing_block(&mut self) {
+        let segment = self.closing.expect("its master has closed it");
+        self.unwritten.push_back(Step {
+            op: Closing(segment).write_to_head(&self.file),
+            achieves: Some(Achievement::Closed(segment)),
+        });
     }
 
     pub fn note_ticket(&mut self, ticket: u64) {
@@ -175,6 +210,8 @@ impl Head {
             held: self.held,
             is_disk_low: disk.is_low,
             write_rate: disk.write_rate,
+            counter: Some(disk.counter),
+            is_unsynced: self.is_unsynced,
         };
         out.send(self.master, ack);
     }
@@ -272,6 +309,7 @@ mod tests {
             ticket: 0,
             records: records.into(),
             is_partial: false,
+            counter: None,
         }
     }
 
@@ -305,7 +343,7 @@ mod tests {
             is_partial: true,
             ..append(b"abcd", b"cd")
         });
-        assert!(!head.close(segment(b"abcd")));
-        assert!(head.close(segment(b"ab")));
+        assert!(!head.close(segment(b"abcd"), || None));
+        assert!(head.close(segment(b"ab"), || None));
     }
 }

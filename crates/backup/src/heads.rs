@@ -9,7 +9,7 @@ use crate::batch::{Achievement, Batch, Outcome};
 use crate::catalog::Catalog;
 use crate::directories::Directories;
 use crate::head::{DiskState, Fit, Head};
-use crate::housekeeping::Checkpoints;
+use crate::housekeeping::{Checkpoints, IdentityFile};
 use crate::journal::Journal;
 use crate::membership::Membership;
 use crate::scheduler::Scheduler;
@@ -20,7 +20,7 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, Durability};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Append, Open, ToCoordinator, ToMaster};
-use scatterback_protocol::segment::{ReplicaState, SegmentInfo};
+use scatterback_protocol::segment::{HeadNote, NoteChange, ReplicaState, SegmentInfo};
 use scatterback_protocol::{Addr, COPIES, ClusterId, LogId, Retry, SegmentId, Time, Timing};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -68,6 +68,8 @@ struct Watched {
     head: Head,
     /// When to tell the coordinator that the head's master is silent, unless that speaks first.
     report: Retry,
+    /// Its master waits to hear that a counter of the store is on the disk.
+    awaits_counter: bool,
 }
 
 /// The parts of the backup that heads consult or keep up to date.
@@ -81,6 +83,7 @@ pub struct Context<'a> {
     pub checkpoints: &'a mut Checkpoints,
     pub spares: &'a mut Spares,
     pub journal: &'a mut Journal,
+    pub identity: &'a mut IdentityFile,
 }
 
 impl Heads {
@@ -151,10 +154,14 @@ impl Heads {
         if Mutant::AppendAfterRestart.is_on() {
             self.revive(master, key, cx);
         }
-        let Some(Watched { head, .. }) = self.open.get_mut(&key) else {
+        let Some(watched) = self.open.get_mut(&key) else {
             return self.refuse(master, key, cx.seals, out);
         };
-        match head.receive(&append) {
+        if let Some(counter) = append.counter.filter(|&it| it > cx.disk.counter) {
+            cx.identity.demand(counter);
+            watched.awaits_counter = true;
+        }
+        match watched.head.receive(&append) {
             // New records are answered when they are held.
             Fit::Follows(offset) => {
                 cx.directories.append(key, offset, &append.records);
@@ -174,13 +181,23 @@ impl Heads {
         master: Addr,
         log: LogId,
         segment: SegmentInfo,
-        seals: &Seals,
+        cx: &mut Context,
         out: &mut Outbox,
     ) {
         let key = Key::head(log, segment.id);
+        // A confirmed close says that the records are synced (rule: synced-before-freed).
+        let must_sync = self.durability == Durability::Memory && segment.length > 0;
+        let sync = || must_sync.then(|| cx.checkpoints.demand(key));
         let watched = self.open.get_mut(&key);
-        if !watched.is_some_and(|watched| watched.head.close(segment)) {
-            self.refuse(master, key, seals, out);
+        if !watched.is_some_and(|watched| watched.head.close(segment, sync)) {
+            self.refuse(master, key, cx.seals, out);
+        }
+    }
+
+    /// A checkpoint may have ended, and the heads whose syncs failed have been rejected.
+    pub fn follow_checkpoints(&mut self, checkpoints: &Checkpoints) {
+        for watched in self.open.values_mut() {
+            watched.head.follow_checkpoints(checkpoints);
         }
     }
 
@@ -214,7 +231,7 @@ impl Heads {
 
     /// A master whose connection closes is reported at once.
     pub fn disconnected(&mut self, now: Time, peer: Addr) {
-        for Watched { head, report } in self.open.values_mut() {
+        for Watched { head, report, .. } in self.open.values_mut() {
             if head.master() == peer && report.tries() == 0 {
                 *report = Retry::at(now);
             }
@@ -251,7 +268,7 @@ impl Heads {
     pub fn start_batches(
         &mut self,
         now: Time,
-        journal: &mut Journal,
+        files: (&mut Journal, &mut IdentityFile),
         scheduler: &mut Scheduler,
         out: &mut Outbox,
     ) -> Time {
@@ -260,19 +277,19 @@ impl Heads {
             self.start_batch(now, DiskLane::LargeWrites, None, scheduler, out);
         }
         let small_was_free = self.small_writes.batch.is_none();
-        let small = self.start_batch(now, DiskLane::Head, Some(journal), scheduler, out);
+        let small = self.start_batch(now, DiskLane::Head, Some(files), scheduler, out);
         let large = self.start_batch(now, DiskLane::LargeWrites, None, scheduler, out);
         self.is_turn_of_large |= small_was_free && self.small_writes.batch.is_some();
         self.is_turn_of_large &= large != Time::NEVER;
         small.min(large)
     }
 
-    /// Only one lane is given the journal, whose records must be written in order.
+    /// Only one lane is given the journal and the identity file, which must be written in order.
     fn start_batch(
         &mut self,
         now: Time,
         name: DiskLane,
-        journal: Option<&mut Journal>,
+        files: Option<(&mut Journal, &mut IdentityFile)>,
         scheduler: &mut Scheduler,
         out: &mut Outbox,
     ) -> Time {
@@ -286,7 +303,10 @@ impl Heads {
             let is_large = || has_two_lanes && head.has_large_write(self.small_bytes);
             head.has_unwritten() && is_large() == (name == DiskLane::LargeWrites) && !other.has(key)
         };
-        if lane.batch.is_some() || !self.open.iter().any(|(&key, it)| is_due(key, &it.head)) {
+        let (journal, identity) = files.unzip();
+        let identity = identity.filter(|it| it.has_demand());
+        let has_writes = || self.open.iter().any(|(&key, it)| is_due(key, &it.head));
+        if lane.batch.is_some() || identity.is_none() && !has_writes() {
             return Time::NEVER;
         }
         if let Err(later) = scheduler.admit(now, DiskClass::Head) {
@@ -316,6 +336,11 @@ impl Heads {
                 batch.add_watermarks(&mut ops);
             }
         }
+        if let Some(identity) = identity {
+            let (counter, more) = identity.meet_demand(self.durability);
+            batch.counter = Some((counter, ops.len()..ops.len() + more.len()));
+            ops.extend(more);
+        }
         if name == DiskLane::Head && other.batch.is_some() {
             Mark::SmallWritePassedLarge.hit();
         }
@@ -335,10 +360,24 @@ impl Heads {
             cx.journal
                 .appended(results[record].iter().all(Result::is_ok));
         }
+        let counter = batch.counter.clone();
+        let counter = counter.filter(|(_, ops)| results[ops.clone()].iter().all(Result::is_ok));
+        if let Some((counter, _)) = counter {
+            cx.identity.hold(counter);
+            cx.disk.counter = cx.identity.held_counter();
+            for watched in self.open.values_mut().filter(|it| it.awaits_counter) {
+                watched.awaits_counter = cx.identity.has_demand();
+                watched.head.acknowledge(cx.disk, out);
+            }
+        }
         let mut damaged = Vec::new();
         for share in &batch.shares {
             let key = share.key;
-            if batch.is_journalled(share) || self.durability == Durability::Memory {
+            // The batch of a head that was given up meanwhile may have undone its last watermark.
+            if batch.is_journalled(share)
+                || self.durability == Durability::Memory
+                || !self.is_open(key)
+            {
                 cx.checkpoints.request(key);
                 if share.is_new {
                     cx.checkpoints.request_folder_sync();
@@ -383,13 +422,22 @@ impl Heads {
                 let state = ReplicaState::Open(head.terms().clone());
                 cx.catalog.advance(key, segment, state);
                 cx.checkpoints.request(key);
+                head.sync_digest(cx.checkpoints);
                 head.hold(bytes);
+                out.notes.push(NoteChange::Set(HeadNote {
+                    cluster: cx.cluster,
+                    log: key.log,
+                    confirmed: segment,
+                }));
                 head.acknowledge(cx.disk, out);
             }
             Achievement::Closed(segment) => {
                 let records_start = cx.catalog.advance(key, segment, ReplicaState::Closed);
                 cx.directories.close(key, segment, records_start);
                 let Key { log, segment, .. } = key;
+                if !Mutant::NoteOutlivesClose.is_on() {
+                    out.notes.push(NoteChange::Clear(log, segment));
+                }
                 out.send(head.master(), ToMaster::Closed { log, segment });
                 self.open.remove(&key);
                 self.closed.push_front(key);
@@ -399,14 +447,18 @@ impl Heads {
     }
 
     fn watch(&mut self, key: Key, head: Head) {
-        let report = Retry::NEVER;
-        self.open.insert(key, Watched { head, report });
+        let watched = Watched {
+            head,
+            report: Retry::NEVER,
+            awaits_counter: false,
+        };
+        self.open.insert(key, watched);
     }
 
     /// Notes a request from an open head's master. The lease that it asks for began before now.
     fn grant(&mut self, key: Key, ticket: u64, cx: &mut Context) -> &Head {
         assert_unsealed(key, cx.seals);
-        let Watched { head, report } = self.open.get_mut(&key).expect("the head is open");
+        let Watched { head, report, .. } = self.open.get_mut(&key).expect("the head is open");
         cx.catalog.set_lease(key, cx.now + head.terms().lease);
         head.note_ticket(ticket);
         *report = Retry::at(cx.now + self.timing.silence());

@@ -426,6 +426,7 @@ impl Truth {
             ToBackup::Open(open),
             ToBackup::Append(Append {
                 is_partial: false,
+                counter: None,
                 log,
                 segment,
                 ticket: 2,
@@ -520,6 +521,7 @@ impl Rig {
             durability: Durability::Disk,
             timing,
             boot_id: 1,
+            notes: Vec::new(),
             scrub_interval,
         };
         let mut rig = Rig {

@@ -36,6 +36,7 @@ impl Rig {
             durability: Durability::Memory,
             timing: Timing::default(),
             boot_id: 1,
+            notes: Vec::new(),
             scrub_interval: Duration::from_secs(3600),
         });
         let (now, out) = Default::default();
@@ -106,6 +107,7 @@ fn bytes_held<const MASTERS: usize>(append_bytes: [usize; MASTERS]) -> [u32; MAS
                     ticket: 0,
                     records: records.into(),
                     is_partial: false,
+                    counter: None,
                 }));
             }
         }

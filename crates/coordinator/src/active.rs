@@ -131,14 +131,22 @@ impl Active {
             } => {
                 self.recoveries.digest_arrived(log, segment, digest);
             }
+            ToCoordinator::PrefixChecked {
+                log,
+                prefix,
+                incarnation,
+                matches,
+            } => (self.recoveries).prefix_checked(log, incarnation, prefix, matches),
             ToCoordinator::Copy(report) => self.recoveries.copy_reported(report, turn),
             ToCoordinator::Takeover(report) => self.takeover_reported(from, report, turn),
             ToCoordinator::CannotReplay { log, assignment } => {
                 self.assigner.note_complaint(log, assignment, turn);
             }
-            ToCoordinator::DropSources { log, assignment } => {
-                self.source_drops.ask(log, assignment)
-            }
+            ToCoordinator::DropSources {
+                log,
+                assignment,
+                durable_mark,
+            } => self.source_drops.ask(log, assignment, durable_mark),
             ToCoordinator::Loads {
                 log,
                 slots,
@@ -372,11 +380,21 @@ impl Active {
                 self.recoveries.confirm_disks(&logs);
                 Ok(())
             }
-            AdminRequest::AcceptLoss(log) => {
+            AdminRequest::AcceptLoss(_, None) => {
+                Err("this program is too old to say what it has shown you: use a newer one".into())
+            }
+            AdminRequest::AcceptLoss(log, Some(consent)) => {
                 let view = View::new(&self.store, &self.detector);
-                self.recoveries.accept_loss(log, view, turn).map(|node| {
-                    (self.event_log).note("Loss accepted", Severity::Trouble, &node, turn.wall_ms);
-                })
+                self.recoveries
+                    .accept_loss(log, consent, view, turn)
+                    .map(|node| {
+                        (self.event_log).note(
+                            "Loss accepted",
+                            Severity::Trouble,
+                            &node,
+                            turn.wall_ms,
+                        );
+                    })
             }
         };
         outcome.map_or_else(AdminReply::Refused, |()| AdminReply::Done)

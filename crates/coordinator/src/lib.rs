@@ -58,14 +58,22 @@ pub struct Config {
     pub host_racks: BTreeMap<IpAddr, String>,
     /// Even out memory and requests. Otherwise slots move only off nodes that die or leave.
     pub rebalance: bool,
-    /// A log whose head's backups have all restarted stays unavailable until an operator confirms
-    /// their disks (rule: proof-of-end).
-    pub confirm_disks: bool,
+    pub confirm_disks: ConfirmDisks,
     /// A new cluster starts at the highest of these.
     pub feature_levels: FeatureLevels,
     pub timing: Timing,
     /// Must be new for each process.
     pub seed: u64,
+}
+
+/// When a log whose head's backups have all restarted stays unavailable until an operator confirms
+/// their disks (rule: proof-of-end).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ConfirmDisks {
+    Never,
+    /// Unless one of them can prove that its replica is whole.
+    InDoubt,
+    Always,
 }
 
 pub struct Coordinator {
@@ -158,6 +166,10 @@ impl Coordinator {
             behind: match &self.role {
                 Role::Standby(standby) => standby.behind(),
                 Role::Active(_) => None,
+            },
+            unheard: match &self.role {
+                Role::Standby(standby) => standby.unheard(),
+                Role::Active(_) => Vec::new(),
             },
         }
     }

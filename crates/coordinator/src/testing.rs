@@ -31,7 +31,7 @@ impl Driver {
             absorb_rack: false,
             host_racks: Default::default(),
             rebalance: true,
-            confirm_disks: false,
+            confirm_disks: crate::ConfirmDisks::Never,
             feature_levels: FeatureLevels::OF_THIS_BUILD,
             timing: Timing::default(),
             seed: 1,

@@ -103,6 +103,18 @@ pub fn whole_records(bytes: &[u8]) -> (usize, Seq) {
     whole
 }
 
+/// Whether each entry has a higher sequence number than the one before, as in every head.
+pub fn are_in_order(mut bytes: &[u8]) -> bool {
+    let mut last = None;
+    while let Ok(entry) = Encoded::parse(bytes) {
+        if last.replace(entry.seq()) >= Some(entry.seq()) {
+            return false;
+        }
+        bytes = &bytes[entry.len()..];
+    }
+    true
+}
+
 /// Walks entries without checking their checksums. An error is the last item.
 pub fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Result<RawEntry<'_>, Corrupt>> {
     std::iter::from_fn(move || {
@@ -366,6 +378,12 @@ mod tests {
         for length in 0..bytes.len() {
             assert_eq!(whole_records(&bytes[..length]), (0, Seq(0)));
         }
+    }
+
+    #[test]
+    fn entries_that_repeat_are_out_of_order() {
+        assert!(are_in_order(&record()));
+        assert!(!are_in_order(&record().repeat(2)));
     }
 
     #[test]

@@ -93,6 +93,10 @@ pub struct Watermark {
     /// Nothing beyond it was ever confirmed, so a head that has all of it lost nothing in a reboot.
     #[n(1)]
     pub is_final: bool,
+    /// The process that opened the head confirmed exactly this much, and never a close. A disk that
+    /// has gone back lacks this mark, so one that has it holds every saved write (rule: proof-of-end).
+    #[cbor(n(2), default)]
+    pub is_whole: bool,
 }
 
 /// What a node remembers of its cluster from one process to the next.
@@ -161,6 +165,7 @@ impl Closing {
             Watermark {
                 segment: self.0,
                 is_final: false,
+                is_whole: false,
             }
             .to_bytes(),
         ]

@@ -228,6 +228,9 @@ impl Master {
     /// Called first, and then whenever the map has changed.
     pub fn follow_map(&mut self, turn: &mut Turn) {
         self.replication.follow_map(turn);
+        if self.slots.would_gain(self.me.log, turn.map) {
+            self.replication.rely_on(turn.map.version);
+        }
         self.slots
             .follow_map(self.me.log, &mut self.log, &mut self.takeovers, turn);
     }
@@ -241,13 +244,12 @@ impl Master {
                 manifest,
                 fence,
                 sizes,
-            } => self.takeovers.take_manifest(
-                (source, &manifest),
-                fence,
-                &sizes,
-                &mut self.log,
-                turn,
-            ),
+                counter,
+            } => {
+                self.replication.rely_on(counter);
+                let log = &mut self.log;
+                (self.takeovers).take_manifest((source, &manifest), fence, &sizes, log, turn)
+            }
             ToMaster::Postpone { assignment, time } => {
                 self.takeovers.postpone_copying(assignment, turn.now + time)
             }
@@ -318,7 +320,10 @@ impl Master {
         let deadline = self
             .replication
             .replicate(&mut self.log, turn)
-            .min(self.takeovers.ask(&mut self.log, turn));
+            .min(
+                self.takeovers
+                    .ask(&mut self.log, self.replication.durable_mark(), turn),
+            );
         if has_more {
             turn.now
         } else {

@@ -5,6 +5,7 @@ use crate::slot_set::SlotSet;
 use crate::takeover::Takeovers;
 use scatterback_log::{Log, SlotState};
 use scatterback_probes::Mutant;
+use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::{AssignmentId, LogId, Slot, SlotRange};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,6 +41,12 @@ impl Slots {
 
     pub fn migrating_out(&self) -> &BTreeMap<AssignmentId, SlotRange> {
         &self.migrating_out
+    }
+
+    /// Whether this map gives the master an assignment that it does not have yet.
+    pub fn would_gain(&self, me: LogId, map: &ClusterMap) -> bool {
+        let mut own = map.assignments().filter(|it| it.log == me);
+        own.any(|it| !self.assignments.contains(&it.id))
     }
 
     /// The map may have skipped any number of versions, so this compares states and not changes.

@@ -16,7 +16,7 @@ pub enum AdminRequest {
     Status,
     /// Recover this incomplete log from whatever is left of it. Saved writes may be lost.
     #[n(1)]
-    AcceptLoss(#[n(0)] LogId),
+    AcceptLoss(#[n(0)] LogId, #[n(1)] Option<Consent>),
     /// Move everything off the node of this name, or stop doing so.
     #[n(2)]
     Drain {
@@ -34,8 +34,22 @@ pub enum AdminRequest {
     #[n(5)]
     Store,
     /// The operator vouches that the disks which hold the ends of these logs have not gone back.
+    /// With no logs, it vouches for the store to a standby that has heard too few nodes.
     #[n(6)]
     ConfirmDisks(#[n(0)] Vec<LogId>),
+}
+
+/// What an operator was shown of an incomplete log. Nothing else is given up.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Consent {
+    /// Whatever lies beyond the newest head that can be found.
+    #[n(0)]
+    pub end: bool,
+    #[n(1)]
+    pub segments: Vec<SegmentId>,
+    /// The operator vouches that the log's master is not running.
+    #[n(2)]
+    pub master_is_off: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -119,6 +133,10 @@ pub struct StoreStatus {
     pub members: Vec<StoreMember>,
     #[n(1)]
     pub behind: Option<StoreBehind>,
+    /// The coordinator does not take over, because these silent nodes may be the only ones to know
+    /// that the store has gone back.
+    #[cbor(n(2), default)]
+    pub unheard: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -286,6 +304,20 @@ pub struct IncompleteLog {
     pub awaits_confirmation: bool,
     #[cbor(n(8), default)]
     pub loss: LossEstimate,
+    /// Nothing has fenced its master, which may only be cut off together with its head's backups.
+    #[cbor(n(9), default)]
+    pub master_may_run: bool,
+}
+
+impl IncompleteLog {
+    /// Consent to the loss of what this shows.
+    pub fn consent(&self, master_is_off: bool) -> Consent {
+        Consent {
+            end: !self.end_proven,
+            segments: self.missing_segments.clone(),
+            master_is_off,
+        }
+    }
 }
 
 /// What accepting the loss of an incomplete log would give up. Each part is None if it is unknown.

@@ -4,6 +4,7 @@ use crate::disk::{DiskDone, DiskJob};
 use crate::halves::{BackupOrder, BackupStatus};
 use crate::message::Message;
 use crate::pages::{PageOrder, Pages};
+use crate::segment::NoteChange;
 use crate::store::{StoreReply, StoreRequest};
 use crate::{Addr, Clock, ClusterId, Time};
 
@@ -52,6 +53,9 @@ pub struct Outbox {
     /// Any of these may be lost, and a machine may write to itself. Those for one peer and
     /// [lane](Message::lane) should stay in order; only speed depends on it.
     pub messages: Vec<(Addr, Message)>,
+    /// These must be made before any of the messages leaves. A driver may keep no notes at all,
+    /// but must never keep one that is out of date.
+    pub notes: Vec<NoteChange>,
     /// Each is answered by one [`Input::Disk`].
     pub disk: Vec<DiskJob>,
     /// Each is answered by one [`Input::Store`], and no second is made before that.

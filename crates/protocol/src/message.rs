@@ -146,6 +146,12 @@ pub enum ToMaster {
         /// than [`USUAL_WRITE_RATE`](crate::disk::USUAL_WRITE_RATE).
         #[n(5)]
         write_rate: Option<u32>,
+        /// The highest counter of the store that its disk holds. Earlier releases do not say.
+        #[n(6)]
+        counter: Option<u64>,
+        /// It confirms before it syncs, and has not synced the digest yet.
+        #[cbor(n(7), default)]
+        is_unsynced: bool,
     },
     #[n(1)]
     Closed {
@@ -197,6 +203,9 @@ pub enum ToMaster {
         /// About how much live data it has for each of this master's slots.
         #[n(3)]
         sizes: Vec<(Slot, Size)>,
+        /// A counter of the store at which that end was on record.
+        #[cbor(n(6), default)]
+        counter: u64,
     },
     /// A dead log's end cannot be found yet, for this reason.
     #[n(9)]
@@ -301,6 +310,14 @@ pub enum ToBackup {
         #[n(0)]
         log: LogId,
     },
+    /// Asks whether the backup's replica of this head begins with these bytes.
+    #[n(20)]
+    CheckPrefix {
+        #[n(0)]
+        log: LogId,
+        #[n(1)]
+        prefix: SegmentInfo,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -383,6 +400,9 @@ pub enum ToCoordinator {
         log: LogId,
         #[n(1)]
         assignment: AssignmentId,
+        /// Any end of the log that reaches this mark includes those copies.
+        #[cbor(n(2), default)]
+        durable_mark: DurableMark,
     },
     /// From a standby to the active coordinator, which answers [`ToCoordinator::Leading`].
     #[n(12)]
@@ -426,6 +446,18 @@ pub enum ToCoordinator {
         #[n(0)]
         secret: ExitSecret,
     },
+    /// The answer to [`ToBackup::CheckPrefix`], from the backup that has this incarnation.
+    #[n(23)]
+    PrefixChecked {
+        #[n(0)]
+        log: LogId,
+        #[n(1)]
+        prefix: SegmentInfo,
+        #[n(2)]
+        incarnation: LogId,
+        #[n(3)]
+        matches: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -465,6 +497,10 @@ pub struct Append {
     /// The last record is cut short, and the next append goes on with it.
     #[n(4)]
     pub is_partial: bool,
+    /// The backup is to put this counter of the store on its disk at once
+    /// (rule: store-never-goes-back).
+    #[n(5)]
+    pub counter: Option<u64>,
 }
 
 /// Tells a backup to hold a segment, and where to fetch it unless it has it.

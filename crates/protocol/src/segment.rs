@@ -1,6 +1,6 @@
 //! How segments are described to those who do not have their bytes.
 
-use crate::{Addr, LogId, NodeId, SegmentId, Seq, Slot};
+use crate::{Addr, ClusterId, LogId, NodeId, SegmentId, Seq, Slot};
 use minicbor::{Decode, Encode};
 use std::time::Duration;
 
@@ -26,6 +26,24 @@ pub struct DurableMark {
     pub head: SegmentId,
     #[n(1)]
     pub length: u32,
+}
+
+/// What a backup last confirmed of a head that it has not closed. The driver keeps it where it
+/// outlives the process, but cannot go back in time with the disk (rule: proof-of-end).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct HeadNote {
+    #[n(0)]
+    pub cluster: ClusterId,
+    #[n(1)]
+    pub log: LogId,
+    #[n(2)]
+    pub confirmed: SegmentInfo,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoteChange {
+    Set(HeadNote),
+    Clear(LogId, SegmentId),
 }
 
 /// Stored with each head: everything else that the log consists of.
@@ -127,6 +145,10 @@ pub struct OpenHead {
     pub lease: Duration,
     #[n(2)]
     pub custody: Custody,
+    /// The process that opened it has ended, but has left proof that this is all that it confirmed,
+    /// and that it never closed the head (rule: proof-of-end).
+    #[cbor(n(3), default)]
+    pub is_whole: bool,
 }
 
 /// How far an open replica can be trusted to hold all that its backup confirmed.

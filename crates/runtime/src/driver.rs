@@ -6,6 +6,7 @@ use crate::disk::{DataDir, Disk};
 use crate::inspector::{Inspector, Question};
 use crate::listener::Listener;
 use crate::network::{Bridge, Network};
+use crate::notes::Notes;
 use crate::peers::Peers;
 use crate::send_thread::SendThread;
 use crate::spin::Spin;
@@ -45,6 +46,7 @@ pub struct Driver<M> {
     network: Network,
     clients: Option<(Clients, PortOf<M>)>,
     disk: Option<Disk>,
+    notes: Option<Notes>,
     store: Option<Worker<StoreRequest>>,
     pages: PageWorker,
     signals: Option<mio::net::UnixStream>,
@@ -145,6 +147,7 @@ impl<M: Machine> Driver<M> {
             network,
             clients: None,
             disk: None,
+            notes: None,
             store: None,
             pages: PageWorker::Unwanted,
             signals: None,
@@ -195,6 +198,11 @@ impl<M: Machine> Driver<M> {
 
     pub fn with_disk(mut self, folder: DataDir) -> Self {
         self.disk = Some(Disk::new(folder, self.results.clone()));
+        self
+    }
+
+    pub fn with_notes(mut self, notes: Option<Notes>) -> Self {
+        self.notes = notes;
         self
     }
 
@@ -316,6 +324,9 @@ impl<M: Machine> Driver<M> {
     }
 
     fn carry_out(&mut self, now: Time) -> io::Result<()> {
+        for change in self.outbox.notes.drain(..) {
+            self.notes.as_mut().map_or(Ok(()), |it| it.apply(change))?;
+        }
         for request in self.outbox.store.drain(..) {
             self.store
                 .as_ref()

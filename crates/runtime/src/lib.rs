@@ -17,6 +17,7 @@ mod listener;
 mod live;
 mod mailbox;
 mod network;
+mod notes;
 mod peers;
 mod readiness;
 mod send_thread;
@@ -35,6 +36,7 @@ pub use disk::DataDir;
 pub use driver::{Driver, ReplicationThread};
 pub use inspector::Inspector;
 pub use live::Live;
+pub use notes::Notes;
 pub use spin::Spin;
 pub use sys::{raise_file_limit, take_short_turns, yield_cpu};
 

@@ -6,10 +6,13 @@ use clap::Args;
 use scatterback_admin::status::describe_incomplete;
 use scatterback_protocol::LogId;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog};
+use scatterback_runtime::admin::Admin;
 use std::io::Write;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
 pub struct Flags {
@@ -20,6 +23,10 @@ pub struct Flags {
     /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,
+    /// You have made sure that the log's master is not running. This is needed if it may only be
+    /// cut off
+    #[arg(long)]
+    master_is_off: bool,
 }
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
@@ -33,6 +40,12 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         .with_context(|| format!("log {log} is not waiting for anything that is missing"))?;
     println!("{}\n", describe_incomplete(incomplete).join("\n"));
     println!("{}\n", describe_loss(incomplete).join("\n"));
+    ensure!(
+        !incomplete.master_may_run || flags.master_is_off,
+        "{} may only be cut off, and would then go on answering for these slots. Switch it off, \
+         and run this again with --master-is-off",
+        incomplete.node
+    );
     println!(
         "Going on loses the saved writes in the missing parts for good, even if their backups return."
     );
@@ -53,12 +66,36 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
             "not confirmed, so nothing was done"
         );
     }
-    match admin.ask(&AdminRequest::AcceptLoss(log), TIMEOUT)? {
+    let consent = incomplete.consent(flags.master_is_off);
+    match admin.ask(&AdminRequest::AcceptLoss(log, Some(consent)), TIMEOUT)? {
         AdminReply::Done => println!("Accepted. The slots are being recovered from what is left."),
         AdminReply::Refused(why) => bail!("the coordinator refused: {why}"),
         other => bail!("the coordinator gave an unexpected answer: {other:?}"),
     }
+    if let Some(left) = what_is_left(&mut admin, incomplete)? {
+        println!("\n{}\n", describe_incomplete(&left).join("\n"));
+        println!("So its keys are not all served yet. To give that up too, run this again.");
+    }
     Ok(())
+}
+
+/// Only once a log has an end does it show which of its older segments are missing.
+fn what_is_left(admin: &mut Admin, shown: &IncompleteLog) -> anyhow::Result<Option<IncompleteLog>> {
+    let began = Instant::now();
+    loop {
+        std::thread::sleep(POLL_INTERVAL);
+        let status = admin.status(TIMEOUT)?;
+        let report = status.recoveries.iter().find(|it| it.log == shown.log);
+        let is_located = report.is_none_or(|it| it.proven.is_some());
+        let left = status.incomplete.into_iter().find(|it| it.log == shown.log);
+        let is_settled = match &left {
+            Some(left) => left.end_proven && left.missing_segments != shown.missing_segments,
+            None => is_located,
+        };
+        if is_settled || began.elapsed() > OUTCOME_TIMEOUT {
+            return Ok(left);
+        }
+    }
 }
 
 /// Which slots, how many keys, and written when. A page of a large collection counts as a key.

@@ -69,6 +69,22 @@ listed_enum! {
         /// A source that was skipped and must be read after all does not hold writes back
         /// (rule: writes-outrank-sources).
         WriteBelowSkippedSource,
+        /// A head that was merely found on a disk is marked as whole (rule: proof-of-end).
+        AnyFinalHeadIsWhole,
+        /// The note of a head stays when the head is closed (rule: proof-of-end).
+        NoteOutlivesClose,
+        /// The longest replica of a head is believed without a look at its bytes
+        /// (rule: proof-of-end).
+        SkipPrefixCheck,
+        /// Sources are dropped without a record of how far their heir's log must reach
+        /// (rule: proof-of-end).
+        DropSourcesUnmarked,
+        /// Segments and sources are let go for a digest that is not synced
+        /// (rule: synced-before-freed).
+        FreeBeforeSynced,
+        /// A write is saved before any disk remembers the store's state that it relies on
+        /// (rule: store-never-goes-back).
+        SaveBeforeCounterIsHeld,
         /// A master goes on serving slots that it has migrated (rule: one-owner).
         ServeWhileMigrating,
         /// A master migrates slots before its last writes to them are saved.

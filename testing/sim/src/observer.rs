@@ -39,6 +39,7 @@ pub struct Observer {
     /// The heads whose close each backup has confirmed.
     closes: BTreeMap<(Id, LogId, SegmentId), Close>,
     pub admin_replies: Vec<AdminReply>,
+    pub confirmations: u64,
     pub losses_accepted: u64,
     /// Those among them for which no more than two disks were harmed.
     pub known_limits_met: u64,
@@ -82,6 +83,7 @@ impl Observer {
             journal_rotted: vec![Time(0); processes],
             closes: BTreeMap::new(),
             admin_replies: Vec::new(),
+            confirmations: 0,
             losses_accepted: 0,
             known_limits_met: 0,
         }

@@ -8,6 +8,7 @@ use crate::upgrade::{Builds, NEW};
 use crate::world::network::{OPERATOR, id_of};
 use crate::world::store::Store;
 use crate::world::{Id, World};
+use scatterback_coordinator::ConfirmDisks;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog, Status};
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::message::ToCoordinator;
@@ -143,6 +144,9 @@ impl<'a> Operator<'a> {
             };
             tracing::info!("not healthy yet: {complaint}");
             let incomplete = status.map(|status| status.incomplete).unwrap_or_default();
+            if self.world.setup.confirm_disks == ConfirmDisks::InDoubt && !may_have_lost {
+                self.confirm_disks(&incomplete);
+            }
             let is_excused = |lost| may_have_lost || health::is_excused(self.world, lost);
             if incomplete.is_empty() {
                 complete_at = self.world.now;
@@ -158,6 +162,20 @@ impl<'a> Operator<'a> {
             if self.world.now > deadline {
                 Promise::Recovery.fail(complaint);
             }
+        }
+    }
+
+    /// Two disks may be old, so this waits for the answers of all nodes that are not gone for good.
+    fn confirm_disks(&mut self, incomplete: &[IncompleteLog]) {
+        let places = &self.world.processes;
+        let is_gone = |name: &String| places.iter().any(|it| it.name == *name && it.is_gone());
+        let is_sure = |lost: &&IncompleteLog| {
+            lost.awaits_confirmation && lost.silent_backups.iter().all(is_gone)
+        };
+        let logs = Vec::from_iter(incomplete.iter().filter(is_sure).map(|lost| lost.log));
+        if !logs.is_empty() {
+            self.world.observer.confirmations += 1;
+            self.tell(AdminRequest::ConfirmDisks(logs));
         }
     }
 
@@ -183,7 +201,11 @@ impl<'a> Operator<'a> {
         for lost in incomplete {
             tracing::info!("the operator accepts the loss of {lost:?}");
             self.world.observer.losses_accepted += 1;
-            self.ask(&AdminRequest::AcceptLoss(lost.log));
+            // All faults have ended, so no master that was declared dead is still serving.
+            self.ask(&AdminRequest::AcceptLoss(
+                lost.log,
+                Some(lost.consent(true)),
+            ));
         }
     }
 

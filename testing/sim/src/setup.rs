@@ -2,6 +2,7 @@
 
 use crate::dice::Dice;
 use fastrand::Rng;
+use scatterback_coordinator::ConfirmDisks;
 use scatterback_protocol::Timing;
 use scatterback_protocol::disk::Durability;
 use std::time::Duration;
@@ -24,7 +25,9 @@ pub struct Setup {
     pub absorb: usize,
     pub absorb_rack: bool,
     pub rebalance: bool,
-    pub confirm_disks: bool,
+    pub confirm_disks: ConfirmDisks,
+    /// Backups have a place for notes that outlive their processes.
+    pub notes: bool,
     pub disk_rate: u64,
     pub durability: Durability,
     pub timing: Timing,
@@ -155,7 +158,8 @@ impl Setup {
             racks: None,
             absorb_rack: false,
             rebalance: rng.bool(),
-            confirm_disks: false,
+            confirm_disks: [ConfirmDisks::Never, ConfirmDisks::InDoubt][(seed / 13 % 2) as usize],
+            notes: seed / 17 % 2 == 1,
             disk_rate: segments_a_timeout * segment_bytes as u64 * 1000
                 / failure_timeout.as_millis() as u64,
             durability: if rng.one_in(3) {
@@ -198,7 +202,8 @@ impl Setup {
             racks: None,
             absorb_rack: false,
             rebalance: false,
-            confirm_disks: false,
+            confirm_disks: ConfirmDisks::Never,
+            notes: false,
             disk_rate: 0,
             durability: Durability::Disk,
             timing: Timing::default(),

@@ -67,6 +67,9 @@ pub fn describe_incomplete(log: &IncompleteLog) -> Vec<String> {
     } else if !log.end_proven {
         lines.push("  End of the log     not proven: the newest writes may be missing".into());
     }
+    if log.master_may_run {
+        lines.push("  Its master         may still be running, cut off with its backups".into());
+    }
     if !log.missing_segments.is_empty() {
         let (segments, size) = (some_of(&log.missing_segments), ByteSize(log.missing_bytes));
         lines.push(format!("  Missing segments   {segments} ({size})"));
@@ -471,6 +474,7 @@ mod tests {
         status.slots_served -= 16;
         status.incomplete.push(IncompleteLog {
             awaits_confirmation: false,
+            master_may_run: false,
             loss: Default::default(),
             log: LogId(18),
             node: "node-17".into(),

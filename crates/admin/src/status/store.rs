@@ -25,6 +25,14 @@ pub(crate) fn describe_store(store: &StoreStatus) -> Vec<String> {
                 .into(),
         );
     }
+    if !store.unheard.is_empty() {
+        lines.push(format!(
+            "NOT VOUCHED FOR: {} silent nodes might know that it has lost writes, such as {}",
+            store.unheard.len(),
+            store.unheard[..store.unheard.len().min(3)].join(", ")
+        ));
+        lines.push("Start those nodes, or run `scatterback confirm-disks`.".into());
+    }
     if store.members.is_empty() {
         return lines;
     }

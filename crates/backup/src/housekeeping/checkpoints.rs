@@ -5,6 +5,7 @@
 
 use crate::catalog::Catalog;
 use scatterback_format::replica::{Block, Key, Watermark};
+use scatterback_probes::Mutant;
 use scatterback_protocol::disk::{DiskOp, Durability};
 use scatterback_protocol::segment::{Custody, Replica, ReplicaState};
 use scatterback_protocol::{Time, Timing};
@@ -20,6 +21,9 @@ pub struct Checkpoints {
     running: Vec<Key>,
     /// When the last checkpoint began. None if the next should not wait.
     last_began: Option<Time>,
+    /// How many checkpoints have begun, and how many have ended.
+    begun: u64,
+    ended: u64,
 }
 
 /// The work of one checkpoint.
@@ -38,6 +42,8 @@ impl Checkpoints {
             has_new_files: false,
             running: Vec::new(),
             last_began: None,
+            begun: 0,
+            ended: 0,
         }
     }
 
@@ -53,6 +59,17 @@ impl Checkpoints {
     /// Makes the next checkpoint due at once.
     pub fn hurry(&mut self) {
         self.last_began = None;
+    }
+
+    /// Has a file synced at once. Returns the number of the checkpoint that will do it.
+    pub fn demand(&mut self, key: Key) -> u64 {
+        self.request(key);
+        self.hurry();
+        self.begun + 1
+    }
+
+    pub fn has_ended(&self, checkpoint: u64) -> bool {
+        checkpoint <= self.ended
     }
 
     pub fn has_requests(&self) -> bool {
@@ -84,7 +101,7 @@ impl Checkpoints {
         catalog: &Catalog,
         is_open: impl Fn(Key) -> bool,
     ) -> Checkpoint {
-        self.last_began = Some(now);
+        (self.last_began, self.begun) = (Some(now), self.begun + 1);
         let mut ops = Vec::new();
         for key in std::mem::take(&mut self.requested) {
             let Some(stored) = catalog.get(key) else {
@@ -105,6 +122,7 @@ impl Checkpoints {
 
     pub fn end(&mut self, is_folder_synced: bool) {
         self.running.clear();
+        self.ended = self.begun;
         self.has_new_files |= !is_folder_synced;
     }
 }
@@ -127,6 +145,10 @@ fn watermark(
     (!is_left_to_batches && !may_be_short).then_some(Watermark {
         segment: *segment,
         is_final: !is_open,
+        is_whole: !is_open
+            && (head.custody == Custody::Unbroken
+                || head.is_whole
+                || Mutant::AnyFinalHeadIsWhole.is_on()),
     })
 }
 

@@ -1,7 +1,10 @@
 //! The identity file: what a node remembers of its cluster from one process to the next.
+//!
+//! Housekeeping saves it at leisure, in the first sector. When a master waits for a counter, the
+//! lane of the heads writes the second sector, so that neither lane can undo the other's write.
 
 use scatterback_format::replica::{Block, IDENTITY_FILE, Identity};
-use scatterback_protocol::disk::{DiskOp, FileName};
+use scatterback_protocol::disk::{DiskOp, Durability, FileName, SECTOR_BYTES};
 use scatterback_protocol::{ClusterId, Retry, Time};
 use std::time::Duration;
 
@@ -11,6 +14,12 @@ pub struct IdentityFile {
     /// What the file holds, if it is known to exist.
     saved: Option<Identity>,
     next_save: Retry,
+    /// The file has been made.
+    exists: bool,
+    /// The highest counter that this process has put on the disk.
+    held_counter: u64,
+    /// A master waits for a higher one.
+    is_demanded: bool,
 }
 
 impl IdentityFile {
@@ -25,6 +34,50 @@ impl IdentityFile {
             // Earlier releases kept the counter of any cluster that the node had asked.
             self.current.counter = 0;
         }
+        self.exists = true;
+    }
+
+    /// Takes what the second sector of this file held at start-up.
+    pub fn loaded_second(&mut self, file: &[u8]) {
+        if let Some(Ok(second)) = file.get(SECTOR_BYTES..).map(Identity::read_from) {
+            self.set_cluster(second.cluster);
+            self.remember_counter(second.counter);
+        }
+    }
+
+    pub fn held_counter(&self) -> u64 {
+        self.held_counter
+    }
+
+    /// A master saves no write until this counter is held (rule: store-never-goes-back).
+    pub fn demand(&mut self, counter: u64) {
+        self.remember_counter(counter);
+        self.is_demanded |= counter > self.held_counter;
+    }
+
+    pub fn has_demand(&self) -> bool {
+        self.is_demanded && self.exists
+    }
+
+    /// Returns the counter that these operations put on the disk. If they fail, the master asks
+    /// again.
+    pub fn meet_demand(&mut self, durability: Durability) -> (u64, Vec<DiskOp>) {
+        self.is_demanded = false;
+        let file = FileName::from(IDENTITY_FILE);
+        let mut ops = vec![DiskOp::Write {
+            file: file.clone(),
+            offset: SECTOR_BYTES as u64,
+            bytes: self.current.to_bytes().into(),
+        }];
+        match durability {
+            Durability::Disk => ops.push(DiskOp::Sync(file)),
+            Durability::Memory => self.hurry(),
+        }
+        (self.current.counter, ops)
+    }
+
+    pub fn hold(&mut self, counter: u64) {
+        self.held_counter = self.held_counter.max(counter);
     }
 
     pub fn set_cluster(&mut self, cluster: ClusterId) {
@@ -57,8 +110,13 @@ impl IdentityFile {
         Some(ops)
     }
 
+    pub fn save_succeeded(&mut self) {
+        self.exists = true;
+        self.hold(self.saved.unwrap_or_default().counter);
+    }
+
     pub fn save_failed(&mut self) {
-        self.saved = None;
+        (self.saved, self.exists, self.held_counter) = (None, false, 0);
     }
 }
 

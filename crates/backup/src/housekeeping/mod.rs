@@ -154,7 +154,7 @@ impl Housekeeping {
                         cx.journal.release(records);
                     }
                 }
-                Chore::SaveIdentity if succeeded => {}
+                Chore::SaveIdentity if succeeded => cx.identity.save_succeeded(),
                 Chore::SaveIdentity => cx.identity.save_failed(),
                 Chore::MakeSpares if succeeded => cx.spares.made(),
                 Chore::MakeSpares => cx.spares.failed(retry_at),

@@ -6,7 +6,7 @@ use scatterback_format::replica::{Block, Closing, HeadHeader, Header, Key, Unrea
 use scatterback_probes::Mutant;
 use scatterback_protocol::ClusterId;
 use scatterback_protocol::checksum::checksum;
-use scatterback_protocol::segment::{Custody, OpenHead, ReplicaState, SegmentInfo};
+use scatterback_protocol::segment::{Custody, HeadNote, OpenHead, ReplicaState, SegmentInfo};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Contents {
@@ -17,8 +17,18 @@ pub enum Contents {
     OtherVersion(u8),
 }
 
+/// What is known of a file from elsewhere.
+#[derive(Clone, Copy)]
+pub struct Setting {
+    pub cluster: ClusterId,
+    pub boot_id: u64,
+    /// What the process that opened this head last confirmed.
+    pub note: Option<HeadNote>,
+}
+
 /// Judges a file of which nothing is known, from its blocks or from the `whole` of it.
-pub fn identify(key: Key, file: &[u8], whole: bool, cluster: ClusterId, boot_id: u64) -> Contents {
+pub fn identify(key: Key, file: &[u8], whole: bool, setting: Setting) -> Contents {
+    let cluster = setting.cluster;
     let header = match Header::read_from(file) {
         Ok(header) if header.entry_format == scatterback_format::entry::FORMAT_VERSION => header,
         Ok(Header {
@@ -52,7 +62,7 @@ pub fn identify(key: Key, file: &[u8], whole: bool, cluster: ClusterId, boot_id:
         (Err(_), None) => Contents::Damaged,
         (Err(_), Some(_)) if !whole => Contents::NeedsWholeFile,
         (Err(closing), Some(head)) => {
-            let (segment, state) = unclosed_head(&header, head, closing, file, boot_id);
+            let (segment, state) = unclosed_head(&header, head, closing, file, setting);
             Contents::Holds(header, segment, state)
         }
     }
@@ -64,32 +74,53 @@ fn unclosed_head(
     head: &HeadHeader,
     closing: Unread,
     file: &[u8],
-    boot_id: u64,
+    setting: Setting,
 ) -> (SegmentInfo, ReplicaState) {
     let (id, watermark) = (header.segment, Watermark::read_from(file).ok());
+    let nothing = SegmentInfo {
+        id,
+        ..SegmentInfo::default()
+    };
     if watermark.is_some_and(|watermark| !has_its_records(header, watermark.segment, file)) {
         // Nothing says which records are right, but the digest is.
-        return (
-            SegmentInfo {
-                id,
-                ..SegmentInfo::default()
-            },
-            ReplicaState::Copy,
-        );
+        return (nothing, ReplicaState::Copy);
+    }
+    let open = |custody, is_whole| {
+        ReplicaState::Open(OpenHead {
+            backups: head.backups.clone(),
+            lease: head.lease,
+            custody,
+            is_whole,
+        })
+    };
+    let noted = setting.note.filter(|note| note.cluster == header.cluster);
+    let marked = watermark.filter(|it| it.is_whole).map(|it| it.segment);
+    let confirmed = marked.or(noted.map(|note| note.confirmed));
+    let is_blank = matches!(closing, Unread::Blank);
+    if let Some(confirmed) = confirmed
+        && is_blank
+        && has_its_records(header, confirmed, file)
+    {
+        return (confirmed, open(Custody::Restarted, true));
     }
     let records = file.get(header.records_start()..).unwrap_or_default();
     let (length, highest_seq) = scatterback_format::entry::whole_records(records);
+    if !scatterback_format::entry::are_in_order(&records[..length]) {
+        // The disk has put sound entries in the wrong place.
+        let checked = watermark.map_or(nothing, |watermark| watermark.segment);
+        return (checked, ReplicaState::Copy);
+    }
     let segment = SegmentInfo {
         id,
         length: length as u32,
         checksum: checksum(&records[..length]),
         highest_seq,
     };
-    if !matches!(closing, Unread::Blank) {
-        // It may have been closed, so it says nothing about the end.
+    if !is_blank || confirmed.is_some() {
+        // It may have been closed, or it lacks what was confirmed. So it says nothing about the end.
         return (segment, ReplicaState::Copy);
     }
-    let lost_unsynced = head.boot_id.is_some_and(|boot| boot != boot_id)
+    let lost_unsynced = head.boot_id.is_some_and(|boot| boot != setting.boot_id)
         && !watermark.is_some_and(|watermark| watermark.is_final)
         && !Mutant::TrustHeadAfterReboot.is_on();
     let custody = if lost_unsynced {
@@ -97,14 +128,7 @@ fn unclosed_head(
     } else {
         Custody::Restarted
     };
-    (
-        segment,
-        ReplicaState::Open(OpenHead {
-            backups: head.backups.clone(),
-            lease: head.lease,
-            custody,
-        }),
-    )
+    (segment, open(custody, false))
 }
 
 pub fn has_its_digest(header: &Header, file: &[u8]) -> bool {
@@ -126,6 +150,11 @@ mod tests {
     use ReplicaState::{Closed, Copy};
 
     const BOOT: u64 = 1;
+    const SETTING: Setting = Setting {
+        cluster: CLUSTER,
+        boot_id: BOOT,
+        note: None,
+    };
     const RECORDS: &[u8] = b"abc";
 
     fn file(header: &Header, closing: Option<Closing>, watermark: Option<Watermark>) -> Vec<u8> {
@@ -148,7 +177,7 @@ mod tests {
 
     /// The length and state that a whole file is found to have, or None if it is damaged.
     fn worth(file: &[u8]) -> Option<(u32, ReplicaState)> {
-        match identify(head(1), file, true, CLUSTER, BOOT) {
+        match identify(head(1), file, true, SETTING) {
             Contents::Holds(_, segment, state) => Some((segment.length, state)),
             Contents::Damaged => None,
             other => panic!("{other:?}"),
@@ -167,7 +196,11 @@ mod tests {
         let closing = Some(Closing(segment(RECORDS)));
         let mark = |bytes, is_final| {
             let segment = segment(bytes);
-            Some(Watermark { segment, is_final })
+            Some(Watermark {
+                segment,
+                is_final,
+                is_whole: false,
+            })
         };
         let closed = file(&synced, closing, None);
         let bad_header = flipped(closed.clone(), 9);
@@ -198,11 +231,33 @@ mod tests {
     }
 
     #[test]
+    fn a_note_proves_a_head_whole_or_short() {
+        let file = file(&head_header(head(1), None), None, None);
+        let state = |cluster, confirmed: &[u8]| {
+            let note = Some(HeadNote {
+                cluster,
+                log: head(1).log,
+                confirmed: segment(confirmed),
+            });
+            match identify(head(1), &file, true, Setting { note, ..SETTING }) {
+                Contents::Holds(_, held, ReplicaState::Open(it)) => {
+                    Some((held.length, it.is_whole))
+                }
+                _ => None,
+            }
+        };
+        assert_eq!(state(CLUSTER, b"ab"), Some((2, true)));
+        assert_eq!(state(CLUSTER, b"abcd"), None);
+        assert_eq!(state(CLUSTER, b"xy"), None);
+        assert_eq!(state(ClusterId(99), b"ab"), Some((0, false)));
+    }
+
+    #[test]
     fn only_an_unclosed_head_has_to_be_read_whole() {
         let header = head_header(head(1), None);
         let from_blocks = |closing| {
             let blocks = &file(&header, closing, None)[..header.digest_range().start];
-            identify(head(1), blocks, false, CLUSTER, BOOT)
+            identify(head(1), blocks, false, SETTING)
         };
         assert_eq!(from_blocks(None), Contents::NeedsWholeFile);
         let closed = from_blocks(Some(Closing(segment(RECORDS))));

@@ -10,9 +10,11 @@ use bytes::Bytes;
 use scatterback_format::replica::{BLOCKS_BYTES, Block, IDENTITY_FILE, Identity, Key};
 use scatterback_probes::Mark;
 use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::disk::SECTOR_BYTES;
 use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, DiskValue, FileName};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Fetch, ToBackup, ToCoordinator};
+use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{Addr, LogId, SegmentId, Time};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -55,6 +57,12 @@ enum Goal {
         backup: Addr,
         fetch: Fetch,
     },
+    Prefix {
+        key: Key,
+        coordinator: Addr,
+        prefix: SegmentInfo,
+        incarnation: LogId,
+    },
 }
 
 /// What the backup reads for itself.
@@ -94,7 +102,12 @@ impl Reads {
 
     pub fn identity(&mut self) {
         let (file, goal) = (IDENTITY_FILE.into(), Goal::Own(Subject::Identity));
-        self.add(file, Identity::PLACE, DiskClass::Lookup, goal);
+        self.add(
+            file,
+            0..SECTOR_BYTES + Identity::PLACE.end,
+            DiskClass::Lookup,
+            goal,
+        );
     }
 
     /// Reads the blocks at the start of a file of which nothing is known.
@@ -142,6 +155,28 @@ impl Reads {
             checksum: header.digest_checksum,
         };
         self.add_unless_repeat(key, header.digest_range(), DiskClass::Lookup, goal);
+    }
+
+    /// Tells the coordinator whether this backup's own file of a head begins with these bytes.
+    pub fn check_prefix(
+        &mut self,
+        catalog: &Catalog,
+        (coordinator, incarnation): (Addr, LogId),
+        (log, prefix): (LogId, SegmentInfo),
+    ) {
+        let key = Key::head(log, prefix.id);
+        if let Some(stored) = catalog.get(key)
+            && let Some(start) = stored.header().map(|header| header.records_start())
+        {
+            let end = stored.file_bytes().min(start + prefix.length as usize);
+            let goal = Goal::Prefix {
+                key,
+                coordinator,
+                prefix,
+                incarnation,
+            };
+            self.add_unless_repeat(key, start..end, DiskClass::End, goal);
+        }
     }
 
     /// Sends a chunk of a segment to a backup that is copying it.
@@ -248,6 +283,23 @@ impl Reads {
                 out.send(backup, ToBackup::Fetched { fetch, bytes });
                 (key, is_sound)
             }
+            Goal::Prefix {
+                key,
+                coordinator,
+                prefix,
+                incarnation,
+            } => {
+                if let Ok(bytes) = &read {
+                    let answer = ToCoordinator::PrefixChecked {
+                        log: key.log,
+                        prefix,
+                        incarnation,
+                        matches: checksum(bytes) == prefix.checksum,
+                    };
+                    out.send(coordinator, answer);
+                }
+                (key, read.is_ok())
+            }
         };
         if !is_sound {
             Mark::BadReplicaPassedOver.hit();
@@ -281,7 +333,7 @@ impl Reads {
 
 impl Goal {
     fn repeats(&self, other: &Goal) -> bool {
-        use Goal::{Digest, Fetch, Scrub};
+        use Goal::{Digest, Fetch, Prefix, Scrub};
         match (self, other) {
             (Scrub(key, _), Scrub(other, _)) => key == other,
             (
@@ -302,6 +354,14 @@ impl Goal {
                     ..
                 },
             ) => fetch == other && backup == to,
+            (
+                Prefix { key, prefix, .. },
+                Prefix {
+                    key: other,
+                    prefix: same,
+                    ..
+                },
+            ) => key == other && prefix == same,
             _ => false,
         }
     }

@@ -70,6 +70,17 @@ impl Membership {
         // The node's earlier log dies with the entry that this one replaces.
         if let Some(earlier) = request.replaces {
             self.durable_marks.record(earlier, store);
+            let known = store.draft().map.members.get(&id);
+            if known.is_some_and(|it| it.profile.peer_addr == profile.peer_addr)
+                && let Some(record) = store.draft().logs.get(&earlier)
+                && record.end.is_none()
+            {
+                let record = LogRecord {
+                    has_successor: true,
+                    ..record.clone()
+                };
+                store.propose(Change::Log(earlier, record));
+            }
         }
         store.propose_member(Member {
             id,

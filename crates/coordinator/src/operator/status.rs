@@ -68,6 +68,7 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
         store: Box::new(StoreStatus {
             members: turn.store_members.to_vec(),
             behind: None,
+            unheard: Vec::new(),
         }),
         recoveries_ended: recoveries.ended_count(),
         racks: Box::new(racks(map, inputs.standbys, turn)),

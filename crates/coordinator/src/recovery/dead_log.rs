@@ -15,18 +15,18 @@ use super::locator::Locator;
 use super::proof::{self, Restarted};
 use super::recovery_masters::RecoveryMasters;
 use super::replica_map::ReplicaMap;
-use crate::Turn;
 use crate::membership::Timeline;
 use crate::store::{End, LogRecord, Process};
 use crate::view::View;
+use crate::{ConfirmDisks, Turn};
 use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::admin::{IncompleteLog, LossEstimate, RecoveryReport};
+use scatterback_protocol::admin::{Consent, IncompleteLog, LossEstimate, RecoveryReport};
 use scatterback_protocol::map::Assignment;
-use scatterback_protocol::message::{CopyReport, ToMaster};
+use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
-use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Slot, SlotRange, Time};
+use scatterback_protocol::{Addr, AssignmentId, LogId, Retry, SegmentId, Slot, SlotRange, Time};
 use std::time::Duration;
 
 /// So many of the segments that lack a copy are considered for repair, until the next walk.
@@ -48,7 +48,10 @@ pub struct Recovery {
     locator: Option<Locator>,
     recovery_masters: RecoveryMasters,
     /// An operator has just run `accept-loss`. It is good for one decision.
-    accepts_loss: bool,
+    consent: Option<Consent>,
+    /// A guess at the end takes no later head than this.
+    newest_guess: SegmentId,
+    ask_for_prefixes: Retry,
     restarted: Restarted,
     /// When an owner last reported, the log was incomplete.
     is_stuck: bool,
@@ -83,10 +86,13 @@ impl Recovery {
             copies: Copies::new(log),
             locator: None,
             recovery_masters: RecoveryMasters::new(log),
-            accepts_loss: false,
+            consent: None,
+            newest_guess: SegmentId(u64::MAX),
+            ask_for_prefixes: Retry::default(),
             restarted: match turn.config.confirm_disks {
-                true => Restarted::Doubted,
-                false => Restarted::Believed,
+                ConfirmDisks::Always => Restarted::Doubted,
+                ConfirmDisks::InDoubt => Restarted::IfWhole,
+                ConfirmDisks::Never => Restarted::Believed,
             },
             is_stuck: false,
             report: RecoveryReport {
@@ -156,13 +162,13 @@ impl Recovery {
         self.digests.size_of(slot)
     }
 
-    pub fn accept_loss(&mut self) {
-        (self.accepts_loss, self.has_news) = (true, true);
+    pub fn accept_loss(&mut self, consent: Consent) {
+        (self.consent, self.newest_guess) = (Some(consent), SegmentId(u64::MAX));
         self.confirm_disks();
     }
 
     pub fn confirm_disks(&mut self) {
-        (self.restarted, self.has_news) = (Restarted::Believed, true);
+        (self.restarted, self.has_news) = (Restarted::Confirmed, true);
     }
 
     pub fn follow_map(&mut self, view: View, turn: &mut Turn) {
@@ -180,6 +186,11 @@ impl Recovery {
 
     pub fn digest_arrived(&mut self, head: SegmentId, bytes: Bytes) {
         self.has_news |= self.digests.arrived(head, bytes);
+    }
+
+    pub fn prefix_checked(&mut self, backup: LogId, prefix: SegmentInfo, matches: bool) {
+        self.replica_map.prefix_checked(backup, prefix, matches);
+        self.has_news = true;
     }
 
     pub fn copy_reported(&mut self, report: CopyReport, turn: &Turn) {
@@ -213,7 +224,9 @@ impl Recovery {
             Mark::LogIncomplete.hit();
             let what = match incomplete.end_proven {
                 true => "its last segment cannot be found",
-                false if incomplete.awaits_confirmation => "its end awaits `confirm-disks`",
+                false if incomplete.awaits_confirmation => {
+                    "its end awaits `scatterback confirm-disks`"
+                }
                 false => "its end cannot be proven",
             };
             let (source, node) = (self.log, incomplete.node);
@@ -255,7 +268,7 @@ impl Recovery {
                 None => self
                     .find_end(record, view, turn)
                     .map(|end| End {
-                        is_guess: std::mem::take(&mut self.accepts_loss),
+                        is_guess: self.consent.take().is_some(),
                         ..end
                     })
                     .map(Decision::Record),
@@ -295,6 +308,7 @@ impl Recovery {
             .members
             .values()
             .filter(|member| !self.replica_map.has_answered(member.id));
+        let awaits_confirmation = !end_proven && has_end(Restarted::Confirmed);
         Some(IncompleteLog {
             log: self.log,
             node: self.report.node.clone(),
@@ -303,7 +317,8 @@ impl Recovery {
                 .map(|assignment| assignment.slots)
                 .collect(),
             end_proven,
-            awaits_confirmation: !end_proven && has_end(Restarted::Believed),
+            awaits_confirmation,
+            master_may_run: !end_proven && !awaits_confirmation && !self.is_gone(record, view),
             missing_segments: missing.iter().map(|segment| segment.id).collect(),
             missing_bytes: missing
                 .iter()
@@ -378,8 +393,15 @@ impl Recovery {
     fn find_end(&mut self, record: &LogRecord, view: View, turn: &mut Turn) -> Option<End> {
         self.locator = None;
         let lease = turn.config.timing.lease();
-        let proven = match proof::prove(&self.replica_map, record, self.restarted, turn.now) {
-            None if self.accepts_loss => proof::best_guess(&self.replica_map, turn.now, lease),
+        // A guess fences nobody (rule: one-owner).
+        let may_guess = (self.consent.as_ref())
+            .is_some_and(|it| it.end && (it.master_is_off || self.is_gone(record, view)));
+        let proof = proof::prove(&self.replica_map, record, self.restarted, turn.now);
+        let is_guess = proof.is_none();
+        let proven = match proof {
+            None if may_guess => {
+                proof::best_guess(&self.replica_map, self.newest_guess, turn.now, lease)
+            }
             Some(newest) if turn.now >= self.declared + turn.config.timing.failure_timeout => Some(
                 proof::with_most_copies(&self.replica_map, record, self.restarted, newest),
             ),
@@ -387,8 +409,12 @@ impl Recovery {
         };
         let Some(proven) = proven else {
             self.learn_sizes(turn);
-            self.fence = self.accepts_loss.then_some(turn.now + lease);
-            return self.accepts_loss.then_some(End {
+            self.check_prefixes(record, turn);
+            self.fence = may_guess.then_some(turn.now + lease);
+            // The head that an earlier guess went back to may only have gone away.
+            let is_last_guess = self.newest_guess == SegmentId(u64::MAX);
+            self.newest_guess = SegmentId(u64::MAX);
+            return (may_guess && is_last_guess).then_some(End {
                 head: None,
                 lease,
                 given_up: Vec::new(),
@@ -405,11 +431,15 @@ impl Recovery {
         let Some(head) = proven.head else {
             return Some(end);
         };
-        let digest = self
-            .digests
-            .fetch(head.id, &self.replica_map, turn)?
-            .bytes
-            .clone();
+        let fetched = self.digests.fetch(head.id, &self.replica_map, turn)?;
+        if is_guess
+            && let Some(short) = proof::cut_short(&self.replica_map, &fetched.digest.segments)
+            && short < head.id
+        {
+            (self.newest_guess, self.has_news) = (short, true);
+            return None;
+        }
+        let digest = fetched.bytes.clone();
         let is_safe = self.copies.replicate_end(
             (head, digest),
             &proven.backups,
@@ -419,6 +449,24 @@ impl Recovery {
             turn,
         );
         (is_safe || Mutant::RecordEndUncopied.is_on()).then_some(end)
+    }
+
+    /// Whether the log's master has exited, or has been succeeded at its address while every backup
+    /// that it could use has sealed the log.
+    fn is_gone(&self, record: &LogRecord, view: View) -> bool {
+        let mut nodes = view.state.map.members.keys();
+        record.process == Process::Exited
+            || record.has_successor && nodes.all(|&node| self.replica_map.has_answered(node))
+    }
+
+    fn check_prefixes(&mut self, record: &LogRecord, turn: &mut Turn) {
+        let (log, pause) = (self.log, turn.config.timing.retry());
+        let questions = proof::prefix_questions(&self.replica_map, record);
+        if !questions.is_empty() && self.ask_for_prefixes.fire(turn.now, pause) {
+            for (backup, prefix) in questions {
+                turn.out.send(backup, ToBackup::CheckPrefix { log, prefix });
+            }
+        }
     }
 
     /// Locates the segments that a recorded end names, and tells the recovery masters.
@@ -432,7 +480,12 @@ impl Recovery {
         if self.locator.is_none() {
             let mut segments = Vec::from_iter(end.head);
             if let Some(head) = end.head {
-                if self.accepts_loss && !self.replica_map.has_digest(head.id) {
+                if let Some(consent) = &mut self.consent
+                    && consent.segments.contains(&head.id)
+                    && !self.replica_map.has_digest(head.id)
+                {
+                    // Its master was fenced before that end was recorded.
+                    (consent.end, consent.master_is_off) = (true, true);
                     return Some(Decision::ForgetEnd);
                 }
                 segments.extend(
@@ -458,8 +511,9 @@ impl Recovery {
         if missing_before.is_some_and(|before| before != located.missing.len()) {
             self.recovery_masters.tell_all_again();
         }
-        if std::mem::take(&mut self.accepts_loss) {
+        if let Some(consent) = self.consent.take() {
             let lost = self.lost_segments().into_iter().map(|segment| segment.id);
+            let lost = lost.filter(|id| consent.segments.contains(id));
             let given_up: Vec<SegmentId> = end.given_up.iter().copied().chain(lost).collect();
             if given_up != end.given_up {
                 Mark::LossAccepted.hit();
@@ -470,7 +524,7 @@ impl Recovery {
             }
         }
         self.repair(end, view, turn);
-        self.tell_recovery_masters(is_early, turn);
+        self.tell_recovery_masters(is_early, view.state.counter, turn);
         None
     }
 
@@ -505,7 +559,7 @@ impl Recovery {
     }
 
     /// Sends the manifest, with which the new owners may serve once the fence has passed.
-    fn tell_recovery_masters(&mut self, is_early: bool, turn: &mut Turn) {
+    fn tell_recovery_masters(&mut self, is_early: bool, counter: u64, turn: &mut Turn) {
         let Some(located) = self.locator.as_ref().and_then(Locator::located) else {
             return;
         };
@@ -520,14 +574,20 @@ impl Recovery {
         self.report.fenced = Some(fence - self.declared);
         self.report.backups_read = self.report.backups_read.max(located.readers);
         let size_of = |slot| self.digests.size_of(slot);
-        self.recovery_masters.tell(located, fence, size_of, turn);
+        self.recovery_masters
+            .tell(located, (fence, counter), size_of, turn);
     }
 
     /// The end is slow to be proven, and the slots will soon be divided without it. The newest
     /// digest that can be had gives nearly the same sizes. Nothing is served from it.
     fn learn_sizes(&mut self, turn: &mut Turn) {
         if turn.now >= self.declared + turn.config.timing.failure_timeout / 2
-            && let Some(guess) = proof::best_guess(&self.replica_map, turn.now, Duration::ZERO)
+            && let Some(guess) = proof::best_guess(
+                &self.replica_map,
+                self.newest_guess,
+                turn.now,
+                Duration::ZERO,
+            )
             && let Some(known) = guess
                 .head
                 .and_then(|head| self.digests.fetch(head.id, &self.replica_map, turn))

@@ -6,12 +6,12 @@
 //! believed.
 
 use super::replica_map::{Answer, ReplicaMap};
-use crate::store::LogRecord;
+use crate::store::{LogRecord, Process};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::segment::{
-    Custody, DurableMark, OpenHead, ReadOnly, ReplicaState, SegmentInfo,
+    Custody, DurableMark, OpenHead, ReadOnly, Replica, ReplicaState, SegmentInfo,
 };
-use scatterback_protocol::{COPIES, NodeId, SegmentId, Time};
+use scatterback_protocol::{Addr, COPIES, NodeId, SegmentId, Time};
 use std::time::Duration;
 
 /// An end that holds every saved write. There may be several: they differ only in unsaved ones.
@@ -26,10 +26,14 @@ pub struct Proven {
 
 /// Whether an end may rest on the disks of backups that have all restarted. If those disks have
 /// gone back a moment, they look exactly as they would after a power cut at that moment.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Restarted {
-    Believed,
     Doubted,
+    /// Only a replica that its backup has proven to be whole is believed.
+    IfWhole,
+    Believed,
+    /// An operator has vouched for the disks, which stands in for one backup that stays away.
+    Confirmed,
 }
 
 /// Returns an end of the log, if the backups' answers so far prove one.
@@ -43,7 +47,7 @@ pub fn prove(
     let recorded = record
         .read_only
         .as_ref()
-        .and_then(|read_only| by_record(replica_map, read_only, now));
+        .and_then(|read_only| by_record(replica_map, read_only, record.process, now));
     recorded.or_else(|| by_open_heads(replica_map, record, restarted).next())
 }
 
@@ -74,7 +78,12 @@ pub fn with_most_copies(
 
 /// Only the min open segment ever passes a head that takes no writes, so nothing was saved after
 /// the one before it.
-fn by_record(replica_map: &ReplicaMap, read_only: &ReadOnly, now: Time) -> Option<Proven> {
+fn by_record(
+    replica_map: &ReplicaMap,
+    read_only: &ReadOnly,
+    process: Process,
+    now: Time,
+) -> Option<Proven> {
     let ReadOnly {
         backups,
         lease,
@@ -85,6 +94,8 @@ fn by_record(replica_map: &ReplicaMap, read_only: &ReadOnly, now: Time) -> Optio
             .answer(node)
             .is_some_and(|answer| answer.addr == addr)
     });
+    // A master that has exited needs no lease refused.
+    let is_fenced = is_fenced || process == Process::Exited;
     let is_held = |head| {
         replica_map
             .holders(head)
@@ -115,25 +126,32 @@ fn by_open_heads(
     let replicas = replica_map
         .replicas()
         .take_while(move |(_, replica)| replica.segment.id >= min_open_segment);
-    let is_believed = restarted == Restarted::Believed || Mutant::SkipConfirmation.is_on();
+    let is_believed = restarted >= Restarted::Believed || Mutant::SkipConfirmation.is_on();
     replicas.filter_map(move |(_, replica)| match &replica.state {
-        ReplicaState::Open(terms) => by_unbroken_replica(replica_map, replica.segment.id, terms)
-            .or_else(|| {
+        ReplicaState::Open(terms) => {
+            by_unbroken_replica(replica_map, replica.segment.id, terms, restarted).or_else(|| {
                 let (id, durable_mark) = (replica.segment.id, record.durable_mark);
-                is_believed.then(|| by_all_backups(replica_map, id, terms, durable_mark))?
-            }),
+                is_believed
+                    .then(|| by_all_backups(replica_map, (id, terms), durable_mark, restarted))?
+            })
+        }
         ReplicaState::Closed if Mutant::ClosedHeadIsEnd.is_on() => {
-            best_guess(replica_map, Time(0), Duration::ZERO)
+            best_guess(replica_map, SegmentId(u64::MAX), Time(0), Duration::ZERO)
         }
         _ => None,
     })
 }
 
 /// The most that can be had, for an operator who accepts that it may not be all.
-pub fn best_guess(replica_map: &ReplicaMap, now: Time, lease: Duration) -> Option<Proven> {
+pub fn best_guess(
+    replica_map: &ReplicaMap,
+    newest: SegmentId,
+    now: Time,
+    lease: Duration,
+) -> Option<Proven> {
     let heads = replica_map
         .replicas()
-        .filter(|(_, replica)| replica.has_digest);
+        .filter(|(_, replica)| replica.has_digest && replica.segment.id <= newest);
     let head = heads
         .map(|(_, replica)| replica.segment)
         .max_by_key(|segment| (segment.id, segment.length))?;
@@ -145,19 +163,53 @@ pub fn best_guess(replica_map: &ReplicaMap, now: Time, lease: Duration) -> Optio
     })
 }
 
-/// A backup that has run without a break holds all that it ever confirmed, so each of them holds
-/// every saved write. The shortest is taken because the others have it too, and nothing need be
-/// copied.
+/// The first of these segments that is a head whose last records were lost with the power. A guess
+/// had better end there than go on without all of that head (rule: synced-before-freed).
+pub fn cut_short(replica_map: &ReplicaMap, segments: &[SegmentInfo]) -> Option<SegmentId> {
+    let lost_its_end = |replica: &Replica| match &replica.state {
+        ReplicaState::Open(head) => head.custody == Custody::Rebooted,
+        state => *state == ReplicaState::Copy && replica.has_digest,
+    };
+    let is_cut_short = |segment: &&SegmentInfo| {
+        let replicas = replica_map.replicas_of(segment.id).map(|(_, it)| it);
+        let short = replicas.filter(|it| it.segment.length > 0 && lost_its_end(it));
+        replica_map.holders(**segment).next().is_none() && short.count() >= 2
+    };
+    segments.iter().filter(is_cut_short).map(|it| it.id).min()
+}
+
+/// The backups that have yet to say whether their replicas begin with other backups' shorter ones.
+pub fn prefix_questions(replica_map: &ReplicaMap, record: &LogRecord) -> Vec<(Addr, SegmentInfo)> {
+    let replicas = replica_map.replicas().take_while(|(_, it)| {
+        replica_map.checks_prefixes() && it.segment.id >= record.min_open_segment
+    });
+    let mut questions = Vec::new();
+    for (answer, long) in replicas.filter(|(_, it)| matches!(it.state, ReplicaState::Open(_))) {
+        let others = open_replicas(replica_map, long.segment.id).map(|(_, it, _)| it);
+        let unchecked = others.filter(|&it| agrees((answer, long.segment), it).is_none());
+        questions.extend(unchecked.map(|short| (answer.addr, short)));
+    }
+    questions
+}
+
+/// A backup that has run without a break holds all that it ever confirmed, and so does one that has
+/// proven its replica whole. So each of them holds every saved write. The shortest is taken because
+/// the others have it too, and nothing need be copied.
 fn by_unbroken_replica(
     replica_map: &ReplicaMap,
     id: SegmentId,
     terms: &OpenHead,
+    restarted: Restarted,
 ) -> Option<Proven> {
     // A head that takes no writes has nothing to lose, and only the min open segment ever passes
     // it.
     let any_will_do = terms.backups.len() < COPIES || Mutant::TrustRestartedReplica.is_on();
-    let is_unbroken = |custody| custody == Custody::Unbroken || any_will_do;
-    let unbroken = || open_replicas(replica_map, id).filter(|(.., custody)| is_unbroken(*custody));
+    let is_unbroken = |head: &OpenHead| {
+        head.custody == Custody::Unbroken
+            || head.is_whole && restarted >= Restarted::IfWhole
+            || any_will_do
+    };
+    let unbroken = || open_replicas(replica_map, id).filter(|(.., head)| is_unbroken(head));
     let head = unbroken()
         .map(|(_, segment, _)| segment)
         .min_by_key(|segment| segment.length)?;
@@ -176,18 +228,21 @@ fn by_unbroken_replica(
 /// if that is harmed too, the durable mark does.
 fn by_all_backups(
     replica_map: &ReplicaMap,
-    id: SegmentId,
-    terms: &OpenHead,
+    (id, terms): (SegmentId, &OpenHead),
     durable_mark: DurableMark,
+    restarted: Restarted,
 ) -> Option<Proven> {
     let answers: Vec<&Answer> = terms
         .backups
         .iter()
-        .map(|&node| replica_map.answer(node))
-        .collect::<Option<_>>()?;
+        .filter_map(|&node| replica_map.answer(node))
+        .collect();
+    if answers.len() < terms.backups.len() && restarted < Restarted::Confirmed {
+        return None;
+    }
     let believed = || {
-        open_replicas(replica_map, id).filter(|(answer, _, custody)| {
-            *custody != Custody::Rebooted && terms.backups.contains(&answer.node)
+        open_replicas(replica_map, id).filter(|(answer, _, head)| {
+            head.custody != Custody::Rebooted && terms.backups.contains(&answer.node)
         })
     };
     let went_on = replica_map
@@ -202,6 +257,13 @@ fn by_all_backups(
         return None;
     }
     let head = longest(believed().map(|(_, segment, _)| segment).collect())?;
+    let head = match replica_map.checks_prefixes() {
+        true => corroborated(
+            head,
+            believed().map(|(answer, it, _)| (answer, it)).collect(),
+        )?,
+        false => head,
+    };
     if DurableMark::from(head) < durable_mark && !Mutant::IgnoreDurableMark.is_on() {
         return None;
     }
@@ -227,14 +289,36 @@ fn longest(mut replicas: Vec<SegmentInfo>) -> Option<SegmentInfo> {
     replicas.iter().find(has_majority).copied()
 }
 
+/// A disk that misplaces sound entries can also make its replica the longest. So that one must
+/// begin with the bytes of the next. If it differs from both others and they agree, it is outvoted.
+fn corroborated(longest: SegmentInfo, mut all: Vec<(&Answer, SegmentInfo)>) -> Option<SegmentInfo> {
+    all.sort_by_key(|(_, it)| (*it != longest, std::cmp::Reverse(it.length)));
+    match all[..] {
+        [first, (_, second), ..] if agrees(first, second)? => Some(first.1),
+        [first, second, (_, third)] if !agrees(first, third)? && agrees(second, third)? => {
+            Some(second.1)
+        }
+        _ => None,
+    }
+}
+
+/// Whether a backup's replica begins with the bytes of another. None until the backup has said.
+fn agrees((answer, own): (&Answer, SegmentInfo), other: SegmentInfo) -> Option<bool> {
+    match other.length {
+        0 => Some(true),
+        length if length >= own.length => Some(own == other),
+        _ => answer.begins_with(other),
+    }
+}
+
 fn open_replicas(
     replica_map: &ReplicaMap,
     id: SegmentId,
-) -> impl Iterator<Item = (&Answer, SegmentInfo, Custody)> {
+) -> impl Iterator<Item = (&Answer, SegmentInfo, &OpenHead)> {
     replica_map
         .replicas_of(id)
         .filter_map(|(answer, replica)| match &replica.state {
-            ReplicaState::Open(head) => Some((answer, replica.segment, head.custody)),
+            ReplicaState::Open(head) => Some((answer, replica.segment, head)),
             _ => None,
         })
 }
@@ -245,7 +329,7 @@ mod tests {
     use crate::testing::{self, Driver, healthy};
     use crate::view::View;
     use scatterback_protocol::LogId;
-    use scatterback_protocol::segment::{Inventory, Replica};
+    use scatterback_protocol::segment::Inventory;
 
     /// What one of the three backups of head 5 says of it.
     #[derive(Clone, Copy, Debug)]
@@ -267,6 +351,7 @@ mod tests {
                 backups: [1, 2, 3].map(NodeId).into(),
                 lease: Duration::ZERO,
                 custody,
+                is_whole: false,
             };
             let held = match says {
                 Says::Open(custody, length) => Some((ReplicaState::Open(open(custody)), length)),

@@ -117,11 +117,12 @@ impl RecoveryMasters {
         self.untold = self.owners();
     }
 
-    /// Sends the manifest to those who lack it. The dead master may answer until `fence`.
+    /// Sends the manifest to those who lack it. The dead master may answer until `fence`, and the
+    /// store has its end at `counter`.
     pub fn tell(
         &mut self,
         located: &Located,
-        fence: Time,
+        (fence, counter): (Time, u64),
         size_of: impl Fn(Slot) -> Option<Size>,
         turn: &mut Turn,
     ) {
@@ -135,6 +136,7 @@ impl RecoveryMasters {
                 source: self.log,
                 manifest: located.manifest.clone(),
                 fence: fence - turn.now,
+                counter,
                 sizes: slots.filter_map(|it| Some((it, size_of(it)?))).collect(),
             };
             turn.out.send(owner, manifest);

@@ -2,9 +2,10 @@
 
 use crate::Turn;
 use crate::view::View;
+use scatterback_probes::Mutant;
 use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::segment::{Inventory, Replica, SegmentInfo};
-use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Time};
+use scatterback_protocol::{Addr, FeatureLevel, LogId, NodeId, SegmentId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct ReplicaMap {
@@ -17,6 +18,8 @@ pub struct ReplicaMap {
     /// Changes whenever the answers do.
     revision: u64,
     began: Time,
+    /// The backups can be asked whether one replica is a prefix of another.
+    checks_prefixes: bool,
 }
 
 /// What one backup said after it had sealed the log.
@@ -28,9 +31,16 @@ pub struct Answer {
     pub lease_until: Time,
     stamp: u64,
     replicas: Vec<Replica>,
+    /// Whether its own replica of a head begins with these bytes, as far as it has said.
+    prefixes: Vec<(SegmentInfo, bool)>,
 }
 
 impl Answer {
+    pub fn begins_with(&self, prefix: SegmentInfo) -> Option<bool> {
+        let found = self.prefixes.iter().find(|(it, _)| *it == prefix);
+        found.map(|&(_, matches)| matches)
+    }
+
     pub fn holds_any(&self) -> bool {
         !self.replicas.is_empty()
     }
@@ -45,11 +55,25 @@ impl ReplicaMap {
             unanswered: BTreeMap::new(),
             revision: 0,
             began,
+            checks_prefixes: false,
         }
     }
 
     pub fn revision(&self) -> u64 {
         self.revision
+    }
+
+    pub fn checks_prefixes(&self) -> bool {
+        self.checks_prefixes
+    }
+
+    pub fn prefix_checked(&mut self, incarnation: LogId, prefix: SegmentInfo, matches: bool) {
+        let mut answers = self.answers.values_mut();
+        if let Some(answer) = answers.find(|it| it.incarnation == incarnation)
+            && answer.begins_with(prefix).is_none()
+        {
+            answer.prefixes.push((prefix, matches));
+        }
     }
 
     pub fn answers(&self) -> impl Iterator<Item = &Answer> {
@@ -104,6 +128,8 @@ impl ReplicaMap {
     /// Forgets the backups that have died, and asks those that have joined.
     pub fn follow_map(&mut self, view: View, turn: &mut Turn) {
         let map = &view.state.map;
+        self.checks_prefixes =
+            map.feature_level >= FeatureLevel::SAFEGUARDS && !Mutant::SkipPrefixCheck.is_on();
         let dead = self
             .answers
             .values()
@@ -182,6 +208,7 @@ impl ReplicaMap {
                 lease_until,
                 stamp,
                 replicas,
+                prefixes: Vec::new(),
             },
         );
         self.revision += 1;

@@ -7,7 +7,7 @@ mod store_check;
 use crate::store::{Change, State, Store};
 use crate::{Ticks, Turn};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::admin::{AdminReply, StoreBehind};
+use scatterback_protocol::admin::{AdminReply, AdminRequest, StoreBehind};
 use scatterback_protocol::map::{Leader, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
@@ -33,6 +33,8 @@ pub struct Standby {
     store_check: StoreCheck,
     /// Set while the store is found to have lost writes.
     behind: Option<StoreBehind>,
+    /// The silent nodes that keep it from taking over.
+    unheard: Vec<String>,
 }
 
 /// `leader_is_gone`: the last active coordinator has fallen silent. If the store names the same one
@@ -73,6 +75,7 @@ impl Standby {
             trusts_store_until: Time(0),
             store_check: StoreCheck::default(),
             behind: None,
+            unheard: Vec::new(),
         }
     }
 
@@ -80,12 +83,30 @@ impl Standby {
         self.behind
     }
 
+    pub fn unheard(&self) -> Vec<String> {
+        self.unheard.clone()
+    }
+
     pub fn known(&self) -> Option<(ClusterId, u64)> {
         self.known
     }
 
     pub fn handle(&mut self, from: Addr, message: ToCoordinator, turn: &mut Turn) {
+        match &message {
+            ToCoordinator::Pong { incarnation, .. } if incarnation.is_some() => {
+                self.store_check.note_running(from)
+            }
+            ToCoordinator::Join { profile, .. } => self.store_check.note_joining(&profile.name),
+            _ => {}
+        }
         match (message, &mut self.step) {
+            (ToCoordinator::Admin(AdminRequest::ConfirmDisks(logs)), _)
+                if logs.is_empty() && !self.unheard.is_empty() =>
+            {
+                tracing::warn!(silent = ?self.unheard, "an operator vouches for the store");
+                self.store_check.confirm();
+                turn.out.send(from, AdminReply::Done);
+            }
             (ToCoordinator::Admin(_), _) => turn.out.send(from, AdminReply::NotActive(self.leader)),
             (ToCoordinator::Leading { .. }, Step::Watching { .. } | Step::AskingNodes { .. })
                 if self.leader == Some(from) =>
@@ -125,13 +146,7 @@ impl Standby {
         let timeout = turn
             .config
             .ticks_in(|timing| timing.silence() + timing.renewal());
-        let may_trust = |state: &State| {
-            let nodes = state.map.up().map(|member| member.profile.peer_addr);
-            !state.map.is_formed()
-                || Mutant::TrustStoreUnasked.is_on()
-                || turn.now < self.trusts_store_until
-                || self.store_check.is_over(nodes, turn.ticks, turn.config)
-        };
+        let may_trust = self.check_store(turn);
         match &mut self.step {
             Step::Load { at, leader_is_gone } if turn.ticks >= *at => {
                 turn.out.store.push(StoreRequest::Load);
@@ -165,7 +180,7 @@ impl Standby {
                 state,
                 was_answered: true,
                 ..
-            } if may_trust(state) => {
+            } if may_trust => {
                 let store = claim(std::mem::take(state), turn);
                 self.step = Step::Claiming(Box::new(store));
             }
@@ -173,6 +188,36 @@ impl Standby {
             _ => {}
         }
         Time::NEVER
+    }
+
+    /// Whether the nodes' answers so far allow it to take over.
+    fn check_store(&mut self, turn: &Turn) -> bool {
+        let Step::AskingNodes { state, .. } = &self.step else {
+            if matches!(self.step, Step::Watching { .. }) || self.behind.is_some() {
+                self.unheard.clear();
+            }
+            return false;
+        };
+        if !state.map.is_formed()
+            || Mutant::TrustStoreUnasked.is_on()
+            || turn.now < self.trusts_store_until
+        {
+            return true;
+        }
+        let nodes = state.map.up().map(|member| member.profile.peer_addr);
+        if !self.store_check.is_over(nodes, turn.ticks, turn.config) {
+            self.unheard.clear();
+            return false;
+        }
+        let unheard = self.store_check.lacking(&state.map, turn.config);
+        if self.unheard.is_empty() && !unheard.is_empty() {
+            tracing::warn!(
+                silent = unheard.len(),
+                "too few nodes vouch for the store; start more, or run `scatterback confirm-disks`"
+            );
+        }
+        self.unheard = unheard;
+        self.unheard.is_empty()
     }
 
     /// Returns its copy of the store once this coordinator is the active one.

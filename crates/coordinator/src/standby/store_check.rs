@@ -5,8 +5,9 @@
 //! has lost writes. That must be found out before taking over, because the new coordinator's own
 //! writes would soon raise the counter past the gap.
 
-use crate::{Config, Ticks};
-use scatterback_protocol::{Addr, Timing};
+use crate::{Config, ConfirmDisks, Ticks};
+use scatterback_protocol::map::{ClusterMap, Profile};
+use scatterback_protocol::{Addr, COPIES, Timing};
 use std::collections::BTreeSet;
 
 /// The nodes that have answered a standby.
@@ -14,12 +15,47 @@ use std::collections::BTreeSet;
 pub struct StoreCheck {
     answered: BTreeSet<Addr>,
     first_answer: Option<Ticks>,
+    /// Those that are still members, and so have followed the store without a break.
+    running: BTreeSet<Addr>,
+    /// The names of those that have asked to join, perhaps from new addresses.
+    joining: BTreeSet<String>,
+    /// An operator has vouched for the store.
+    is_confirmed: bool,
 }
 
 impl StoreCheck {
     pub fn hear(&mut self, node: Addr, ticks: Ticks) {
         self.answered.insert(node);
         self.first_answer.get_or_insert(ticks);
+    }
+
+    pub fn note_running(&mut self, node: Addr) {
+        self.running.insert(node);
+    }
+
+    pub fn note_joining(&mut self, name: &str) {
+        self.joining.insert(name.into());
+    }
+
+    pub fn confirm(&mut self) {
+        self.is_confirmed = true;
+    }
+
+    /// The silent nodes, if they alone could know of a later state of the store under which a write
+    /// was saved. Three machines have each such state on their disks.
+    pub fn lacking(&self, map: &ClusterMap, config: &Config) -> Vec<String> {
+        let profiles = || map.up().map(|member| &member.profile);
+        let is_heard =
+            |it: &Profile| self.has_heard(it.peer_addr) || self.joining.contains(&it.name);
+        let silent = || profiles().filter(|it| !is_heard(it));
+        let machines: BTreeSet<_> = silent().map(|it| &it.machine).collect();
+        let running = profiles().filter(|it| self.running.contains(&it.peer_addr));
+        let is_enough = machines.len() < COPIES
+            || running.count() * 2 > profiles().count()
+            || self.is_confirmed
+            || config.confirm_disks == ConfirmDisks::Never;
+        let lacking = silent().filter(|_| !is_enough);
+        lacking.map(|it| it.name.clone()).collect()
     }
 
     pub fn has_heard(&self, node: Addr) -> bool {

@@ -43,6 +43,10 @@ pub struct LogRecord {
     pub end: Option<End>,
     #[n(5)]
     pub process: Process,
+    /// Its node has joined again from the same address. That is no proof that the log's master is
+    /// gone, and only spares an operator a question.
+    #[cbor(n(6), default)]
+    pub has_successor: bool,
 }
 
 /// What is known of the process that writes a log.
@@ -148,6 +152,7 @@ impl LogRecord {
             durable_mark: DurableMark::default(),
             end: None,
             process,
+            has_successor: false,
         }
     }
 

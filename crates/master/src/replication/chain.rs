@@ -50,6 +50,13 @@ pub struct Chain {
     /// The last head that counted and took writes. While a read-only one stands in for it, recovery
     /// may fall back on it, so nothing that it needs is freed and no revision is published.
     last_writable: Option<SegmentInfo>,
+    /// The last of those that a loss of power everywhere would leave, with all that its digest names
+    /// (rule: synced-before-freed).
+    last_lasting: SegmentId,
+    /// Ended heads that no backup is known to have synced, and when to stop waiting for word of that.
+    unsynced: Vec<(SegmentId, Time)>,
+    /// The store's counter on which new writes rely (rule: store-never-goes-back).
+    counter: u64,
     /// When the head was last changed.
     changed: Time,
     /// How often that has happened since a head last counted.
@@ -111,6 +118,9 @@ impl Chain {
             unsent: VecDeque::new(),
             last_appended: Seq(0),
             last_writable: None,
+            last_lasting: SegmentId(0),
+            unsynced: Vec::new(),
+            counter: 0,
             changed: now,
             changes: 0,
             slow_heads_left: 0,
@@ -143,8 +153,20 @@ impl Chain {
         if Mutant::FreeAboveMinOpenSegment.is_on() {
             return SegmentId(u64::MAX);
         }
-        let last_writable = self.last_writable.map_or(SegmentId(0), |head| head.id);
-        self.fence.min_open_segment().min(last_writable)
+        self.fence.min_open_segment().min(self.last_lasting)
+    }
+
+    pub fn durable_mark(&self) -> DurableMark {
+        self.last_writable
+            .map(DurableMark::from)
+            .unwrap_or_default()
+    }
+
+    /// Further writes would be lost if the store went back to before this counter.
+    pub fn rely_on(&mut self, counter: u64) {
+        if !Mutant::SaveBeforeCounterIsHeld.is_on() {
+            self.counter = self.counter.max(counter);
+        }
     }
 
     /// Whether there is a head, and this is not it nor one that is still being closed.
@@ -154,7 +176,8 @@ impl Chain {
 
     /// Every recovery will use the present head's digest, or a later one.
     pub fn has_saved_its_digest(&self) -> bool {
-        self.stage == Stage::Counts && self.head().is_some_and(Head::takes_writes)
+        self.head()
+            .is_some_and(|head| head.id() == self.last_lasting)
     }
 
     pub fn set_supervised_until(&mut self, until: Time) {
@@ -216,6 +239,7 @@ impl Chain {
 
     pub fn closed(&mut self, from: Addr, id: SegmentId, now: Time) {
         self.fence.closed(from, id);
+        self.unsynced.retain(|&(unsynced, _)| unsynced != id);
         if self.fence.closes_awaited() == 1 {
             self.hurry_min_open_segment(now + self.hedging.wait_for_one(Duration::ZERO, now));
         }
@@ -242,7 +266,14 @@ impl Chain {
         }
     }
 
-    pub fn min_open_segment_raised(&mut self, to: SegmentId) {
+    pub fn min_open_segment_raised(&mut self, to: SegmentId, counter: u64, turn: &mut Turn) {
+        // A store that forgot this would take an earlier head for the end.
+        if self.stage != Stage::Counts && self.head().is_some_and(|head| head.id() <= to) {
+            self.rely_on(counter);
+            if let Some(head) = &mut self.head {
+                head.rely_wholly_on(self.counter, turn.now, turn.out);
+            }
+        }
         self.fence.min_open_segment_raised(to);
     }
 
@@ -263,6 +294,12 @@ impl Chain {
             }
             if head.takes_writes() {
                 self.last_writable = Some(head.saved());
+                self.unsynced.retain(|&(_, until)| now < until);
+                if head.has_synced_digest() && self.unsynced.is_empty()
+                    || Mutant::FreeBeforeSynced.is_on()
+                {
+                    self.last_lasting = head.id();
+                }
             }
             self.lease.extend_from(head.granted());
         } else if let Some(ended) = self.fence.granted().filter(|_| head.takes_writes()) {
@@ -330,6 +367,7 @@ impl Chain {
         let Some(head) = self.head.as_mut().filter(takes_records) else {
             return;
         };
+        head.rely_on(self.counter);
         while head.unconfirmed_bytes() < UNCONFIRMED_BYTES_MAX
             && let Some(next) = self.unsent.front()
             && head.start().is_none_or(|(buffer, _)| buffer == next.buffer)
@@ -520,6 +558,11 @@ impl Chain {
             }
             let segments = &mut *parts.segments;
             segments.add_ended_head(head.saved(), start, head.backups(), turn.map);
+        }
+        if head.may_lose_records() {
+            // Its backups sync it even if every close is lost.
+            let until = turn.now + self.timing.checkpoint() * 4;
+            self.unsynced.push((head.id(), until));
         }
         self.fence.add_ended(head, self.stage == Stage::Counts);
     }

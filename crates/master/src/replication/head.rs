@@ -30,8 +30,13 @@ pub struct Head {
     sent: SegmentInfo,
     /// The part that has been confirmed to clients, or may have been.
     saved: SegmentInfo,
-    /// The records that were sent beyond that, each with the head as it is up to there.
-    in_flight: VecDeque<(Appended, SegmentInfo)>,
+    /// The records that were sent beyond that, each with the head as it is up to there, and with
+    /// the store's counter that it relies on.
+    in_flight: VecDeque<(Appended, SegmentInfo, u64)>,
+    /// The store's counter that further records rely on (rule: store-never-goes-back).
+    counter: u64,
+    /// Some backup confirms before it syncs.
+    may_be_unsynced: bool,
     /// The open and the appends that some backup does not hold yet, in order.
     unconfirmed: VecDeque<Unconfirmed>,
     /// When the last renewal was sent.
@@ -56,6 +61,9 @@ struct Link {
     is_disk_low: bool,
     /// The bytes a second that its disk takes, by its own word. None until it has answered.
     write_rate: Option<u32>,
+    /// The highest counter of the store that its disk holds.
+    counter: u64,
+    has_synced_digest: bool,
     is_closed: bool,
 }
 
@@ -74,6 +82,8 @@ pub struct Answer {
     pub held: Option<u32>,
     pub is_disk_low: bool,
     pub write_rate: Option<u32>,
+    pub counter: Option<u64>,
+    pub is_unsynced: bool,
 }
 
 /// A reason to leave a head.
@@ -107,6 +117,8 @@ impl Head {
             lag: Peak::default(),
             is_disk_low: false,
             write_rate: None,
+            counter: 0,
+            has_synced_digest: false,
             is_closed: false,
         };
         let empty = SegmentInfo {
@@ -122,6 +134,8 @@ impl Head {
             sent: empty,
             saved: empty,
             in_flight: VecDeque::new(),
+            counter: 0,
+            may_be_unsynced: false,
             unconfirmed: [Unconfirmed::new(0, now)].into(),
             renewed: now,
             progressed: now,
@@ -148,6 +162,39 @@ impl Head {
 
     pub fn takes_writes(&self) -> bool {
         self.links.len() == COPIES || Mutant::WriteWithFewBackups.is_on()
+    }
+
+    /// Whether a loss of power everywhere would leave its digest.
+    pub fn has_synced_digest(&self) -> bool {
+        self.links.iter().any(|link| link.has_synced_digest)
+    }
+
+    /// Whether a loss of power everywhere could take some of its saved records.
+    pub fn may_lose_records(&self) -> bool {
+        let is_closed = self.links.iter().any(|link| link.is_closed);
+        self.may_be_unsynced && self.saved.length > 0 && !is_closed
+    }
+
+    /// The records that are sent from now on are saved only when all backups hold this counter.
+    pub fn rely_on(&mut self, counter: u64) {
+        self.counter = self.counter.max(counter);
+    }
+
+    /// The same for those that have been sent already.
+    pub fn rely_wholly_on(&mut self, counter: u64, now: Time, out: &mut Outbox) {
+        self.rely_on(counter);
+        (self.in_flight.iter_mut()).for_each(|(.., relied)| *relied = counter.max(*relied));
+        if self.counter_awaited().is_some() {
+            self.progressed = now;
+            self.send_renewal(now, out);
+        }
+    }
+
+    /// The counter for which some record waits.
+    fn counter_awaited(&self) -> Option<u64> {
+        let &(.., counter) = self.in_flight.back()?;
+        let is_lacking = self.links.iter().any(|link| link.counter < counter);
+        is_lacking.then_some(counter)
     }
 
     pub fn is_disk_low(&self) -> bool {
@@ -207,7 +254,8 @@ impl Head {
         self.sent.checksum = checksum::extend(self.sent.checksum, part);
         if !is_partial {
             self.sent.highest_seq = appended.last_seq;
-            self.in_flight.push_back((appended.clone(), self.sent));
+            self.in_flight
+                .push_back((appended.clone(), self.sent, self.counter));
         }
         self.unconfirmed
             .push_back(Unconfirmed::new(self.sent.length, now));
@@ -217,6 +265,7 @@ impl Head {
             ticket: now.0,
             records: Bytes::copy_from_slice(part),
             is_partial,
+            counter: self.counter_awaited(),
         };
         for link in &self.links {
             out.send(link.backup.addr, ToBackup::Append(append.clone()));
@@ -236,6 +285,10 @@ impl Head {
         };
         link.is_disk_low = answer.is_disk_low;
         link.write_rate = Some(answer.write_rate.unwrap_or(USUAL_WRITE_RATE));
+        // A backup of an earlier release saves the counter only at leisure.
+        link.counter = link.counter.max(answer.counter.unwrap_or(u64::MAX));
+        link.has_synced_digest |= answer.held.is_some() && !answer.is_unsynced;
+        self.may_be_unsynced |= answer.is_unsynced;
         link.granted = link.granted.max(Time(answer.ticket).min(now));
         link.silent_since = (link.granted < self.renewed).then_some(now);
         if answer.held <= link.held || answer.held > Some(self.sent.length) {
@@ -260,13 +313,13 @@ impl Head {
 
     /// Moves `saved` over what all three backups hold, and says whether it moved.
     pub fn confirm(&mut self) -> bool {
-        let all_hold = |length: u32| {
-            let lacks = |link: &&Link| link.held < Some(length);
+        let all_hold = |(_, segment, counter): &mut (Appended, SegmentInfo, u64)| {
+            let lacks = |link: &&Link| link.held < Some(segment.length) || link.counter < *counter;
             let lacking = self.links.iter().filter(lacks).count();
             lacking == 0 || (lacking == 1 && Mutant::OkAfterTwoBackups.is_on())
         };
         let before = self.saved;
-        while let Some((_, segment)) = self.in_flight.pop_front_if(|(_, it)| all_hold(it.length)) {
+        while let Some((_, segment, _)) = self.in_flight.pop_front_if(all_hold) {
             assert!(self.takes_writes(), "OK means three backups");
             self.saved = segment;
         }
@@ -301,7 +354,14 @@ impl Head {
             return Ok(Trouble::Silent(self.those(|link| now >= stalls_at(link))));
         }
         let Some(oldest) = self.unconfirmed.front() else {
-            return Err(silent_at);
+            let Some(counter) = self.counter_awaited() else {
+                return Err(silent_at);
+            };
+            let late_at = self.progressed + hedging.wait_for_all(now);
+            return match now >= late_at {
+                true => Ok(Trouble::Late(self.those(|link| link.counter < counter))),
+                false => Err(late_at.min(silent_at)),
+            };
         };
         let late_at = match oldest.confirmed_at {
             [_, Some(second)] if writes_wait => {
@@ -382,6 +442,7 @@ impl Head {
                     ticket: now.0,
                     records: Bytes::new(),
                     is_partial: false,
+                    counter: self.counter_awaited(),
                 })
             };
             out.send(link.backup.addr, message);
@@ -395,12 +456,12 @@ impl Head {
     /// must have (rule: fixed-backups).
     pub fn end(&mut self) -> VecDeque<Appended> {
         if Mutant::KeepUnsavedTail.is_on()
-            && let Some((_, sent)) = self.in_flight.drain(..).next_back()
+            && let Some((_, sent, _)) = self.in_flight.drain(..).next_back()
         {
             self.saved = sent;
         }
         self.sent = self.saved;
-        self.in_flight.drain(..).map(|(it, _)| it).collect()
+        self.in_flight.drain(..).map(|(it, ..)| it).collect()
     }
 
     /// Tells the backups that have not closed it yet to do so. One that has never answered may have
@@ -468,6 +529,8 @@ pub(super) mod tests {
             held: Some(held),
             is_disk_low: false,
             write_rate: None,
+            counter: None,
+            is_unsynced: false,
         }
     }
 

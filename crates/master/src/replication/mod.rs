@@ -34,6 +34,7 @@ use scatterback_log::{Log, RevisionId};
 use scatterback_protocol::admin::Figures;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{CopyOutcome, Purpose, ToMaster};
+use scatterback_protocol::segment::DurableMark;
 use scatterback_protocol::{Addr, LogId, NodeId, Time, Timing};
 use segments::Segments;
 use spreading::Spreading;
@@ -121,6 +122,17 @@ impl Replication {
         self.chain.set_supervised_until(until);
     }
 
+    /// How far the log is saved.
+    pub fn durable_mark(&self) -> DurableMark {
+        self.chain.durable_mark()
+    }
+
+    /// Further writes are saved only when their backups also hold this counter of the store
+    /// (rule: store-never-goes-back).
+    pub fn rely_on(&mut self, counter: u64) {
+        self.chain.rely_on(counter);
+    }
+
     pub fn follow_map(&mut self, turn: &Turn) {
         self.placement.follow_map(turn.map);
         self.chain.follow_map(turn.map);
@@ -147,12 +159,16 @@ impl Replication {
                 held,
                 is_disk_low,
                 write_rate,
+                counter,
+                is_unsynced,
             } if log == mine => {
                 let answer = head::Answer {
                     ticket,
                     held,
                     is_disk_low,
                     write_rate,
+                    counter,
+                    is_unsynced,
                 };
                 self.chain
                     .acked(from, segment, answer, &mut self.placement, turn);
@@ -167,8 +183,10 @@ impl Replication {
             ToMaster::MinOpenSegmentRaised {
                 log,
                 min_open_segment,
-                ..
-            } if log == mine => self.chain.min_open_segment_raised(min_open_segment),
+                counter,
+            } if log == mine => self
+                .chain
+                .min_open_segment_raised(min_open_segment, counter, turn),
             ToMaster::Inventory(inventory) if inventory.log == mine => {
                 let (segments, copying) = (&mut self.segments, &mut self.copying);
                 inventory::reconcile(inventory, &self.chain, segments, copying, turn);

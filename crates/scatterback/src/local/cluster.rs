@@ -42,6 +42,8 @@ pub struct Progress {
     pub nodes_ready: usize,
     pub slots_served: usize,
     pub incomplete_logs: Vec<LogId>,
+    /// All nodes have answered, and some log waits only for an operator.
+    pub awaits_confirmation: bool,
 }
 
 impl Cluster {
@@ -385,6 +387,8 @@ impl Cluster {
             slots_served: status
                 .slots_served
                 .saturating_sub(gone.iter().map(|node| node.slots).sum()),
+            awaits_confirmation: (status.incomplete.iter())
+                .any(|log| log.awaits_confirmation && log.silent_backups.is_empty()),
             incomplete_logs: status
                 .incomplete
                 .iter()

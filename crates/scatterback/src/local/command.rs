@@ -87,10 +87,10 @@ pub struct Up {
     /// recovery or an operator's command [default: on]
     #[arg(long, value_parser = flags::on_or_off())]
     rebalance: Option<bool>,
-    /// With on, keys stay unavailable after a restart of all nodes until you run `scatterback
-    /// confirm-disks` [default: off]
-    #[arg(long, value_parser = flags::on_or_off())]
-    confirm_disks: Option<bool>,
+    /// Whether keys stay unavailable until you run `scatterback confirm-disks`: after any restart of
+    /// all nodes (on), only after a power cut (auto), or never (off) [default: auto]
+    #[arg(long)]
+    confirm_disks: Option<flags::Choice>,
     /// Keep room for so many of the largest nodes to fail: writes that add data get -OOM once the
     /// other nodes could not hold those nodes' data [default: 2]
     #[arg(long, value_name = "MASTERS")]
@@ -160,6 +160,7 @@ impl Up {
             bar.set_message(progress.to_string());
             last.clone_from(progress);
             ensure!(!is_interrupted(), "interrupted");
+            ensure!(!progress.awaits_confirmation, "the disks are not confirmed");
             Ok(())
         });
         bar.finish_and_clear();
@@ -175,10 +176,11 @@ impl Up {
             }
             // Only a running cluster can say what is missing, and be told to do without it.
             Err(_) if !last.incomplete_logs.is_empty() && !is_interrupted() => {
-                let problem = format!(
-                    "some keys stay unavailable: see `scatterback status{}`",
-                    self.dir_flag()
-                );
+                let remedy = match last.awaits_confirmation {
+                    true => "if the disks are intact, run `scatterback confirm-disks",
+                    false => "see `scatterback status",
+                };
+                let problem = format!("some keys stay unavailable: {remedy}{}`", self.dir_flag());
                 if self.detach {
                     cluster.detach();
                     anyhow::bail!("the cluster is running, but {problem}");
@@ -209,7 +211,10 @@ impl Up {
             durability: self.durability.unwrap_or(base.durability),
             store: self.store.unwrap_or(base.store),
             rebalance: self.rebalance.unwrap_or(base.rebalance),
-            confirm_disks: self.confirm_disks.unwrap_or(base.confirm_disks),
+            confirm_disks: (self.confirm_disks)
+                .map_or(base.confirm_disks, |it| it == flags::Choice::On),
+            believe_disks: (self.confirm_disks)
+                .map_or(base.believe_disks, |it| it == flags::Choice::Off),
             absorb: self.absorb.unwrap_or(base.absorb),
             absorb_rack: self.absorb_rack.unwrap_or(base.absorb_rack),
             feature_level_max: self.feature_level_max.map(|level| level.0),

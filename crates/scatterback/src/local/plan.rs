@@ -130,6 +130,8 @@ impl Plan<'_> {
         }
         if settings.confirm_disks {
             coordinator.flag("confirm-disks", "on");
+        } else if settings.believe_disks {
+            coordinator.flag("confirm-disks", "off");
         }
         coordinator.flag("rebalance", if settings.rebalance { "on" } else { "off" });
         coordinator.flag(

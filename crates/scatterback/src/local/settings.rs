@@ -31,7 +31,10 @@ pub struct Settings {
     pub durability: Durability,
     pub store: StoreKind,
     pub rebalance: bool,
+    /// The coordinators' `confirm-disks` is on.
     pub confirm_disks: bool,
+    /// It is off. With neither, it has its default.
+    pub believe_disks: bool,
     pub absorb: usize,
     pub absorb_rack: bool,
     pub allow_flush: bool,
@@ -70,6 +73,7 @@ impl Default for Settings {
             store: StoreKind::Embedded,
             rebalance: true,
             confirm_disks: false,
+            believe_disks: false,
             absorb: 2,
             absorb_rack: false,
             allow_flush: false,

@@ -3,7 +3,7 @@
 use super::{Common, page, random_seed};
 use crate::flags;
 use clap::{ArgGroup, Args};
-use scatterback_coordinator::{Config, Coordinator, Record};
+use scatterback_coordinator::{Config, ConfirmDisks, Coordinator, Record};
 use scatterback_metastore::StoreTls;
 use scatterback_metastore::{ChildStore, Etcd, Surveyor};
 use scatterback_protocol::Addr;
@@ -47,10 +47,11 @@ pub struct Flags {
     /// nodes that die, stop or are drained
     #[arg(long, default_value = "on", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
     rebalance: bool,
-    /// With on, if a master dies and all the backups of its newest writes have restarted, as after
-    /// a power cut, its keys stay unavailable until an operator runs `scatterback confirm-disks`
-    #[arg(long, default_value = "off", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
-    confirm_disks: bool,
+    /// If a master dies and all the backups of its newest writes have restarted, whether its keys
+    /// stay unavailable until an operator runs `scatterback confirm-disks`. With auto they do
+    /// unless a disk is proven whole, which it cannot be after a power cut
+    #[arg(long, default_value = "auto")]
+    confirm_disks: flags::Choice,
     /// A folder to lock against a second copy of this process. Nothing is kept there
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -87,7 +88,11 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         host_racks: flags.host_racks.into_iter().collect(),
         feature_levels: common.feature_levels(),
         rebalance: flags.rebalance,
-        confirm_disks: flags.confirm_disks,
+        confirm_disks: match flags.confirm_disks {
+            flags::Choice::Auto => ConfirmDisks::InDoubt,
+            flags::Choice::On => ConfirmDisks::Always,
+            flags::Choice::Off => ConfirmDisks::Never,
+        },
         timing,
         seed: random_seed(),
     });

@@ -12,7 +12,9 @@ use scatterback_protocol::exit::Watch;
 use scatterback_protocol::map::Profile;
 use scatterback_protocol::{Addr, Time, disk};
 use scatterback_runtime::tls::Acceptor;
-use scatterback_runtime::{DataDir, Driver, Inspector, Live, ReplicationThread, Spinning, clock};
+use scatterback_runtime::{
+    DataDir, Driver, Inspector, Live, Notes, ReplicationThread, Spinning, clock,
+};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -166,6 +168,12 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         clock: clock::processor_time,
         per_request,
     });
+    let boot_id = boot_id().unwrap_or_else(random_seed);
+    let notes = Notes::open(&flags.data_dir, boot_id).inspect_err(|error| {
+        tracing::warn!(%error, "no notes are kept, so a crash of all nodes will need `confirm-disks`");
+    });
+    let (notes, earlier_notes) = notes.ok().unzip();
+    let has_notes = notes.is_some();
     let mut node = Node::new(Config {
         profile: profile.clone(),
         coordinators: flags.coordinators,
@@ -181,7 +189,8 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         scrub_interval: flags.scrub_interval,
         repair_delay: flags.repair_delay,
         timing: common.timing(),
-        boot_id: boot_id().unwrap_or_else(random_seed),
+        boot_id,
+        notes: earlier_notes.unwrap_or_default(),
         seed: random_seed(),
         watch,
         clients: scatterback_commands::Config {
@@ -208,13 +217,17 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let (driver, peer_tls) = if has_replication_thread {
         let backup = node.divide();
         let thread = ReplicationThread::start(move || {
-            let driver = Driver::new(backup, listen, addr, timing)?.with_disk(folder);
+            let driver = Driver::new(backup, listen, addr, timing)?
+                .with_disk(folder)
+                .with_notes(notes);
             Ok(driver.with_tls(peer_tls, None).with_spinning(spinning))
         })?;
         (Driver::beside(node, thread, timing)?, None)
     } else {
         (
-            Driver::new(node, listen, addr, timing)?.with_disk(folder),
+            Driver::new(node, listen, addr, timing)?
+                .with_disk(folder)
+                .with_notes(notes),
             peer_tls,
         )
     };
@@ -237,7 +250,12 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     } = profile;
     tracing::info!(name, machine, %peer_addr, %client_addr, has_replication_thread, "node started");
     Stopwatch::lend_clock(|| clock::now() - Time(0));
-    Ok(driver.run()?)
+    driver.run()?;
+    // After a clean stop, the heads' own files prove all that the notes did.
+    if has_notes {
+        std::fs::remove_file(Notes::path_for(&flags.data_dir)?).ok();
+    }
+    Ok(())
 }
 
 /// Returns once the node has them.

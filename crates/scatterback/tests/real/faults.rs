@@ -206,6 +206,28 @@ fn with_confirm_disks_a_restart_of_everything_waits_for_one_command() {
     fixture.check_data();
 }
 
+/// A reboot takes the nodes' notes, and with them the proof that their disks are whole.
+#[test]
+fn after_a_power_cut_local_up_names_the_command_that_ends_the_wait() {
+    let mut fixture = Fixture::start(Settings::default());
+    let everything = [Role::Coordinator, Role::Node]
+        .map(|role| fixture.names(role))
+        .concat();
+    fixture.cluster.kill(&everything).unwrap();
+    for node in fixture.cluster.nodes() {
+        let notes = scatterback_runtime::Notes::path_for(&node.data_dir).unwrap();
+        std::fs::remove_file(notes).unwrap();
+    }
+    let (code, report) = fixture.home.run("local up --detach", "");
+    assert!(code == 1 && report.contains("confirm-disks"), "{report}");
+    eventually("the operator's word frees every key", || {
+        fixture.home.run("confirm-disks --yes", "");
+        let (code, report) = fixture.home.run("status", "");
+        (code == 0).then_some(()).ok_or(report)
+    });
+    fixture.check_data();
+}
+
 #[test]
 fn everything_killed_at_once_comes_back() {
     for store in [StoreKind::Embedded, StoreKind::Etcd] {

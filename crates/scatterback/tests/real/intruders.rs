@@ -145,6 +145,7 @@ fn only_an_operator_or_a_member_gets_an_answer_to_an_order() {
     let scene = Scene::new();
     let order = Message::from(ToCoordinator::Admin(AdminRequest::AcceptLoss(
         scene.victim.log,
+        None,
     )));
     for (who, identity) in outsiders(&scene.secured, Realm::Peer) {
         assert_hung_up(

@@ -441,6 +441,8 @@ fn check_cluster(archive: &Path) {
     let replies = fs::read_to_string(home.dir.path().join(REPLIES)).unwrap();
     let settings = Settings {
         base_port: home.ports.first,
+        // Disks from an archive are like disks after a power cut.
+        believe_disks: true,
         ..archived_settings()
     };
     let cluster = Cluster::start(PROGRAM.as_ref(), home.dir.path(), &settings).unwrap();

@@ -207,6 +207,7 @@ impl<'a> Cluster<'a> {
             if index + 1 == dead_log.segments.len() {
                 let backups = places.iter().map(|&it| id_of(&self.nodes[it]).0).collect();
                 state = ReplicaState::Open(OpenHead {
+                    is_whole: false,
                     backups,
                     lease,
                     custody,
@@ -526,7 +527,7 @@ fn coordinator(scenario: &Scenario, seed: u64) -> Coordinator {
         absorb_rack: false,
         host_racks: Default::default(),
         rebalance: false,
-        confirm_disks: false,
+        confirm_disks: scatterback_coordinator::ConfirmDisks::Never,
         timing: Timing::default(),
         seed,
     })

@@ -69,6 +69,7 @@ impl RecoveryMaster {
                 manifest,
                 fence,
                 sizes,
+                ..
             } => takeovers.take_manifest((source, &manifest), fence, &sizes, log, turn),
             ToMaster::Directory(runs) => takeovers.take_directory(from, runs, log, turn.now),
             ToMaster::Found { ticket, entry } => {
@@ -90,7 +91,7 @@ impl RecoveryMaster {
             let answered = self.run_held(turn.now);
             (
                 answered,
-                deadline.min(self.takeovers.ask(&mut self.log, turn)),
+                deadline.min(self.takeovers.ask(&mut self.log, Default::default(), turn)),
             )
         });
         if self.chunks.is_empty() {

@@ -5,6 +5,7 @@ use super::agenda::Event;
 use super::context::Context;
 use super::costs::Queue;
 use super::disk::{Disk, DiskTrouble, Reached};
+use super::notes::Notes;
 use super::process::{Links, Process};
 use super::program::{Launch, Program};
 use super::{Id, Incarnation, WALL_ORIGIN_MS};
@@ -41,6 +42,8 @@ pub struct Place {
     feature_levels: FeatureLevels,
     /// What the last watcher left in the data folder.
     exit_secret: Option<ExitSecret>,
+    /// What the last process left in the machine's memory.
+    notes: Notes,
 }
 
 impl Place {
@@ -64,6 +67,7 @@ impl Place {
             starts: 0,
             feature_levels: FeatureLevels::OF_THIS_BUILD,
             exit_secret: None,
+            notes: Notes::default(),
         }
     }
 
@@ -112,6 +116,7 @@ impl Place {
             machine: self.machine,
             feature_levels,
             boot_id: self.boot_id,
+            notes: self.notes.all(),
             watch: Watch {
                 hash: self.watchers_secret(cx.setup).map(ExitSecret::hash),
                 predecessor: self.exit_secret,
@@ -119,12 +124,16 @@ impl Place {
             seed: cx.rng.u64(..),
         };
         self.process = Some(Process::start(cx, self.id, Program::new(cx.setup, launch)));
+        self.running().notes = std::mem::take(&mut self.notes);
     }
 
     /// Ends the process, if there is one. Each of its disk jobs is done in part.
     pub(super) fn end_process(&mut self, cx: &mut Context, values: &mut Values) {
-        if self.process.take().is_none() {
+        let Some(process) = self.process.take() else {
             return;
+        };
+        if cx.setup.notes {
+            self.notes = process.notes;
         }
         cx.observer.ended[self.id] = cx.now;
         for job in std::mem::take(&mut self.jobs) {
@@ -144,6 +153,7 @@ impl Place {
     pub(super) fn lose_power(&mut self, cx: &mut Context, values: &mut Values, boot_id: u64) {
         self.end_process(cx, values);
         (self.has_power, self.boot_id) = (false, boot_id);
+        self.notes = Notes::default();
         self.disk.lose_power(cx.rng);
         cx.observer.lost_power[self.id] = cx.now;
         if cx.setup.durability == Durability::Memory && self.id < cx.setup.nodes {

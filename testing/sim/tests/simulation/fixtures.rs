@@ -8,7 +8,7 @@
 use minicbor::data::Type;
 use minicbor::{Decode, Decoder, Encode};
 use scatterback_coordinator::Record;
-use scatterback_protocol::admin::{AdminReply, AdminRequest, Figures};
+use scatterback_protocol::admin::{AdminReply, AdminRequest, Consent, Figures};
 use scatterback_protocol::admin::{StoreBehind, StoreMember, StoreMemberState, StoreStatus};
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToNode, decode, encode};
@@ -47,18 +47,33 @@ fn rare_messages() -> Vec<Message> {
         counter: 5,
         seen: 6,
     });
+    let consent = Consent {
+        end: true,
+        segments: vec![segment.id],
+        master_is_off: false,
+    };
+    let (prefix, incarnation, matches) = (segment, LogId(9), true);
     vec![
+        ToBackup::CheckPrefix { log, prefix }.into(),
+        ToCoordinator::PrefixChecked {
+            log,
+            prefix,
+            incarnation,
+            matches,
+        }
+        .into(),
         ToBackup::Verify { log, segment }.into(),
         ToCoordinator::CannotReplay { log, assignment }.into(),
         ToCoordinator::Admin(AdminRequest::Store).into(),
         AdminReply::Store(StoreStatus {
             members: vec![member],
             behind,
+            unheard: vec!["n1".into()],
         })
         .into(),
         ToNode::JoinRefused("why".into()).into(),
         ToNode::LevelRequired(FeatureLevels::OF_THIS_BUILD.highest).into(),
-        ToCoordinator::Admin(AdminRequest::AcceptLoss(log)).into(),
+        ToCoordinator::Admin(AdminRequest::AcceptLoss(log, Some(consent))).into(),
         ToCoordinator::Admin(AdminRequest::FeatureLevels).into(),
         AdminReply::FeatureLevels(FeatureLevels::OF_THIS_BUILD).into(),
         AdminReply::Refused("why".into()).into(),

@@ -12,7 +12,7 @@ pub fn in_memory(seed: u64) -> Setup {
     }
 }
 
-fn stays_unavailable(world: &mut World, subject: Subject) {
+pub fn stays_unavailable(world: &mut World, subject: Subject) {
     world.run_for(SECOND * 10);
     let slot = world.workload.keys[subject.key].slot;
     let owner = world
@@ -156,7 +156,7 @@ pub fn all_three_disks_of_a_head_go_back(world: &mut World) {
 
 pub fn confirming(seed: u64) -> Setup {
     Setup {
-        confirm_disks: true,
+        confirm_disks: scatterback_coordinator::ConfirmDisks::Always,
         ..Setup::plain(seed, 9)
     }
 }
@@ -215,7 +215,7 @@ fn disks_go_back_after(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
     is_whole_or_unavailable(world, subject);
 }
 
-fn is_whole_or_unavailable(world: &mut World, subject: Subject) {
+pub fn is_whole_or_unavailable(world: &mut World, subject: Subject) {
     world.end_faults();
     world.run_for(SECOND * 10);
 

@@ -5,6 +5,7 @@ mod bystanders;
 mod calm;
 mod coordinators_away;
 mod drains;
+mod ends;
 mod exits;
 mod failback;
 mod false_deaths;

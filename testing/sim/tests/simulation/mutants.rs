@@ -2,7 +2,7 @@
 
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
-use crate::{exits, limits, losses, messages, on_demand, racks, room, stranded, torn};
+use crate::{ends, exits, limits, losses, messages, on_demand, racks, room, stranded, torn};
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
 
@@ -139,6 +139,16 @@ fn script(mutant: Mutant) -> Option<Script> {
                 crate::failback::idle_recovery_master_dies_before_its_first_chunk,
             ));
         }
+        AnyFinalHeadIsWhole => {
+            return Some((ends::without_notes, ends::old_disks_are_restarted_twice));
+        }
+        NoteOutlivesClose => return Some((ends::by_default, ends::old_disk_shows_a_closed_head)),
+        SkipPrefixCheck => ends::disk_puts_a_later_record_in_the_last_place,
+        DropSourcesUnmarked => ends::disks_go_back_to_before_a_takeover_ended,
+        FreeBeforeSynced => {
+            return Some((ends::in_memory, ends::power_is_lost_as_a_takeover_ends));
+        }
+        SaveBeforeCounterIsHeld => ends::store_goes_back_just_after_a_write,
         IgnoreDurableMark => losses::all_three_disks_of_a_head_go_back,
         SkipConfirmation => {
             return Some((

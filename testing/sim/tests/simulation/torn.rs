@@ -187,12 +187,19 @@ fn tear_collection(world: &mut World) -> (Subject, Id) {
     (subject, owner)
 }
 
+fn acceptance(world: &mut World, subject: Subject) -> AdminRequest {
+    let status = world.operator().status().expect("a coordinator answers");
+    let lost = status.incomplete.iter().find(|it| it.log == subject.log);
+    AdminRequest::AcceptLoss(subject.log, lost.map(|it| it.consent(true)))
+}
+
 fn accept_loss(world: &mut World, subject: Subject) {
     world
         .keys(|_| true)
         .into_iter()
         .for_each(|it| world.forfeit(it));
-    world.operator().ask(&AdminRequest::AcceptLoss(subject.log));
+    let request = acceptance(world, subject);
+    world.operator().ask(&request);
 }
 
 /// Accepts the loss, and returns just as the owner is being told of it.
@@ -201,7 +208,8 @@ fn await_gap(world: &mut World, subject: Subject, owner: Id) {
         .keys(|_| true)
         .into_iter()
         .for_each(|it| world.forfeit(it));
-    world.operator().tell(AdminRequest::AcceptLoss(subject.log));
+    let request = acceptance(world, subject);
+    world.operator().tell(request);
     world.await_sent(|packet| match &packet.message {
         Master(ToMaster::Manifest { manifest, .. }) if packet.to == owner => {
             decode::<Manifest>(manifest).is_ok_and(|it| it.has_gap)

@@ -1,0 +1,15 @@
+# Disks that went back a moment passed for whole
+
+**State:** fixed.
+
+**How it showed.** `disk/head_disks_go_back` and the audit's `disks-go-back`. An acknowledged `SET` gave way to the old value, with no error.
+
+**The cause.** Three restarted backups were believed by default, although disks that have gone back look just like disks after an earlier power cut.
+
+**The fix.** `confirm-disks` has a new default, `auto`, under which such keys wait for an operator unless one backup proves its replica whole. A process that stops cleanly marks its heads' files. A running one keeps each head's confirmed length and checksum in a note in `/dev/shm`, which is written before the confirmation leaves, and removed before a close is confirmed. The note is used only if that file system is in memory, the file is private and unlocked, and the boot id is the same. `on` keeps its old meaning, and always asks.
+
+**The tests.** `by_default_disks_that_go_back_a_moment_are_not_believed`, `a_second_restart_does_not_make_an_old_disk_whole`, `a_head_that_was_closed_has_no_note` and `a_kill_of_everything_needs_no_confirmation`. The mutants `SkipConfirmation`, `AnyFinalHeadIsWhole` and `NoteOutlivesClose` each lose a write. Half of the random seeds use the new default, and half have notes.
+
+**The cost.** A power cut of all machines now lasts until a person acts. So does a crash of all nodes that left no notes, such as those of an earlier release. Each confirmation of a head costs one more write of 64 bytes to memory. Watermarks and inventories have a new field, which earlier releases skip.
+
+**What else was tried.** The existing mark `is_final` cannot serve as the proof, because a restarted backup sets it on an old disk too. A mapped file would save the system call, but would kill the node when `/dev/shm` is full.

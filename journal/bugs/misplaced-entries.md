@@ -1,0 +1,15 @@
+# One misplaced write on one disk could win over two sound replicas
+
+**State:** fixed.
+
+**How it showed.** `disk/misplaced_entries` and the audit's `misplaced-write`. After a power cut, a key had the value before its last saved `SET`.
+
+**The cause.** Entries beyond the watermark were believed on their own checksums, and the longest replica won unchecked.
+
+**The fix.** A replica whose sequence numbers do not rise proves nothing. And before the longest replica is taken, its backup must show that it begins with the bytes of the next longest. If it differs from both others while they agree, it is outvoted. If the answers do not single out one faulty disk, the keys stay unavailable.
+
+**The tests.** `a_longer_replica_with_a_misplaced_record_is_outvoted` loses a write with the mutant `SkipPrefixCheck`. `entries_that_repeat_are_out_of_order` checks the other half.
+
+**The cost.** After a power cut, replicas of different lengths cost one more read of the head. The two messages for it need feature level 4, and below that level only the order of the numbers is checked.
+
+**What else was tried.** The order of the numbers alone misses a later or foreign entry in the last place. Taking the shorter of two replicas would trust a disk that has gone back.

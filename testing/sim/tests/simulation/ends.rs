@@ -1,0 +1,458 @@
+//! A short or wrong log must not pass for the whole, and a whole one should need no operator.
+
+use crate::losses::{is_whole_or_unavailable, stays_unavailable};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
+use scatterback_coordinator::ConfirmDisks;
+use scatterback_format::replica::{Block, Key, Watermark};
+use scatterback_protocol::admin::{AdminReply, AdminRequest, Consent, IncompleteLog};
+use scatterback_protocol::disk::{DiskLane, DiskOp, Durability};
+use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, decode};
+use scatterback_protocol::segment::Digest;
+use scatterback_protocol::{LogId, SegmentId};
+use scatterback_sim::clients::{Command, KeyKind, Request};
+use scatterback_sim::world::Id;
+use scatterback_sim::world::disk::{Disk, DiskTrouble};
+use scatterback_sim::world::network::{Fate, Packet};
+use scatterback_sim::{Promise, Setup, World};
+
+/// As a real cluster is set up by default.
+pub fn by_default(seed: u64) -> Setup {
+    Setup {
+        notes: true,
+        ..without_notes(seed)
+    }
+}
+
+pub fn without_notes(seed: u64) -> Setup {
+    Setup {
+        confirm_disks: ConfirmDisks::InDoubt,
+        replication_threads: seed.is_multiple_of(2),
+        ..Setup::plain(seed, 9)
+    }
+}
+
+pub fn in_memory(seed: u64) -> Setup {
+    Setup {
+        durability: Durability::Memory,
+        masters: 1,
+        ..Setup::plain(seed, 12)
+    }
+}
+
+fn incomplete(world: &mut World) -> Vec<IncompleteLog> {
+    let status = world.operator().status();
+    status.expect("a coordinator answers").incomplete
+}
+
+fn head_of(world: &World, log: LogId) -> SegmentId {
+    world.observer.head(log).expect("it has one").open.segment
+}
+
+fn start_all_but(world: &mut World, absent: &[Id]) {
+    for id in world.everyone().filter(|id| !absent.contains(id)) {
+        world.start(id);
+    }
+}
+
+fn lose_reports_of_progress(world: &mut World) {
+    world.obstruct(Fate::Lost, FOREVER, |packet| {
+        use ToCoordinator::{RaiseMinOpenSegment, Reached};
+        matches!(
+            packet.message,
+            Message::Coordinator(Reached { .. } | RaiseMinOpenSegment { .. })
+        )
+    });
+}
+
+/// Returns the subject, whose last write its backups' disks have lost. No coordinator knows of it.
+fn set_disks_back(world: &mut World) -> Subject {
+    let subject = world.subject();
+    let old_disks = subject.backups.map(|it| (it, world.copy_disk(it)));
+    world.coordinators().for_each(|id| world.kill(id));
+    world.set(subject.key);
+    world.kill(subject.master);
+    for (backup, disk) in old_disks {
+        world.replace_disk(backup, disk);
+    }
+    subject
+}
+
+#[test]
+fn by_default_disks_that_go_back_a_moment_are_not_believed() {
+    for setup in [by_default, without_notes] {
+        play_with(setup, |world| {
+            let subject = set_disks_back(world);
+            is_whole_or_unavailable(world, subject);
+        });
+    }
+}
+
+#[test]
+fn a_second_restart_does_not_make_an_old_disk_whole() {
+    play_with(without_notes, old_disks_are_restarted_twice);
+}
+
+pub fn old_disks_are_restarted_twice(world: &mut World) {
+    let subject = set_disks_back(world);
+    subject.backups.into_iter().for_each(|id| world.start(id));
+    world.run_for(SECOND);
+    subject.backups.into_iter().for_each(|id| world.kill(id));
+    is_whole_or_unavailable(world, subject);
+}
+
+#[test]
+fn a_head_that_was_closed_has_no_note() {
+    play_with(by_default, old_disk_shows_a_closed_head);
+}
+
+/// The disk is from just before the close, so it has all of the head's records.
+pub fn old_disk_shows_a_closed_head(world: &mut World) {
+    let subject = world.subject();
+    lose_reports_of_progress(world);
+    let (head, backup) = (head_of(world, subject.log), subject.backups[0]);
+    let mut old_disk = Disk::default();
+    while head_of(world, subject.log) == head {
+        old_disk = world.copy_disk(backup);
+        world.set(subject.key);
+    }
+    world.run_for(SECOND / 10);
+    world.replace_disk(backup, old_disk);
+    world.kill(subject.master);
+    world.heal_network();
+    world.start(backup);
+    world.obstruct(Fate::Lost, SECOND * 2, move |packet| {
+        matches!(&packet.message, Message::Coordinator(ToCoordinator::Inventory(it))
+            if it.log == subject.log && it.replicas.iter().any(|it| it.segment.id > head))
+    });
+    world.run_for(SECOND * 3);
+}
+
+#[test]
+fn a_kill_of_everything_needs_no_confirmation() {
+    for durability in [Durability::Disk, Durability::Memory] {
+        let setup = |seed| Setup {
+            durability,
+            ..by_default(seed)
+        };
+        play_with(setup, |world| {
+            world.add_traffic();
+            for _ in 0..3 {
+                let time = world.rng.u32(1..1000);
+                world.run_for(SECOND * time / 1000);
+                world.everyone().for_each(|id| world.kill(id));
+                world.end_faults();
+            }
+            world.end_load();
+            world.operator().demand_recovery(false);
+            assert_eq!(world.observer.confirmations, 0);
+        });
+    }
+}
+
+#[test]
+fn after_a_clean_stop_all_is_served_although_two_servers_stay_away() {
+    play_with(without_notes, |world| {
+        let subject = world.subject();
+        world.add_traffic();
+        world.run_for(SECOND);
+        for group in [world.coordinators(), world.nodes()] {
+            group.clone().for_each(|id| world.stop(id));
+            let have_ended = |world: &World| !group.clone().any(|id| world.is_running(id));
+            assert!(world.run_until(SECOND, have_ended));
+        }
+        world.cut_all_power();
+        world.end_load();
+        start_all_but(world, &subject.backups[..2]);
+        world.run_for(SECOND * 10);
+        world.read_keys(|_| true);
+    });
+}
+
+#[test]
+fn after_a_power_cut_a_confirmation_stands_in_for_one_absent_backup() {
+    play_with(by_default, |world| {
+        let subject = world.subject();
+        world.cut_all_power();
+        start_all_but(world, &subject.backups[..1]);
+        stays_unavailable(world, subject);
+        let waiting = incomplete(world);
+        assert!(waiting.iter().all(|log| log.awaits_confirmation));
+        let logs = waiting.iter().map(|log| log.log).collect();
+        world.operator().ask(&AdminRequest::ConfirmDisks(logs));
+        world.read_keys(|_| true);
+    });
+}
+
+#[test]
+fn a_longer_replica_with_a_misplaced_record_is_outvoted() {
+    play(9, disk_puts_a_later_record_in_the_last_place);
+}
+
+/// Only one backup gets the last, long record, and writes it over the saved one before it.
+pub fn disk_puts_a_later_record_in_the_last_place(world: &mut World) {
+    let first = world.subject();
+    world.fill_heads(first, 1);
+    let subject = world.subject();
+    let (faulty, head) = (subject.backups[0], head_of(world, subject.log));
+    let name = Key::head(subject.log, head).file_name();
+    let contents = |world: &World| {
+        let mut files = world.processes[faulty].disk.files();
+        Vec::from(files.find(|it| *it.0 == name).expect("it has the head").1)
+    };
+    let start_of_next = |world: &World| {
+        let file = contents(world);
+        let header = scatterback_format::replica::Header::read_from(&file).ok();
+        let start = header.expect("it is sound").records_start();
+        start + scatterback_format::entry::whole_records(&file[start..]).0
+    };
+    world.coordinators().for_each(|id| world.kill(id));
+    let saved_at = start_of_next(world);
+    world.set(subject.key);
+    let unsaved_at = start_of_next(world);
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        it.from == subject.master && it.to != faulty
+    });
+    let master_of = |key: &scatterback_sim::clients::Key| world.observer.owner(key.slot);
+    let others =
+        world.keys(|key| key.kind == KeyKind::Cold && master_of(key) == Some(subject.master));
+    let key = others.first().copied().unwrap_or(subject.key);
+    let command = Command::Set(world.workload.values.issue(200));
+    world.begin_at(subject.master, Request { key, command });
+    assert!(world.run_until(SECOND, |world| start_of_next(world) > unsaved_at));
+    world.everyone().for_each(|id| world.kill(id));
+
+    let mut file = contents(world);
+    file.drain(saved_at..unsaved_at);
+    file[Watermark::PLACE].fill(0);
+    let mut disk = world.copy_disk(faulty);
+    // The journal would put the record back.
+    disk.truncate(&"journal".into(), 0);
+    disk.truncate(&name, 0);
+    let write = DiskOp::Write {
+        file: name.clone(),
+        offset: 0,
+        bytes: file.into(),
+    };
+    let written = disk.execute(&write, world.now, &mut world.rng, |_, _, _| ());
+    assert!(written.is_ok());
+    world.replace_disk(faulty, disk);
+    world.end_faults();
+    world.operator().demand_recovery(false);
+}
+
+#[test]
+fn disks_that_go_back_do_not_lose_a_takeover_unnoticed() {
+    play(9, disks_go_back_to_before_a_takeover_ended);
+}
+
+pub fn disks_go_back_to_before_a_takeover_ended(world: &mut World) {
+    let subject = world.subject();
+    world.kill(subject.master);
+    world.await_recovery_master(subject);
+    world.run_for(SECOND / 5);
+    let old_disks = Vec::from_iter(world.nodes().map(|id| (id, world.copy_disk(id))));
+    lose_reports_of_progress(world);
+    world.await_sent(|it| matches!(it.message, Message::Backup(ToBackup::Retired { .. })));
+    let subject = world.subject_of(subject.key);
+    for (node, disk) in old_disks {
+        world.replace_disk(node, disk);
+    }
+    is_whole_or_unavailable(world, subject);
+}
+
+#[test]
+fn a_power_cut_without_syncs_loses_only_recent_writes() {
+    play_with(in_memory, power_is_lost_as_segments_are_freed);
+    play_with(in_memory, power_is_lost_as_a_head_is_closed);
+    play_with(in_memory, power_is_lost_as_a_takeover_ends);
+}
+
+/// The backups are slow to sync the digest that lists the new owner's copies.
+pub fn power_is_lost_as_a_takeover_ends(world: &mut World) {
+    let subject = world.subject();
+    let old_key = world.keys(|key| key.kind == KeyKind::Cold)[0];
+    let old = world.subject_of(old_key);
+    world.run_for(SECOND * 6);
+    world.kill(old.master);
+    let heir = world.await_recovery_master(old);
+    let lists_copies = |packet: &Packet| {
+        matches!(&packet.message, Message::Backup(ToBackup::Open(open)) if packet.from == heir
+            && decode::<Digest>(&open.digest).is_ok_and(|it| !it.segments.is_empty()))
+    };
+    let slow = [(); 3].map(|()| world.await_sent(lists_copies).to);
+    for backup in slow {
+        world.trouble_disk(backup, DiskTrouble::Stuck(DiskLane::Background), SECOND * 2);
+    }
+    world.run_for(SECOND / 2);
+    lose_only_recent_writes(world, subject, &slow);
+}
+
+/// The backups of each new head are slow to sync it, and the others are quick to delete.
+fn power_is_lost_as_segments_are_freed(world: &mut World) {
+    let subject = overwrite_one_key(world);
+    let mut slow = Vec::new();
+    let is_open = |message: &Message| matches!(message, Message::Backup(ToBackup::Open(_)));
+    loop {
+        let packet = world.await_sent(|packet| {
+            is_open(&packet.message)
+                || matches!(packet.message, Message::Backup(ToBackup::Free { .. }))
+        });
+        if !is_open(&packet.message) {
+            break;
+        }
+        world.trouble_disk(
+            packet.to,
+            DiskTrouble::Stuck(DiskLane::Background),
+            SECOND * 2,
+        );
+        slow.push(packet.to);
+    }
+    world.run_for(SECOND / 20);
+    lose_only_recent_writes(world, subject, &slow[slow.len().saturating_sub(3)..]);
+}
+
+/// The next head's digest is synced, and the end of the head before it is not.
+fn power_is_lost_as_a_head_is_closed(world: &mut World) {
+    let first = world.subject();
+    world.fill_heads(first, 1);
+    let old_key = world.keys(|key| key.kind == KeyKind::Cold)[0];
+    world.set(old_key);
+    let subject = overwrite_one_key(world);
+    for backup in subject.backups {
+        world.trouble_disk(backup, DiskTrouble::Stuck(DiskLane::Background), SECOND * 2);
+    }
+    world.await_sent(|it| matches!(it.message, Message::Backup(ToBackup::Close { .. })));
+    world.run_for(SECOND / 200);
+    lose_only_recent_writes(world, subject, &subject.backups);
+}
+
+/// Begins once all other keys are synced.
+fn overwrite_one_key(world: &mut World) -> Subject {
+    let subject = world.subject();
+    world.run_for(SECOND * 6);
+    let subject = world.subject_of(subject.key);
+    let writes = Vec::from_iter((0..3000).map(|_| world.new_value(subject.key)));
+    world.begin(&writes);
+    subject
+}
+
+fn lose_only_recent_writes(world: &mut World, subject: Subject, unsynced: &[Id]) {
+    for node in world.nodes() {
+        let mut disk = world.processes[node].disk.clone();
+        disk.lose_unsynced(
+            if unsynced.contains(&node) { 0 } else { 100 },
+            &mut world.rng,
+        );
+        world.kill(node);
+        world.processes[node].disk = disk;
+    }
+    world.cut_all_power();
+    world.end_faults();
+    for _ in 0..3 {
+        world.run_for(SECOND * 6);
+        for lost in incomplete(world) {
+            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true)));
+            world.operator().ask(&request);
+        }
+    }
+    world.finish_all(SECOND * 60);
+    world.forfeit(subject.key);
+    world.read_keys(|_| true);
+}
+
+#[test]
+fn no_write_is_saved_before_disks_remember_the_stores_state() {
+    play(6, store_goes_back_just_after_a_write);
+}
+
+pub fn store_goes_back_just_after_a_write(world: &mut World) {
+    let subject = world.subject();
+    let old = world.store.clone();
+    world.kill(subject.master);
+    world.set(subject.key);
+    world.cut_all_power();
+    world.operator().demand_refusal_of(old);
+}
+
+#[test]
+fn a_store_is_not_trusted_while_three_machines_are_silent() {
+    play_with(by_default, |world| {
+        let absent = world.subject().backups;
+        world.cut_all_power();
+        start_all_but(world, &absent);
+        world.run_for(SECOND / 10);
+        let counter = world.store.counter;
+        world.run_for(SECOND * 20);
+        if world.store.counter != counter || world.operator().status().is_some() {
+            Promise::Stability.fail("a coordinator has taken over");
+        }
+        let reply = world.operator().ask(&AdminRequest::Store);
+        assert!(matches!(reply, Some(AdminReply::Store(store)) if store.unheard.len() == 3));
+        let reply = world
+            .operator()
+            .ask(&AdminRequest::ConfirmDisks(Vec::new()));
+        assert_eq!(reply, Some(AdminReply::Done));
+        world.run_for(SECOND * 2);
+        assert!(world.operator().status().is_some());
+    });
+}
+
+#[test]
+fn the_loss_of_a_master_that_may_be_running_is_not_accepted() {
+    play(9, |world| {
+        let subject = world.subject();
+        let island = [&subject.backups[..], &[subject.master]].concat();
+        world.isolate(&island, FOREVER);
+        world.run_for(SECOND * 10);
+        let mut logs = incomplete(world).into_iter();
+        let lost = logs
+            .find(|it| it.log == subject.log)
+            .expect("it has no end");
+        assert!(lost.master_may_run);
+        let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(false)));
+        let reply = world.operator().ask(&request);
+        assert!(matches!(reply, Some(AdminReply::Refused(_))), "{reply:?}");
+        world.run_for(SECOND * 5);
+        assert!(incomplete(world).iter().any(|it| it.log == subject.log));
+    });
+}
+
+#[test]
+fn only_what_the_operator_was_shown_is_given_up() {
+    play(9, |world| {
+        let subject = world.subject();
+        world.isolate(&subject.backups, FOREVER);
+        world.kill(subject.master);
+        world.run_for(SECOND * 5);
+        let of_another_time = Consent {
+            end: false,
+            segments: vec![SegmentId(1)],
+            master_is_off: true,
+        };
+        for consent in [None, Some(of_another_time)] {
+            let reply = world
+                .operator()
+                .ask(&AdminRequest::AcceptLoss(subject.log, consent));
+            assert!(matches!(reply, Some(AdminReply::Refused(_))), "{reply:?}");
+        }
+        stays_unavailable(world, subject);
+    });
+}
+
+#[test]
+fn a_proven_exit_fences_a_master_whose_only_backup_is_gone() {
+    let setup = |seed| Setup {
+        masters: 2,
+        watchers: true,
+        ..Setup::plain(seed, 6)
+    };
+    play_with(setup, |world| {
+        (2..6).for_each(|id| world.kill(id));
+        world.run_for(SECOND * 10);
+        (0..2).for_each(|id| world.kill(id));
+        (2..6).for_each(|id| world.start(id));
+        world.run_for(SECOND * 10);
+        assert_eq!(incomplete(world), []);
+        world.read_keys(|_| true);
+    });
+}
