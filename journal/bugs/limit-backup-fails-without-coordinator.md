@@ -23,3 +23,6 @@ from one in which it is cut off with two of its backups, while a coordinator sea
 others. Reads on the word of two backups would then be stale. They would be safe only if every recovery sealed two of a
 head's three backups. Then a master that died with two of them could not be recovered, unless its exit was proven. We
 did not make that trade, and did not try it.
+
+Knowing that the third backup's process has ended does not help. It may have been sealed, and have proven the log's end,
+just before it died.
