@@ -17,10 +17,11 @@ A torn collection is removed and not rebuilt. What is left may have an item twic
 
 **Cost.**
 - The items of a torn collection that were not lost go with it.
-- After an accepted loss, large collections in those slots answer only when the replay and the check have ended. Other keys answer on demand as before.
+- After an accepted loss, large collections in those slots answer only when the replay and the check have ended, and take writes only when there are new copies. Such slots do not fail back early. Other keys answer on demand as before.
 - While a segment is missing, a write to a large collection that may have pages in it gets `-UNAVAILABLE`, even if the pages that it needs are known.
+- A deletion needs three backups. With too few machines, a takeover that has found a torn collection serves no large collection, scan or snapshot until a machine is added.
 - The manifest, the recorded end and two reports have one new field each, which the last release ignores. A coordinator or a new owner of that release checks nothing.
 
 **What remains.**
 - Pages that no anchor leads to any more stay in memory, as they did before.
-- An owner may have replayed a segment just before its last replica was lost, and go on serving. If it dies before it has made new copies, and the loss is accepted, the next owner removes the collections that this tears, with the writes that they took meanwhile.
+- An owner that replayed a segment just before its last replica was lost is told of the gap only once. If that message is lost, and the owner dies before it has made new copies, the next owner removes the torn collections with the writes that they took meanwhile.

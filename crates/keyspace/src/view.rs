@@ -459,18 +459,17 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     /// Holds a request that has changed a large collection which may have pages in a missing
-    /// segment. If that loss were accepted, the change would be removed with the collection (rule:
-    /// no-torn-collections).
+    /// segment. The change could yet be removed with the collection (rule: no-torn-collections).
     pub fn check_gap(&self) -> Outcome {
-        let Some(final_above) = self.final_above else {
-            return Ok(());
+        let newest_at_risk = match self.log.gap(self.slot) {
+            None => return Ok(()),
+            Some(Gap::Uncopied(inherited_up_to)) => inherited_up_to,
+            Some(Gap::Open | Gap::Accepted) => self.final_above.unwrap_or_default(),
         };
         // A collection's id is the number of its first entry.
-        let is_older = |id: &[u8; 8]| Seq(u64::from_le_bytes(*id)) <= final_above;
+        let is_at_risk = |id: &[u8; 8]| Seq(u64::from_le_bytes(*id)) <= newest_at_risk;
         let mut roots = (self.effects.writes.iter()).filter(|it| it.kind == Kind::Root);
-        if roots.any(|it| it.value.first_chunk().is_some_and(is_older))
-            && self.log.gap(self.slot).is_some()
-        {
+        if roots.any(|it| it.value.first_chunk().is_some_and(is_at_risk)) {
             return Err(Stop::Held(self.slot, Cause::NotReady));
         }
         Ok(())

@@ -504,7 +504,9 @@ impl Recovery {
         let is_early = turn.now < self.declared + turn.config.timing.failure_timeout;
         let locator = self.locator.as_mut().expect("it has just been made");
         let missing_before = locator.located().map(|located| located.missing.len());
-        locator.give_up(&end.given_up);
+        if locator.give_up(&end.given_up) {
+            self.recovery_masters.tell_all_again();
+        }
         let is_urgent = is_early && missing_before != Some(0);
         locator.poll(&self.replica_map, is_urgent, work_left, view, turn);
         let located = self.locator.as_ref()?.located()?;

@@ -93,12 +93,14 @@ impl Locator {
         kept.copied().find(|segment| segment.id == id)
     }
 
-    /// An operator has accepted the loss of these.
-    pub fn give_up(&mut self, segments: &[SegmentId]) {
-        if segments.len() != self.given_up.len() {
+    /// An operator has accepted the loss of these. Returns whether that is news.
+    pub fn give_up(&mut self, segments: &[SegmentId]) -> bool {
+        let is_news = segments.len() != self.given_up.len();
+        if is_news {
             self.given_up = segments.iter().copied().collect();
             (self.revision, self.walk, self.located) = (None, None, None);
         }
+        is_news
     }
 
     /// Walks on, taking one from `work_left` for each segment. Unless it `is_urgent`, there is

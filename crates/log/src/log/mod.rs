@@ -33,6 +33,9 @@ pub enum Gap {
     Open,
     /// An operator has given up part of a source, and large collections are yet to be checked.
     Accepted,
+    /// They are checked, but this log has no copies of the entries that it has inherited, which go
+    /// up to this number. It may have read some of them from the part that was given up.
+    Uncopied(Seq),
 }
 
 /// All the data of one master. The [crate's documentation](crate) describes its parts.

@@ -4,10 +4,11 @@ use crate::on_demand::write_in_own_segment;
 use crate::on_demand::{ask, await_missing, destroy_segment, expect, segment_with, show};
 use crate::races;
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
+use scatterback_protocol::SegmentId;
 use scatterback_protocol::admin::AdminRequest;
 use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
-use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, decode};
-use scatterback_protocol::takeover::Manifest;
+use scatterback_protocol::message::{Purpose, ToBackup, ToCoordinator, ToMaster, decode};
+use scatterback_protocol::takeover::{Manifest, ReadPart};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Promise, World};
@@ -110,6 +111,32 @@ fn a_torn_collection_is_removed_although_its_new_owner_hands_the_slot_on() {
     });
 }
 
+/// The loss is accepted for the sake of other new owners, which have not read that segment.
+#[test]
+fn a_collection_takes_no_write_while_its_owner_has_the_only_copy_of_a_lost_segment() {
+    play_with(races::setup, |world| {
+        let (subject, lost) = write_collections(world);
+        let slot = world.workload.keys[subject.key].slot;
+        world.lose_reads(move |read| {
+            matches!(&read.part, ReadPart::Entries(all) if !all.iter().any(|it| it.contains(slot)))
+        });
+        world.obstruct(Fate::Lost, FOREVER, |packet| {
+            matches!(&packet.message, Backup(ToBackup::Copy(it)) if it.purpose == Purpose::Replayed)
+        });
+        world.kill(subject.master);
+        let owner = world.await_recovery_master(subject);
+        world.run_for(SECOND);
+        destroy_segment(world, subject.log, lost);
+        await_missing(world, lost);
+        accept_loss(world, subject);
+        expect(world, owner, "LLEN @torn", "61");
+        expect(world, owner, "RPUSH @torn doomed", "no reply");
+        world.kill(owner);
+        world.heal_network();
+        expect_only_sound_collections(world, subject);
+    });
+}
+
 /// A log that ends too early may lack what its master had inherited, and have changes to that.
 #[test]
 fn an_end_that_was_guessed_counts_as_a_gap() {
@@ -162,6 +189,16 @@ fn known_bug_an_accepted_loss_leaves_transactions_half_applied() {
 /// Some additions to a list are in a segment that is destroyed. Returns the dead master's subject,
 /// and the new owner.
 fn tear_collection(world: &mut World) -> (Subject, Id) {
+    let (subject, lost) = write_collections(world);
+    destroy_segment(world, subject.log, lost);
+    world.kill(subject.master);
+    let owner = world.await_recovery_master(subject);
+    await_missing(world, lost);
+    (subject, owner)
+}
+
+/// Returns the segment that has some of the additions to the list.
+fn write_collections(world: &mut World) -> (Subject, SegmentId) {
     let subject @ Subject { master, .. } = world.subject();
     let push = |world: &mut World, indexes: std::ops::Range<usize>| {
         for index in indexes {
@@ -179,12 +216,7 @@ fn tear_collection(world: &mut World) -> (Subject, Id) {
     write_in_own_segment(world, subject, commands);
     push(world, 41..60);
     write_in_own_segment(world, subject, "SET @string 1; RPUSH @torn newest");
-    let lost = segment_with(world, subject.log, "victims-value");
-    destroy_segment(world, subject.log, lost);
-    world.kill(master);
-    let owner = world.await_recovery_master(subject);
-    await_missing(world, lost);
-    (subject, owner)
+    (subject, segment_with(world, subject.log, "victims-value"))
 }
 
 fn acceptance(world: &mut World, subject: Subject) -> AdminRequest {
