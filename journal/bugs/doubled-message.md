@@ -7,6 +7,7 @@
 **The cause.** A message reaches nodes at different times. The proxy got it from one node, lost that node, and subscribed at another that the message had yet to reach.
 
 **The fix.** Each message has a stamp, of its publisher's node and a rising number, which is the same on every node. Nodes show it to the proxy, which passes on only what is later than the last from that node on that subscription.
+Our first stamp left out the cluster's id, so a proxy that outlived its cluster would have dropped the next one's messages.
 
 **The tests.** `a_message_is_passed_on_once_although_two_nodes_deliver_it` in `crates/proxy/tests/safeguards`, and the simulator's `a_message_has_the_same_stamp_on_every_node`.
 

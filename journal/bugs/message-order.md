@@ -15,4 +15,5 @@
 **What remains.** A node stops waiting after 600 ms, so a batch that the network delays for longer can be overtaken. So can the last batch of a dead node, at a receiver that has not heard of the death.
 Waiting for ever would let one broken link between two living nodes stop the writes of every client that shares a link with a publisher. Dropping batches that seem late would lose messages whenever a link is merely busy.
 `known_bug_a_message_that_is_delayed_for_long_between_living_nodes_is_overtaken` shows it.
-The proxy also cannot tell that a script publishes if it builds that command's name from pieces, and if scripts in two slots of a split transaction both publish, the first one's message comes before the second one's writes.
+The proxy also cannot tell that a script publishes if it builds that command's name from pieces, and if scripts in two slots of a split transaction both publish, the first one's message comes before the second one's writes, since a script's writes and messages cannot be parted.
+`known_bug_scripts_in_two_slots_of_a_split_transaction_publish_before_its_writes` shows that.

@@ -268,7 +268,7 @@ impl Clients {
     }
 
     fn deliver_messages(&mut self) {
-        let mut work_left = SERVE_WORK;
+        let (mut work_left, cluster) = (SERVE_WORK, self.shared.pubsub.cluster);
         while let Some(delivery) = self.shared.pubsub.next_delivery(&mut work_left) {
             self.close_missed();
             self.update(delivery.client, |connection| {
@@ -277,7 +277,8 @@ impl Clients {
                 } else if !connection.session.quitting {
                     let (session, reply) = (&connection.session, &mut connection.output.reply);
                     reply.begin();
-                    delivery.write(&session.subscribed, session.is_ordered, reply);
+                    let stamp_for = cluster.filter(|_| session.is_ordered);
+                    delivery.write(&session.subscribed, stamp_for, reply);
                 }
             });
         }

@@ -48,7 +48,7 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::machine::{ClientId, Outbox};
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::pubsub::PubSubMessage;
-use scatterback_protocol::{Addr, LogId, NodeId, Seq, Slot, Time, Timing};
+use scatterback_protocol::{Addr, ClusterId, LogId, NodeId, Seq, Slot, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use subscriptions::{Addressing, Subscription};
 
@@ -63,6 +63,8 @@ const NAMES_MAX: usize = 200_000;
 
 #[derive(Default)]
 pub struct PubSub {
+    /// As of the last poll.
+    pub cluster: Option<ClusterId>,
     subscriptions: Subscriptions,
     announcer: Announcer,
     directory: Directory,
@@ -95,6 +97,8 @@ pub struct Peers<'a> {
     pub now: Time,
     /// The cluster's timeouts, which say when a message is sent again.
     pub timing: Timing,
+    /// The cluster that this node belongs to.
+    pub cluster: ClusterId,
     /// It gives the other nodes' addresses, and the owner of each channel's slot.
     pub map: &'a ClusterMap,
     /// This node's entry in the map.
@@ -272,6 +276,7 @@ impl PubSub {
 
     /// Sends what is due, and returns when to be called again.
     pub fn poll(&mut self, peers: &mut Peers) -> Time {
+        self.cluster = Some(peers.cluster);
         self.directory.follow(peers);
         let announcing = self.announcer.poll(peers, &mut self.directory);
         announcing.min(self.forwarder.poll(peers, &self.directory))

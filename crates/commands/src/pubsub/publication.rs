@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use scatterback_protocol::pubsub::ChannelId;
-use scatterback_protocol::{LogId, NodeId, Slot};
+use scatterback_protocol::{ClusterId, LogId, NodeId, Slot};
 use siphasher::sip::SipHasher13;
 
 /// The two lengths that begin a frame.
@@ -78,10 +78,11 @@ impl Publication {
 }
 
 impl Stamp {
-    /// Big-endian, so that one node's stamps can be compared as bytes.
-    pub fn to_bytes(self) -> [u8; 20] {
+    /// Big-endian, so that one node's stamps can be compared as bytes. A cluster that is made anew
+    /// numbers its nodes and logs from the start, so the cluster's id is part of the node's name.
+    pub fn to_bytes(self, cluster: ClusterId) -> [u8; 20] {
         let mut bytes = [0; 20];
-        bytes[..4].copy_from_slice(&self.node.0.to_be_bytes());
+        bytes[..4].copy_from_slice(&(self.node.0 ^ cluster.0 as u32).to_be_bytes());
         bytes[4..12].copy_from_slice(&self.incarnation.0.to_be_bytes());
         bytes[12..].copy_from_slice(&self.number.to_be_bytes());
         bytes

@@ -5,9 +5,9 @@ use crate::glob::Budget;
 use crate::reply::Reply;
 use crate::view::STEP_WORK;
 use bytes::Bytes;
-use scatterback_protocol::Slot;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::pubsub::Topic;
+use scatterback_protocol::{ClusterId, Slot};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
@@ -285,11 +285,11 @@ impl Delivery {
     }
 
     /// Writes the message, unless the client has unsubscribed since it was addressed.
-    pub fn write(&self, subscribed: &Subscribed, with_stamp: bool, reply: &mut Reply) {
+    pub fn write(&self, subscribed: &Subscribed, stamp_for: Option<ClusterId>, reply: &mut Reply) {
         if !subscribed.names[self.scope as usize].contains(&self.name) {
             return;
         }
-        let stamp = self.publication.stamp.filter(|_| with_stamp);
+        let stamp = self.publication.stamp.zip(stamp_for);
         reply.push(3 + usize::from(self.scope == Scope::Pattern) + usize::from(stamp.is_some()));
         reply.bulk(["message", "pmessage", "smessage"][self.scope as usize]);
         if self.scope == Scope::Pattern {
@@ -297,8 +297,8 @@ impl Delivery {
         }
         reply.bulk(self.publication.channel());
         reply.bulk(self.publication.payload());
-        if let Some(stamp) = stamp {
-            reply.bulk(stamp.to_bytes());
+        if let Some((stamp, cluster)) = stamp {
+            reply.bulk(stamp.to_bytes(cluster));
         }
     }
 }

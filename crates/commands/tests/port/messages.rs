@@ -5,7 +5,7 @@ use scatterback_commands::{Access, Peers};
 use scatterback_protocol::Timing;
 use scatterback_protocol::machine::{ClientId, ClientPort, Outbox};
 use scatterback_protocol::pubsub::PubSubMessage;
-use scatterback_protocol::{LogId, NodeId};
+use scatterback_protocol::{ClusterId, LogId, NodeId};
 
 #[test]
 fn a_fence_closes_only_the_earlier_connections_of_its_series() {
@@ -28,6 +28,19 @@ fn a_fenced_connection_belongs_to_one_incarnation() {
     rig.send(1, "CLIENT FENCE a 2 1");
     rig.recover();
     assert_eq!([0, 1].map(|it| rig.is_closed(it)), [false, true]);
+}
+
+/// A proxy that outlives its cluster would otherwise take the next one's messages for old ones.
+#[test]
+fn stamps_name_other_nodes_in_a_cluster_that_is_made_anew() {
+    let [old, new] = [1, 2].map(|cluster| {
+        let mut rig = Rig::new();
+        rig.cluster = ClusterId(cluster);
+        rig.send(1, "CLIENT ORDERED ON; SUBSCRIBE news");
+        rig.ask("PUBLISH news hello");
+        rig.read(1).split_once("hello $20 ").unwrap().1[..4].to_owned()
+    });
+    assert_ne!(old, new);
 }
 
 #[test]
@@ -76,6 +89,7 @@ fn the_subscribers_of_a_message_that_finds_no_room_are_closed() {
         let mut peers = Peers {
             now: rig.clock.now,
             timing: Timing::default(),
+            cluster: rig.cluster,
             map: rig.host.map.as_ref().unwrap(),
             myself: &member(1),
             out: &mut Outbox::default(),

@@ -7,7 +7,8 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::machine::{ClientId, ClientPort, Outbox};
 use scatterback_protocol::map::{Assignment, ClusterMap, Duty, MapChange, Member, Profile};
 use scatterback_protocol::{
-    Addr, AssignmentId, Clock, FeatureLevels, LogId, NodeId, Seq, Slot, SlotRange, Time, Timing,
+    Addr, AssignmentId, Clock, ClusterId, FeatureLevels, LogId, NodeId, Seq, Slot, SlotRange, Time,
+    Timing,
 };
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ pub struct Rig {
     pub clients: Clients,
     pub host: Scripted,
     pub clock: Clock,
+    pub cluster: ClusterId,
     /// The records that the backups hold.
     pub saved: Vec<u8>,
 }
@@ -72,6 +74,7 @@ impl Rig {
                 now: Time(0),
                 wall_ms: START_MS,
             },
+            cluster: ClusterId(1),
             saved: Vec::new(),
         }
     }
@@ -118,6 +121,7 @@ impl Rig {
                 wake = wake.min(self.clients.tell(&mut Peers {
                     now: self.clock.now,
                     timing: Timing::default(),
+                    cluster: self.cluster,
                     map,
                     myself: &self.host.myself,
                     out: &mut Outbox::default(),

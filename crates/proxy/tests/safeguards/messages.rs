@@ -163,3 +163,13 @@ fn pipelined_transactions_and_scripts_publish_in_order() {
     let scripts = "EVAL publish(news) 1 KEY2 slow;EVAL publish(news) 1 KEY0";
     assert!(!is_overtaken(scripts, 2));
 }
+
+#[test]
+#[should_panic(expected = "a script's message has come before a write")]
+fn known_bug_scripts_in_two_slots_of_a_split_transaction_publish_before_its_writes() {
+    let commands = "MULTI;EVAL publish(news) 1 KEY0;EVAL publish(slow) 1 KEY2;EXEC";
+    assert!(
+        !is_overtaken(commands, 4),
+        "a script's message has come before a write"
+    );
+}
