@@ -179,6 +179,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'scatterback_clock_ahead_seconds{job="scatterback",instance="a"}', values: 0x60 -7200x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: WrongClock}
+      - eval_time: 110m
+        alertname: WrongClock
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: scatterback, instance: a}
+            exp_annotations: {summary: "The wall clock of a is off by -7200 s"}
+
+  - interval: 1m
+    input_series:
       - {series: 'scatterback_store_members_down{job="scatterback",instance="a"}', values: 0x60 2x60}
     alert_rule_test:
       - {eval_time: 60m, alertname: StoreMemberDown}

@@ -86,6 +86,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.instance }} is nearly full"}
 
+      - alert: WrongClock
+        expr: scatterback_clock_ahead_seconds != 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The wall clock of {{ $labels.instance }} is off by {{ $value }} s"}
+
       - alert: SlowDisk
         expr: rate(scatterback_node_sync_seconds_total[5m]) / rate(scatterback_node_syncs_total[5m]) > 0.05
         for: 10m

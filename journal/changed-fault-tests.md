@@ -58,3 +58,14 @@ is unchanged and still runs. The mutant is now hunted with a second one, in whic
 
 Not yet reviewed. The test that starts this build on each release's archived disks now sets `confirm-disks off`, since those disks have no proof that they are whole. It checks the same answers.
 Scripted simulations and quiet seeds keep that setting too, as they always had. Half of the random seeds now use the new default, and their operator confirms a log once all nodes that are not gone for good have answered. Requests to accept a loss now carry what `status` showed.
+## Changed for the cluster's time, and not yet reviewed
+
+A wall clock's jump now counts only once a majority confirms it (rule: clocks-are-outvoted). Three of the simulator's scripts in `races.rs` relied on a jump counting at once.
+
+| script | change |
+|---|---|
+| `key_expires_and_its_next_master_has_a_slower_clock` | One master's clock jumped by 120 s, which now has no effect. The script instead lets the key come within 1.9 s of its expiry, moves that clock by 1.9 s, and reads the key at its next owner at once. It still catches `ExpiryWithoutWrite`. |
+| `key_expires_while_writes_are_refused_and_the_clocks_go_back` | It waits 200 ms after the jump. It still catches `IgnoreExpiryWatermark`. |
+| `all_clocks_but_one_run_ahead_while_writes_are_refused` | It waits 200 ms after the jump. |
+
+The random seeds gained the fault `StrayClock`, and four in seven of them have monotonic clocks that gain 1/64. A seed with a stray clock allows a key to expire up to 2 s early, and not by that clock's error.

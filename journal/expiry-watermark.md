@@ -42,4 +42,4 @@ against one bad clock. But with a majority a mistake costs data, and this way it
 
 A slow clock anywhere in the cluster puts such reads off by as much as it is slow. Without a coordinator they are
 refused as before. If every node's clock jumps ahead while writes are refused, keys expire early, as they would anyway.
-But then no more keys expire until the true time has caught up.
+The watermark then lies in the future, and is [brought back](bugs/future-watermark.md) once writes work again.

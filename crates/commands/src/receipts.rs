@@ -110,6 +110,11 @@ pub fn run_once<'a, 'log>(
             "FORGOTTEN this request may have run before, and its reply is no longer kept",
         ));
     }
+    // Its receipt would stay until that time had passed.
+    let lead_ms_max = call.shared.config.receipts_kept.as_millis() as u64 / 2;
+    if id.sent_ms > call.keys.wall_ms.saturating_add(lead_ms_max) {
+        return Err(refused("ERR sent-ms is too far ahead of this node's clock"));
+    }
     let reply = if id.is_settling {
         answer_settling(call, GIVEN_UP);
         GIVEN_UP

@@ -6,7 +6,7 @@ use crate::assignment::{self, Assigner, SourceDrops};
 use crate::balance::{self, Balancer, Offer, Reserve};
 use crate::membership::admission::{self, Admission, JoinRequest};
 use crate::membership::{
-    Detector, Membership, duty, expiry_watermark, feature_level, min_open_segment,
+    Clocks, Detector, Membership, duty, expiry_watermark, feature_level, min_open_segment,
 };
 use crate::operator::{self, EventLog, Severity, Standbys};
 use crate::publisher::Publisher;
@@ -28,6 +28,7 @@ pub struct Active {
     store_idle_at: Time,
     detector: Detector,
     membership: Membership,
+    clocks: Clocks,
     recoveries: Recoveries,
     assigner: Assigner,
     source_drops: SourceDrops,
@@ -48,6 +49,7 @@ impl Active {
             store_idle_at: turn.now,
             detector: Detector::new(turn.ticks),
             membership: Membership::default(),
+            clocks: Clocks::default(),
             recoveries: Recoveries::default(),
             assigner: Assigner::default(),
             source_drops: SourceDrops::default(),
@@ -69,6 +71,7 @@ impl Active {
             view: View::new(&self.store, &self.detector),
             membership: &self.membership,
             recoveries: &self.recoveries,
+            clocks: &self.clocks,
             event_log: &self.event_log,
             standbys: &self.standbys,
         };
@@ -105,6 +108,8 @@ impl Active {
                 let incarnation = incarnation.map(|boxed| *boxed);
                 self.detector.ponged(node, incarnation, figures, turn);
             }
+            ToCoordinator::Clock(reading) => self.clocks.heard(reading),
+            ToCoordinator::ClockJumped { log } => self.clocks.jumped(log, from, turn),
             ToCoordinator::Suspect { log } => self.detector.suspect(log, store.committed(), turn),
             ToCoordinator::Exited { .. } if Mutant::ExitEndsSuccessor.is_on() => {
                 self.membership.presume_exit(from, &mut self.store);
@@ -186,6 +191,7 @@ impl Active {
         if is_tick {
             self.tick(turn);
         }
+        self.clocks.poll(is_tick, self.store.committed(), turn);
         for log in self.detector.verdicts(self.store.committed(), turn) {
             self.membership.declare_dead(log, &mut self.store);
         }
@@ -230,6 +236,7 @@ impl Active {
 
     fn follow_map(&mut self, turn: &mut Turn) {
         let state = self.store.committed();
+        self.clocks.follow_map(&state.map, turn);
         self.detector.follow_map(state, turn);
         // The next move of these nodes waits for fresh figures, which the heartbeat would be slow
         // to bring.
@@ -255,6 +262,7 @@ impl Active {
             self.balancer.moves_end(movers, self.store.draft());
             duty::note_low_disks(&self.detector, &mut self.store);
             expiry_watermark::advance(&self.detector, &mut self.store);
+            expiry_watermark::bring_back(&self.clocks, &mut self.store, turn);
             let (balancer, store, inputs) = self.balancing();
             balancer.ask_donors(store, inputs, turn);
         }

@@ -51,6 +51,8 @@ pub struct Master {
     unsaved_bytes_max: usize,
     /// A backup or the coordinator has said that this log is dead, perhaps before the map does.
     is_sealed: bool,
+    /// It makes no use of its lease before it knows the cluster's time (rule: clocks-are-outvoted).
+    awaits_time: bool,
 }
 
 /// What every step of a master needs from its node.
@@ -92,6 +94,7 @@ impl Master {
             ),
             unsaved_bytes_max: (memory_bytes / 16).min(4 << 20),
             is_sealed: false,
+            awaits_time: false,
 
             me,
         }
@@ -145,7 +148,13 @@ impl Master {
     }
 
     pub fn has_lease(&self, now: Time) -> bool {
-        now < self.replication.lease_until() || Mutant::ReadWithoutLease.is_on()
+        now < self.replication.lease_until() && !self.awaits_time
+            || Mutant::ReadWithoutLease.is_on()
+    }
+
+    /// While this is set, the master neither answers for its slots nor lets keys expire.
+    pub fn set_awaits_time(&mut self, awaits_time: bool) {
+        self.awaits_time = awaits_time;
     }
 
     /// False while there are too few machines for three backups (rule: lease-without-writes).

@@ -4,14 +4,25 @@
 //! *expiry watermark* has passed its time, since no later owner's clock can then be behind it
 //! (rule: only-saved-is-shown).
 
+use crate::cluster_time::ClusterTime;
+use scatterback_master::Master;
 use scatterback_probes::Mutant;
-use scatterback_protocol::Clock;
+use scatterback_protocol::clocks::{ClockReading, TOLERANCE_MS};
+use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::message::ToCoordinator;
+use scatterback_protocol::{Addr, Clock, LogId, Seq, Time};
 
 #[derive(Default)]
 pub struct ExpiryClock {
-    /// The machine's wall clock at the last poll.
-    wall_ms: u64,
+    time: ClusterTime,
+    /// Since when the time has run on from a watermark that lies in the future.
+    ahead_since: Option<Time>,
+    /// A coordinator's question, which is answered when the clocks have next been read.
+    asked: Option<(Addr, u64)>,
+    /// In this version of the map, this log had deleted all that expires up to the watermark by
+    /// this entry.
+    swept: Option<((u64, LogId), Seq)>,
     /// The last expiry that could neither be written nor be left to the watermark.
     wanted_ms: u64,
 }
@@ -19,16 +30,99 @@ pub struct ExpiryClock {
 impl ExpiryClock {
     /// Returns the clock for this turn's commands, which is never behind the watermark.
     pub fn advance(&mut self, clock: Clock, map: &ClusterMap) -> Clock {
-        self.wall_ms = clock.wall_ms;
-        if Mutant::IgnoreExpiryWatermark.is_on() {
-            return clock;
-        }
-        let wall_ms = clock.wall_ms.max(map.expiry_watermark_ms);
+        self.time.advance(clock);
+        let is_ahead = self.is_watermark_ahead(map);
+        self.ahead_since = is_ahead.then(|| self.ahead_since.unwrap_or(clock.now));
+        let wall_ms = if Mutant::IgnoreExpiryWatermark.is_on() {
+            self.now_ms()
+        } else if let Some(since) = self.ahead_since {
+            // The sweeper and the cleaner would do nothing if the time stood still.
+            let elapsed_ms = (clock.now - since).as_millis() as u64;
+            map.expiry_watermark_ms.saturating_add(elapsed_ms)
+        } else {
+            self.now_ms().max(map.expiry_watermark_ms)
+        };
         Clock { wall_ms, ..clock }
     }
 
+    /// The machine's own wall clock at the last poll.
     pub fn wall_ms(&self) -> u64 {
-        self.wall_ms
+        self.time.wall_ms()
+    }
+
+    /// No later expiry could be shown, so the time does not run on from the watermark.
+    pub fn note_writes_refused(&mut self) {
+        self.ahead_since = None;
+    }
+
+    pub fn knows_time(&self) -> bool {
+        self.time.cluster_ms().is_some()
+    }
+
+    /// A node that was declared dead may have been paused, with its clocks standing still.
+    pub fn forget_time(&mut self) {
+        self.time = ClusterTime::default();
+    }
+
+    pub fn clock_ahead_ms(&self) -> i64 {
+        self.wall_ms().wrapping_sub(self.now_ms()) as i64
+    }
+
+    pub fn asked(&mut self, coordinator: Addr, asked_at: u64) {
+        self.asked = Some((coordinator, asked_at));
+    }
+
+    pub fn told(&mut self, then: Clock) {
+        self.time.told(then);
+    }
+
+    /// Tells the coordinator of a jump, and answers it if it has asked. The clocks must have been
+    /// read since.
+    pub fn answer(
+        &mut self,
+        clock: Clock,
+        master: &mut Master,
+        map: &ClusterMap,
+        out: &mut Outbox,
+    ) {
+        if self.time.take_jump()
+            && let Some(coordinator) = &map.coordinator
+        {
+            let log = master.member().log;
+            out.send(coordinator.addr, ToCoordinator::ClockJumped { log });
+        }
+        if let Some((coordinator, asked_at)) = self.asked.take() {
+            let reading = ClockReading {
+                log: master.member().log,
+                asked_at,
+                read_at: clock.now.0,
+                wall_ms: self.time.wall_ms(),
+                cluster_ms: self.time.cluster_ms(),
+                swept_for_map: self.has_swept(master, map).then_some(map.version),
+            };
+            out.send(coordinator, ToCoordinator::Clock(reading));
+        }
+    }
+
+    /// Below the feature level at which coordinators tell the time, a node has only its own clock.
+    fn now_ms(&self) -> u64 {
+        let cluster_ms = (self.time.cluster_ms()).filter(|_| !Mutant::TrustOwnClock.is_on());
+        cluster_ms.unwrap_or(self.time.wall_ms())
+    }
+
+    fn is_watermark_ahead(&self, map: &ClusterMap) -> bool {
+        map.expiry_watermark_ms > self.now_ms().saturating_add(TOLERANCE_MS)
+    }
+
+    /// Whether a watermark in the future hides no key any more. It stays so, since no command
+    /// stores a key that has expired already.
+    fn has_swept(&mut self, master: &mut Master, map: &ClusterMap) -> bool {
+        let (case, log) = ((map.version, master.member().log), master.log());
+        self.swept.take_if(|(earlier, _)| *earlier != case);
+        if self.is_watermark_ahead(map) && log.first_expiry_ms() > map.expiry_watermark_ms {
+            self.swept.get_or_insert((case, log.last_seq()));
+        }
+        self.swept.is_some_and(|(_, seq)| log.is_saved(seq))
     }
 
     /// Whether the watermark has reached this time. If not, the coordinator is asked to raise it.
@@ -42,7 +136,7 @@ impl ExpiryClock {
 
     /// Whether a command is waiting for the watermark to reach a time that has passed here.
     pub fn awaits_watermark(&self, map: &ClusterMap) -> bool {
-        map.expiry_watermark_ms < self.wanted_ms && self.wanted_ms <= self.wall_ms
+        map.expiry_watermark_ms < self.wanted_ms && self.wanted_ms <= self.now_ms()
     }
 }
 
@@ -50,7 +144,6 @@ impl ExpiryClock {
 mod tests {
     use super::*;
     use crate::fixtures::map_of;
-    use scatterback_protocol::Time;
     use scatterback_protocol::map::MapChange;
 
     #[test]

@@ -18,6 +18,8 @@ pub struct Report {
     pub figures: Option<Figures>,
     pub usage: Option<Usage>,
     pub is_stopping: bool,
+    /// How far the wall clock is ahead of the cluster's time. 0 while they agree.
+    pub clock_ahead_ms: i64,
     pub disk: DiskStats,
     pub clients: ClientStats,
     pub latencies: Vec<(&'static Command, CommandLatency)>,

@@ -1,5 +1,6 @@
 //! What an operator's tools ask the coordinators, over the peer port.
 
+use crate::clocks::ClockStatus;
 use crate::history::History;
 use crate::latency::Histogram;
 use crate::map::{Duty, Member};
@@ -109,6 +110,8 @@ pub struct Status {
     pub store: Box<StoreStatus>,
     #[cbor(n(20), default)]
     pub racks: Box<RackStatus>,
+    #[cbor(n(33), default)]
+    pub clocks: ClockStatus,
 }
 
 /// What the active coordinator knows about racks, beyond what the nodes say of themselves.

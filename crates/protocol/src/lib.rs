@@ -7,6 +7,7 @@ pub mod admin;
 mod average;
 pub mod blob;
 pub mod checksum;
+pub mod clocks;
 pub mod copies;
 pub mod disk;
 pub mod exit;

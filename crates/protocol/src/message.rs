@@ -7,6 +7,7 @@
 //! know. `docs/compatibility.md` has the rules for changing any of these types.
 
 use crate::admin::{AdminReply, AdminRequest};
+use crate::clocks::ClockReading;
 use crate::disk::DiskClass;
 use crate::exit::{ExitSecret, Watch};
 use crate::health::Health;
@@ -122,6 +123,22 @@ pub enum ToNode {
     /// Refuses a request to join, because the node's build lacks the cluster's level.
     #[n(9)]
     LevelRequired(#[n(0)] FeatureLevel),
+    /// Asks for a [`ToCoordinator::Clock`]. `asked_at` is the coordinator's monotonic clock.
+    #[n(20)]
+    AskTime {
+        #[n(0)]
+        asked_at: u64,
+    },
+    /// This was the cluster's time when the node's monotonic clock showed `read_at`.
+    #[n(21)]
+    TellTime {
+        #[n(0)]
+        log: LogId,
+        #[n(1)]
+        read_at: u64,
+        #[n(2)]
+        cluster_ms: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -354,6 +371,14 @@ pub enum ToCoordinator {
         /// The incarnation's encoded [`Figures`](crate::admin::Figures), which are only passed on.
         #[cbor(n(3), with = "blob")]
         figures: Bytes,
+    },
+    #[n(23)]
+    Clock(#[n(0)] ClockReading),
+    /// The node's wall clock has jumped, so it wants to be asked for it.
+    #[n(24)]
+    ClockJumped {
+        #[n(0)]
+        log: LogId,
     },
     /// A node has lost touch with the master of this log.
     #[n(3)]

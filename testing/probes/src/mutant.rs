@@ -31,6 +31,13 @@ listed_enum! {
         /// A key that expired without a write is left to its next owner's own clock
         /// (rule: only-saved-is-shown).
         IgnoreExpiryWatermark,
+        /// The expiry watermark goes back before the keys that it hides have tombstones
+        /// (rule: only-saved-is-shown).
+        LowerExpiryWatermarkAtOnce,
+        /// A node goes by its own wall clock, whatever the others say (rule: clocks-are-outvoted).
+        TrustOwnClock,
+        /// A node serves before it has been told the time (rule: clocks-are-outvoted).
+        ServeWithoutTime,
         /// A `WATCH` passes although its slot has been with another owner.
         WatchOutlivesAssignment,
         /// A script takes a key that is not back yet for one that does not exist.

@@ -59,6 +59,8 @@ pub struct Setup {
     pub watchers: bool,
     /// Each node runs its backup half on a second thread.
     pub replication_threads: bool,
+    /// Monotonic clocks differ in rate by up to 1/64, which is all that the design allows.
+    pub drifting_clocks: bool,
 }
 
 /// So many nodes that are 90% full have room for the data of one of them.
@@ -184,6 +186,7 @@ impl Setup {
             mixed_builds: seed % 4 == 3,
             watchers: !rng.one_in(3),
             replication_threads: seed % 5 < 2,
+            drifting_clocks: seed % 7 < 4,
         }
     }
 
@@ -223,6 +226,7 @@ impl Setup {
             mixed_builds: false,
             watchers: false,
             replication_threads: false,
+            drifting_clocks: false,
         }
     }
 }

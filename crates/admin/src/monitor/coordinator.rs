@@ -26,6 +26,9 @@ impl Snapshot for Option<Status> {
         metrics.gauge("nodes_read_only", read_only, "Nodes that are up and take no writes");
         metrics.gauge("nodes_hot", summary.hot_nodes.len(), "Nodes with far more requests than the mean");
 
+        let own_clock = status.clocks.wrong.iter().find(|it| it.name == status.coordinator);
+        metrics.gauge("clock_ahead_seconds", own_clock.map_or(0, |it| it.ahead_ms) as f64 / 1000.0, "How far its wall clock is ahead of the cluster's time, or 0 if they agree");
+
         metrics.gauge("segments", summary.segments, "Segments of live masters");
         metrics.gauge("segments_short", summary.segments_short, "Those of them that lack a copy");
         metrics.gauge("live_bytes", summary.live_bytes, "Memory that live entries and indexes need");

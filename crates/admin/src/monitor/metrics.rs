@@ -92,6 +92,12 @@ fn label(name: &str, value: String) -> Vec<LabelPair> {
     vec![pair]
 }
 
+impl Figure for f64 {
+    fn as_f64(&self) -> f64 {
+        *self
+    }
+}
+
 impl Figure for u64 {
     fn as_f64(&self) -> f64 {
         *self as f64

@@ -15,6 +15,7 @@ impl Snapshot for Report {
         let latencies = self.latencies.iter().map(|(command, it)| (command.name().as_str().into(), it.histogram, it.total));
         metrics.histograms(("node_request_seconds", "command"), latencies, "From a request's first run until its reply may be sent");
         metrics.counter("node_slow_requests", clients.slow_requests, "Requests that went into SLOWLOG");
+        metrics.gauge("clock_ahead_seconds", self.clock_ahead_ms as f64 / 1000.0, "How far its wall clock is ahead of the cluster's time, or 0 if they agree");
         metrics.gauge("node_replicas", disk.replicas, "Files that it keeps as a backup");
         metrics.gauge("node_disk_nearly_full", disk.is_disk_low, "Whether masters are asked to use other backups");
         metrics.counter("node_disk_read_bytes", disk.charged.bytes_read, "Bytes read from its disk");

@@ -4,6 +4,7 @@ use super::store::render_store;
 use super::summary::{Forecast, Outlier, Summary};
 use bytesize::ByteSize;
 use scatterback_protocol::admin::{Figures, IncompleteLog, NodeStatus, RecoveryReport, Status};
+use scatterback_protocol::clocks::{ClockStatus, WrongClock};
 use scatterback_protocol::latency::Histogram;
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::slot::SLOT_COUNT;
@@ -197,6 +198,7 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
             "Racks",
             racks.map(|lines| lines.join(&format!("\n{:13}", ""))),
         ),
+        ("Clocks", clocks_line(&status.clocks)),
         ("Recovery", forecast),
         ("Traffic", Some(traffic)),
         ("Latency", latency_line(summary)),
@@ -227,6 +229,23 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         .filter_map(|(title, text)| Some(format!("{title:13}{}", text?)))
         .chain(render_store(&status.store))
         .collect()
+}
+
+/// None while all wall clocks agree.
+fn clocks_line(clocks: &ClockStatus) -> Option<String> {
+    let describe = |WrongClock { name, ahead_ms }: &WrongClock| {
+        let side = if *ahead_ms > 0 { "ahead" } else { "behind" };
+        format!(
+            "{name} ({} s {side})",
+            (ahead_ms.unsigned_abs() + 500) / 1000
+        )
+    };
+    let wrong: Vec<String> = clocks.wrong.iter().map(describe).collect();
+    let judge = match clocks.lacks_majority {
+        true => "NO MAJORITY agrees, so the cluster keeps the time that it had",
+        false => "keys expire by the other machines' time",
+    };
+    (!wrong.is_empty()).then(|| format!("WRONG on {}; {judge}", some_of(&wrong)))
 }
 
 /// None while there are no requests.

@@ -61,10 +61,5 @@ fn parse_id<'a>(request: &Request<'a>) -> Outcome<RequestId<'a>> {
     if id.acked >= id.seq {
         return Err(refused("ERR acked must be below seq"));
     }
-    // Its receipt would stay until that time had passed.
-    let lead_ms_max = request.shared.config.receipts_kept.as_millis() as u64 / 2;
-    if id.sent_ms > request.clock.wall_ms.saturating_add(lead_ms_max) {
-        return Err(refused("ERR sent-ms is too far ahead of this node's clock"));
-    }
     Ok(id)
 }

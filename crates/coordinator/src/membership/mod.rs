@@ -10,10 +10,12 @@
 //! | [`duty`] | leaving, draining, and disks that are nearly full |
 //! | [`min_open_segment`] | the lowest segment that may be taken for a log's end |
 //! | [`durable_marks`], [`timeline`] | how far each log has been saved, and when |
+//! | [`clocks`] | the cluster's time, which most machines' wall clocks agree on |
 //! | [`expiry_watermark`] | letting keys expire while writes are refused |
 //! | [`feature_level`] | when the cluster may begin to use newer formats |
 
 pub mod admission;
+mod clocks;
 mod cut_off;
 mod detector;
 mod durable_marks;
@@ -25,6 +27,7 @@ pub mod min_open_segment;
 mod timeline;
 mod verdict;
 
+pub use clocks::Clocks;
 pub use detector::Detector;
 pub use exits::RecentExits;
 pub use timeline::Timeline;

@@ -1,7 +1,7 @@
 //! Assembles the answer to `scatterback status` from what the other parts know.
 
 use super::EventLog;
-use crate::membership::Membership;
+use crate::membership::{Clocks, Membership};
 use crate::recovery::{Recoveries, Recovery};
 use crate::view::View;
 use crate::{Ticks, Turn};
@@ -17,6 +17,7 @@ pub struct Inputs<'a> {
     pub view: View<'a>,
     pub membership: &'a Membership,
     pub recoveries: &'a Recoveries,
+    pub clocks: &'a Clocks,
     pub event_log: &'a EventLog,
     pub standbys: &'a Standbys,
 }
@@ -72,6 +73,7 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
         }),
         recoveries_ended: recoveries.ended_count(),
         racks: Box::new(racks(map, inputs.standbys, turn)),
+        clocks: inputs.clocks.status(map, turn),
         nodes,
     }
 }

@@ -6,8 +6,8 @@
 
 use super::state::{Change, LogRecord, Process, State};
 use scatterback_probes::Mutant;
-use scatterback_protocol::LogId;
 use scatterback_protocol::map::{Assignment, MapChange, Member};
+use scatterback_protocol::{FeatureLevel, LogId};
 
 /// Panics unless `change` may be applied to `state`.
 pub fn check(state: &State, change: &Change) {
@@ -16,8 +16,9 @@ pub fn check(state: &State, change: &Change) {
         Change::Map(MapChange::Member(member)) => check_member(state, member),
         Change::Map(MapChange::Assignment(assignment)) => check_assignment(state, assignment),
         Change::Map(MapChange::ExpiryWatermark { wall_ms }) => assert!(
-            *wall_ms >= state.map.expiry_watermark_ms,
-            "the expiry watermark never goes back"
+            *wall_ms >= state.map.expiry_watermark_ms
+                || state.map.feature_level >= FeatureLevel::SAFEGUARDS,
+            "only nodes that report their sweeps let the expiry watermark go back"
         ),
         Change::Map(MapChange::FeatureLevel(level)) => assert!(
             *level >= state.map.feature_level || state.map.coordinator.is_none(),

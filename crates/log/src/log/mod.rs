@@ -686,6 +686,12 @@ impl Log {
         self.budget.memory(self.store.footprint())
     }
 
+    /// No key expires before this. After a key has gone, it takes a sweep for this to rise.
+    pub fn first_expiry_ms(&self) -> u64 {
+        let buffers = self.store.buffers().iter();
+        buffers.fold(u64::MAX, |first, (_, it)| first.min(it.first_expiry_ms()))
+    }
+
     // Background work.
 
     /// Does one short turn of cleaning and expiry. Returns whether there is more to do at once.

@@ -12,10 +12,11 @@ pub(super) struct MonotonicClock {
 }
 
 impl MonotonicClock {
-    pub fn random(rng: &mut Rng) -> MonotonicClock {
+    pub fn random(rng: &mut Rng, may_drift_far: bool) -> MonotonicClock {
+        let fastest = if may_drift_far { 64 } else { 1_000 };
         MonotonicClock {
             origin: Time(rng.u64(..1 << 50) * u64::from(rng.bool())),
-            gain: rng.pick(&[1_000, 10_000, 1_000_000_000]),
+            gain: rng.pick(&[fastest, 10_000, 1_000_000_000]),
         }
     }
 
@@ -40,7 +41,7 @@ mod tests {
     fn a_process_never_wakes_before_its_clock_shows_the_time_that_it_asked_for() {
         let rng = &mut Rng::with_seed(0);
         for _ in 0..10_000 {
-            let clock = MonotonicClock::random(rng);
+            let clock = MonotonicClock::random(rng, true);
             let wanted = Time(clock.origin.0 + rng.u64(..1 << 40));
             assert!(clock.reading(clock.when(wanted)) >= wanted);
         }

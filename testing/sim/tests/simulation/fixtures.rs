@@ -64,6 +64,7 @@ fn rare_messages() -> Vec<Message> {
         .into(),
         ToBackup::Verify { log, segment }.into(),
         ToCoordinator::CannotReplay { log, assignment }.into(),
+        ToCoordinator::ClockJumped { log }.into(),
         ToCoordinator::Admin(AdminRequest::Store).into(),
         AdminReply::Store(StoreStatus {
             members: vec![member],

@@ -3,6 +3,7 @@
 
 mod bystanders;
 mod calm;
+mod clocks;
 mod coordinators_away;
 mod drains;
 mod ends;

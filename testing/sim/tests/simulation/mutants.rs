@@ -2,7 +2,9 @@
 
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
-use crate::{ends, exits, limits, losses, messages, on_demand, racks, room, stranded, torn};
+use crate::{
+    clocks, ends, exits, limits, losses, messages, on_demand, racks, room, stranded, torn,
+};
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
 
@@ -37,6 +39,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         ExpiryWithoutWrite => races::key_expires_and_its_next_master_has_a_slower_clock,
         IgnoreExpiryWatermark => races::key_expires_while_writes_are_refused_and_the_clocks_go_back,
+        LowerExpiryWatermarkAtOnce => clocks::watermark_runs_into_the_future,
+        TrustOwnClock => clocks::master_jumps_either_way,
+        ServeWithoutTime => clocks::all_restart_and_one_is_fast,
         WatchOutlivesAssignment => races::watched_slot_leaves_and_returns,
         ReplayOtherAssignments => {
             return Some((

@@ -12,6 +12,10 @@ use scatterback_sim::world::disk::DiskTrouble;
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::world::process::Step;
 use scatterback_sim::{Setup, World};
+use std::time::Duration;
+
+/// The cluster follows most of its clocks once each node has had a turn.
+const TIME_TO_FOLLOW_CLOCKS: Duration = Duration::from_millis(200);
 
 /// One slot has all the keys, so that a script knows where each write goes.
 pub fn setup(seed: u64) -> Setup {
@@ -451,21 +455,24 @@ pub fn key_expires_and_its_next_master_has_a_slower_clock(world: &mut World) {
     let Subject { key, master, .. } = world.subject();
     let command = Command::SetExpiring(world.workload.values.issue(0), 60_000);
     world.try_at(master, Request { key, command });
+    // The master's clock is about to be ahead by less than the others would contradict.
+    world.run_for(SECOND * 58 + SECOND / 10);
     world.obstruct(Fate::Lost, FOREVER, is_data);
     // The log's own sweep must not come to the key first.
     world.pause(master, Step::Receive, SECOND / 20);
     world.hint(master, master, false);
     world.run_for(SECOND / 100);
-    world.set_wall_clock(master, 120_000);
-    world.try_get_at(master, key);
+    world.set_wall_clock(master, 1900);
+    let reader = world.begin_at(master, world.workload.read(key));
+    world.run_until(SECOND / 10, |world| world.is_done(reader));
     world.kill(master);
+    let reader = world.begin(&[world.workload.read(key)]);
+    world.finish(reader, SECOND * 20);
 }
 
 pub fn key_expires_while_writes_are_refused_and_the_clocks_go_back(world: &mut World) {
     let Subject { key, master, .. } = expiring_key_on_three_machines(world);
-    world
-        .everyone()
-        .for_each(|id| world.set_wall_clock(world.processes[id].machine, 120_000));
+    set_all_clocks(world, 120_000);
     assert!(
         world
             .try_get_at(master, key)
@@ -482,6 +489,7 @@ pub fn all_clocks_but_one_run_ahead_while_writes_are_refused(world: &mut World) 
     for id in world.everyone().filter(|&id| Some(id) != is_right) {
         world.set_wall_clock(world.processes[id].machine, 120_000);
     }
+    world.run_for(TIME_TO_FOLLOW_CLOCKS);
     for _ in 0..3 {
         assert!(
             world
@@ -498,8 +506,16 @@ pub fn all_clocks_but_one_run_ahead_while_writes_are_refused(world: &mut World) 
     ));
 }
 
+/// Returns when the cluster's time has followed them.
+pub fn set_all_clocks(world: &mut World, error_ms: i64) {
+    for id in world.everyone() {
+        world.set_wall_clock(world.processes[id].machine, error_ms);
+    }
+    world.run_for(TIME_TO_FOLLOW_CLOCKS);
+}
+
 /// It has a minute to live.
-fn expiring_key_on_three_machines(world: &mut World) -> Subject {
+pub fn expiring_key_on_three_machines(world: &mut World) -> Subject {
     let subject @ Subject { key, master, .. } = world.subject();
     let command = Command::SetExpiring(world.workload.values.issue(0), 60_000);
     world.try_at(master, Request { key, command });

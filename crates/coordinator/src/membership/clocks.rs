@@ -1,0 +1,287 @@
+//! Working out the cluster's time from the nodes' wall clocks (rule: clocks-are-outvoted).
+//!
+//! Each clock is kept as its *offset*, which is how many milliseconds it is ahead of this
+//! coordinator's monotonic clock. So readings of different ages can be compared, and the
+//! coordinator's own wall clock does not come into it.
+
+use crate::store::State;
+use crate::{Ticks, Turn};
+use scatterback_protocol::clocks::{ClockReading, ClockStatus, TOLERANCE_MS, WrongClock, agree};
+use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::message::ToNode;
+use scatterback_protocol::{Addr, FeatureLevel, LogId, Time, Timing};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+#[derive(Default)]
+pub struct Clocks {
+    /// One for each member that is up.
+    nodes: BTreeMap<LogId, NodeClock>,
+    /// These are timed in the next poll, whose clock is read after they have arrived.
+    arrived: Vec<ClockReading>,
+    /// The offset of the cluster's time, once that is known.
+    offset: Option<i64>,
+    lacks_majority: bool,
+}
+
+struct NodeClock {
+    first_asked: Ticks,
+    is_awaited: bool,
+    sample: Option<Sample>,
+}
+
+#[derive(Clone, Copy)]
+struct Sample {
+    reading: ClockReading,
+    /// This coordinator's monotonic clock at the reading, to within half a round trip.
+    at_ms: i64,
+}
+
+/// What is known of the clocks, with one offset for each machine.
+struct Ballot {
+    machines: usize,
+    /// Their wall clocks, in order.
+    walls: Vec<i64>,
+    /// What they have been told before, in order.
+    told: Vec<i64>,
+    /// The nodes that have not answered have had time to.
+    is_complete: bool,
+}
+
+impl Clocks {
+    pub fn heard(&mut self, reading: ClockReading) {
+        self.arrived.push(reading);
+    }
+
+    pub fn jumped(&mut self, log: LogId, from: Addr, turn: &mut Turn) {
+        if let Some(node) = self.nodes.get_mut(&log) {
+            node.is_awaited = true;
+            ask(from, turn);
+        }
+    }
+
+    /// Asks new members at once, since they serve nothing until they know the time.
+    pub fn follow_map(&mut self, map: &ClusterMap, turn: &mut Turn) {
+        if !map.is_formed() || map.feature_level < FeatureLevel::SAFEGUARDS {
+            return;
+        }
+        let mut known = std::mem::take(&mut self.nodes);
+        for member in map.up() {
+            let node = known.remove(&member.log).unwrap_or_else(|| {
+                ask(member.profile.peer_addr, turn);
+                NodeClock {
+                    first_asked: turn.ticks,
+                    is_awaited: true,
+                    sample: None,
+                }
+            });
+            self.nodes.insert(member.log, node);
+        }
+    }
+
+    pub fn poll(&mut self, is_tick: bool, state: &State, turn: &mut Turn) {
+        let (map, mut misled) = (&state.map, Vec::new());
+        for reading in std::mem::take(&mut self.arrived) {
+            if self.record(reading, turn) {
+                misled.push(reading.log);
+            }
+        }
+        if !misled.is_empty() || is_tick && turn.is_due(Timing::heartbeat) {
+            let before = self.offset;
+            self.count_votes(map, turn);
+            let has_moved = !before.zip(self.offset).is_some_and(|(a, b)| agree(a, b));
+            for member in map.up().filter(|it| has_moved || misled.contains(&it.log)) {
+                self.tell(member, turn);
+            }
+        }
+        if is_tick {
+            self.ask_those_due(map, turn);
+        }
+    }
+
+    /// The cluster's time, if it is known.
+    pub fn now_ms(&self, turn: &Turn) -> Option<u64> {
+        u64::try_from(self.offset?.saturating_add(millis(turn.now))).ok()
+    }
+
+    /// Whether every node has saved the expiry of its keys up to this map's expiry watermark.
+    pub fn have_all_swept(&self, map: &ClusterMap) -> bool {
+        let swept_for = |member| self.sample(member)?.reading.swept_for_map;
+        map.up().all(|it| swept_for(it) == Some(map.version))
+    }
+
+    pub fn status(&self, map: &ClusterMap, turn: &Turn) -> ClockStatus {
+        let nodes = map
+            .up()
+            .filter_map(|it| Some((&it.profile.name, self.sample(it)?.wall())));
+        let wrong = |(name, wall): (&String, i64)| {
+            let offset = self.offset.filter(|&offset| !agree(wall, offset))?;
+            Some(WrongClock {
+                name: name.clone(),
+                ahead_ms: wall.saturating_sub(offset),
+            })
+        };
+        let all = nodes.chain([(&turn.config.name, own_offset(turn))]);
+        ClockStatus {
+            wrong: all.filter_map(wrong).collect(),
+            lacks_majority: self.lacks_majority,
+        }
+    }
+
+    fn sample(&self, member: &Member) -> Option<Sample> {
+        self.nodes.get(&member.log)?.sample
+    }
+
+    /// Returns whether the node needs to be told the time.
+    fn record(&mut self, reading: ClockReading, turn: &Turn) -> bool {
+        // A reading that was held up on its way would pass for that of a slow clock.
+        let took = turn.now - Time(reading.asked_at);
+        let took_max = Duration::from_millis(TOLERANCE_MS / 2);
+        let is_prompt = took <= took_max.max(turn.config.timing.failure_timeout);
+        let Some(node) = self.nodes.get_mut(&reading.log).filter(|_| is_prompt) else {
+            return false;
+        };
+        let at_ms = millis(Time(reading.asked_at) + took / 2);
+        let sample = Sample { reading, at_ms };
+        node.sample = Some(sample);
+        node.is_awaited = reading.cluster_ms.is_none();
+        let is_right = self.offset.is_some_and(|it| agree(it, sample.wall()));
+        !is_right || reading.cluster_ms != Some(reading.wall_ms)
+    }
+
+    fn count_votes(&mut self, map: &ClusterMap, turn: &Turn) {
+        let mut machines: BTreeMap<&str, (Option<i64>, Option<i64>)> = BTreeMap::new();
+        for member in map.up() {
+            let (wall, told) = machines.entry(&member.profile.machine).or_default();
+            if let Some(sample) = self.sample(member) {
+                (*wall, *told) = (wall.or(Some(sample.wall())), told.or(sample.told()));
+            }
+        }
+        let waited = turn.config.ticks_in(Timing::probe);
+        let mut nodes = self.nodes.values();
+        let mut ballot = Ballot {
+            machines: machines.len(),
+            walls: machines.values().filter_map(|it| it.0).collect(),
+            told: machines.values().filter_map(|it| it.1).collect(),
+            is_complete: nodes
+                .all(|it| it.sample.is_some() || turn.ticks - it.first_asked > waited),
+        };
+        ballot.walls.sort_unstable();
+        ballot.told.sort_unstable();
+        self.offset = ballot.outcome(own_offset(turn)).or(self.offset);
+        self.lacks_majority =
+            ballot.is_complete && ballot.walls.len() > 1 && ballot.majority().is_none();
+    }
+
+    fn tell(&self, member: &Member, turn: &mut Turn) {
+        if let (Some(offset), Some(sample)) = (self.offset, self.sample(member))
+            && let Ok(cluster_ms) = u64::try_from(offset.saturating_add(sample.at_ms))
+        {
+            let message = ToNode::TellTime {
+                log: member.log,
+                read_at: sample.reading.read_at,
+                cluster_ms,
+            };
+            turn.out.send(member.profile.peer_addr, message);
+        }
+    }
+
+    fn ask_those_due(&mut self, map: &ClusterMap, turn: &mut Turn) {
+        let [heartbeat, retry] =
+            [Timing::heartbeat, Timing::retry].map(|it| turn.config.ticks_in(it));
+        for member in map.up() {
+            let Some(node) = self.nodes.get_mut(&member.log) else {
+                continue;
+            };
+            let period = if node.is_awaited { retry } else { heartbeat };
+            if (turn.ticks + u64::from(member.id.0)).is_multiple_of(period) {
+                node.is_awaited = true;
+                ask(member.profile.peer_addr, turn);
+            }
+        }
+    }
+}
+
+impl Sample {
+    fn wall(self) -> i64 {
+        (self.reading.wall_ms as i64).saturating_sub(self.at_ms)
+    }
+
+    fn told(self) -> Option<i64> {
+        Some((self.reading.cluster_ms? as i64).saturating_sub(self.at_ms))
+    }
+}
+
+impl Ballot {
+    /// The median clock, if more than half of the machines agree with it. One machine alone is no
+    /// majority.
+    fn majority(&self) -> Option<i64> {
+        let median = *self.walls.get(self.walls.len() / 2)?;
+        let agreeing = self.walls.iter().filter(|&&it| agree(it, median)).count();
+        (agreeing > (self.machines / 2).max(1)).then_some(median)
+    }
+
+    /// Without a majority, the cluster goes on from the time that it had. If it had none, it takes
+    /// the clock in the middle, and only then does the coordinator's `own` count.
+    fn outcome(&self, own: i64) -> Option<i64> {
+        let nearest_middle = |all: &[i64]| {
+            let middles = [all.len().checked_sub(1)? / 2, all.len() / 2].map(|at| all[at]);
+            middles.into_iter().min_by_key(|it| it.abs_diff(own))
+        };
+        let first_time = || {
+            let mut all = [&self.walls[..], &[own]].concat();
+            all.sort_unstable();
+            nearest_middle(&all).filter(|_| self.is_complete && !self.walls.is_empty())
+        };
+        (self.majority())
+            .or_else(|| nearest_middle(&self.told))
+            .or_else(first_time)
+    }
+}
+
+fn ask(node: Addr, turn: &mut Turn) {
+    let asked_at = turn.now.0;
+    turn.out.send(node, ToNode::AskTime { asked_at });
+}
+
+fn own_offset(turn: &Turn) -> i64 {
+    (turn.wall_ms as i64).saturating_sub(millis(turn.now))
+}
+
+fn millis(time: Time) -> i64 {
+    (time.0 / 1_000_000) as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_majority_decides_and_without_one_the_cluster_keeps_its_time() {
+        const H: i64 = 3_600_000;
+        // The machines, their clocks, what they were told, the coordinator's clock, and whether the
+        // silent have had time.
+        let cases: [(_, &[_], &[_], _, _, _); 9] = [
+            (4, &[0, 0, 0, H], &[], H, true, Some(0)),
+            (4, &[-H, 0, 0, 0], &[], -H, true, Some(0)),
+            (4, &[0, H, H, H], &[0; 4], 0, true, Some(H)),
+            (4, &[0, 0, H, H], &[0; 4], H, true, Some(0)),
+            (4, &[H, 2 * H, 3 * H, 4 * H], &[0; 4], H, true, Some(0)),
+            (4, &[H], &[0], H, false, Some(0)),
+            (4, &[H, H], &[], H, false, None),
+            (4, &[0, 0, H, H], &[], 0, true, Some(0)),
+            (1, &[H], &[], 0, true, Some(0)),
+        ];
+        for (row, (machines, walls, told, own, is_complete, expected)) in
+            cases.into_iter().enumerate()
+        {
+            let ballot = Ballot {
+                machines,
+                walls: walls.into(),
+                told: told.into(),
+                is_complete,
+            };
+            assert_eq!(ballot.outcome(own), expected, "row {row}");
+        }
+    }
+}

@@ -1,0 +1,22 @@
+# One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
+
+**State:** fixed.
+
+**How it showed.** In `loss/fast_clock_joins`, an empty node joined with a clock that was two hours fast. It expired whatever it was given, so it stayed the emptiest, and the balancer gave it
+more. About 18,000 of 20,000 keys with an hour to live were gone, and `status` said nothing. [A slow clock](slow-clock-dies.md) did the like.
+
+**The cause.** Each node set deadlines and expired keys by its own wall clock.
+
+**The fix.** Nodes go by [the cluster's time](../../docs/operations.md#clocks) (rule: clocks-are-outvoted). The coordinator asks each node for its clock once in a heartbeat, discards readings that took over a second, and
+takes the median if more than half of the machines are within 2 s of it. Without such a majority it takes the time that the nodes were last told, which survives a change of coordinator. A node that disagrees is told the time, and adds the
+difference to its own clock. A node sees a jump of its wall clock against its monotonic one, takes it off again in the same turn, and has the coordinator look. A new incarnation makes no use of its lease until it has been told the time.
+`status`, the metric `scatterback_clock_ahead_seconds` and the alert `WrongClock` name the clock.
+
+**The tests** are the simulator's scripts in `clocks.rs`, with the mutants `TrustOwnClock` and `ServeWithoutTime`. Random seeds now have one clock that is hours or years from the rest, and monotonic clocks that are 1/64 apart.
+
+**The cost.** There are four new messages, at feature level 4, and below that level the bug remains. Each node exchanges two more small messages with the coordinator in each heartbeat. A node that has just joined serves nothing for
+one and a half more round trips to the coordinator, which overlap the opening of its first head.
+
+**What is left.** Clocks within 2 s of the rest are believed. If most machines' clocks are fast together, keys expire early, since nothing tells that from a correction.
+
+**What we did not do.** Giving such a node no slots would not cover a jump, and would lose its memory to the cluster.

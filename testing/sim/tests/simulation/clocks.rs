@@ -1,0 +1,188 @@
+//! Wall clocks that are hours from the rest (rule: clocks-are-outvoted).
+
+use crate::races::{expiring_key_on_three_machines, set_all_clocks, setup};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
+use scatterback_protocol::clocks::ClockStatus;
+use scatterback_protocol::message::Message::{Coordinator, Node};
+use scatterback_protocol::message::{ToCoordinator, ToNode};
+use scatterback_sim::World;
+use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
+use scatterback_sim::world::Id;
+use scatterback_sim::world::network::Fate;
+use scatterback_sim::world::process::Step;
+use std::time::Duration;
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// The world checks that no key of this kind expires early.
+fn expiring_subject(world: &mut World) -> Subject {
+    let key = world.keys(|key| key.kind == KeyKind::Expiring)[0];
+    world.subject_of(key)
+}
+
+fn set_expiring(world: &mut World, key: usize, lifetime: Duration) {
+    let command = Command::SetExpiring(world.workload.values.issue(0), lifetime.as_millis() as u64);
+    let client = world.begin(&[Request { key, command }]);
+    let reply = world.finish(client, SECOND * 20);
+    assert!(matches!(reply, Some(Reply::Status(_))), "{reply:?}");
+}
+
+fn exists(world: &mut World, key: usize) -> bool {
+    let client = world.begin(&[world.workload.read(key)]);
+    let reply = world.finish(client, SECOND * 20);
+    world.check_history();
+    match reply {
+        Some(Reply::Bulk(_)) => true,
+        Some(Reply::Nil) => false,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn stray(world: &mut World, id: Id, error_ms: i64) {
+    world.set_stray_wall_clock(world.processes[id].machine, error_ms);
+}
+
+/// The key was given 20 s a moment ago.
+fn expect_its_whole_life_and_no_more(world: &mut World, key: usize) {
+    world.run_for(SECOND * 5);
+    assert!(exists(world, key), "it has expired early");
+    world.run_for(SECOND * 18);
+    assert!(!exists(world, key), "it has not expired");
+}
+
+fn clock_status(world: &mut World) -> ClockStatus {
+    world.operator().status().expect("one is active").clocks
+}
+
+#[test]
+fn a_clock_that_jumps_expires_nothing_and_sets_no_deadlines() {
+    play_with(setup, master_jumps_either_way);
+}
+
+pub fn master_jumps_either_way(world: &mut World) {
+    for error_ms in [2 * HOUR_MS, -2 * HOUR_MS] {
+        let Subject { key, master, .. } = expiring_subject(world);
+        set_expiring(world, key, SECOND * 20);
+        stray(world, master, error_ms);
+        assert!(exists(world, key), "it has expired early");
+        set_expiring(world, key, SECOND * 20);
+        world.run_for(SECOND * 2);
+        let status = clock_status(world);
+        assert!(
+            !status.lacks_majority && status.wrong.len() == 1,
+            "{status:?}"
+        );
+        assert!(
+            status.wrong[0].ahead_ms.abs_diff(error_ms) < 1000,
+            "{status:?}"
+        );
+        world.kill(master);
+        expect_its_whole_life_and_no_more(world, key);
+        world.end_faults();
+        world.operator().demand_recovery(false);
+    }
+}
+
+#[test]
+fn a_node_that_starts_with_a_wrong_clock_serves_only_once_it_knows_the_time() {
+    play_with(setup, all_restart_and_one_is_fast);
+    play_with(setup, |world| {
+        all_restart_and_one_is_wrong(world, -2 * HOUR_MS)
+    });
+}
+
+pub fn all_restart_and_one_is_fast(world: &mut World) {
+    all_restart_and_one_is_wrong(world, 2 * HOUR_MS);
+}
+
+/// The time is slow to reach the nodes. Whichever of them gets the key, its clock is the wrong one.
+fn all_restart_and_one_is_wrong(world: &mut World, error_ms: i64) {
+    let subject @ Subject { key, .. } = expiring_subject(world);
+    set_expiring(world, key, SECOND * 600);
+    world.obstruct(Fate::Lost, SECOND * 8, |packet| {
+        matches!(packet.message, Node(ToNode::TellTime { .. }))
+    });
+    for node in world.nodes() {
+        world.kill(node);
+        world.start(node);
+    }
+    let owner = world.await_recovery_master(subject);
+    stray(world, owner, error_ms);
+    world.run_for(SECOND * 3);
+    for node in world.nodes() {
+        world.try_get_at(node, key);
+    }
+    world.operator().await_service();
+    assert!(exists(world, key), "it has expired early");
+    set_expiring(world, key, SECOND * 20);
+    expect_its_whole_life_and_no_more(world, key);
+}
+
+#[test]
+fn the_coordinators_clocks_do_not_count() {
+    play_with(setup, |world| {
+        let key = expiring_subject(world).key;
+        for id in world.coordinators() {
+            stray(world, id, 2 * HOUR_MS);
+        }
+        set_expiring(world, key, SECOND * 20);
+        world.kill(world.active_coordinator());
+        expect_its_whole_life_and_no_more(world, key);
+        let status = world.operator().status().expect("one is active");
+        let wrong = Vec::from_iter(status.clocks.wrong.iter().map(|it| &it.name));
+        assert_eq!(wrong, [&status.coordinator]);
+    });
+}
+
+#[test]
+fn without_a_majority_the_cluster_keeps_its_time_through_failures() {
+    play_with(setup, |world| {
+        let Subject { key, master, .. } = expiring_subject(world);
+        set_expiring(world, key, SECOND * 20);
+        for id in world.everyone() {
+            stray(world, id, (id as i64 + 1) * HOUR_MS);
+        }
+        world.kill(world.active_coordinator());
+        world.kill(master);
+        world.start_after(master, SECOND);
+        expect_its_whole_life_and_no_more(world, key);
+        assert!(clock_status(world).lacks_majority);
+    });
+}
+
+#[test]
+fn readings_that_were_held_up_do_not_pass_for_wrong_clocks() {
+    play_with(setup, |world| {
+        let key = expiring_subject(world).key;
+        world.obstruct(Fate::Delayed(SECOND * 10), FOREVER, |packet| {
+            matches!(packet.message, Coordinator(ToCoordinator::Clock(_)))
+        });
+        world.run_for(SECOND * 12);
+        assert_eq!(clock_status(world), ClockStatus::default());
+        world.pause(world.active_coordinator(), Step::Receive, SECOND * 5);
+        set_expiring(world, key, SECOND * 20);
+        expect_its_whole_life_and_no_more(world, key);
+    });
+}
+
+#[test]
+fn keys_expire_again_after_the_watermark_has_run_into_the_future() {
+    play_with(setup, watermark_runs_into_the_future);
+}
+
+pub fn watermark_runs_into_the_future(world: &mut World) {
+    let Subject { key, master, .. } = expiring_key_on_three_machines(world);
+    set_all_clocks(world, HOUR_MS);
+    world.try_get_at(master, key);
+    world.run_for(SECOND);
+    assert_eq!(world.try_get_at(master, key), Some(Reply::Nil));
+    set_all_clocks(world, 0);
+    world.run_for(SECOND * 2);
+    assert!(!exists(world, key), "it has come back");
+    world.end_faults();
+    world.operator().await_service();
+    world.run_for(SECOND * 10);
+    assert!(!exists(world, key), "it has come back");
+    set_expiring(world, key, SECOND * 20);
+    expect_its_whole_life_and_no_more(world, key);
+}
