@@ -58,6 +58,8 @@ struct Link {
     held: Option<u32>,
     /// How long after the quickest backup it confirms.
     lag: Peak,
+    /// It answered only a repeat of the open. The time until then says nothing about its disk.
+    missed_open: bool,
     is_disk_low: bool,
     /// The bytes a second that its disk takes, by its own word. None until it has answered.
     write_rate: Option<u32>,
@@ -115,6 +117,7 @@ impl Head {
             silent_since: None,
             held: None,
             lag: Peak::default(),
+            missed_open: false,
             is_disk_low: false,
             write_rate: None,
             counter: 0,
@@ -289,6 +292,10 @@ impl Head {
         link.counter = link.counter.max(answer.counter.unwrap_or(u64::MAX));
         link.has_synced_digest |= answer.held.is_some() && !answer.is_unsynced;
         self.may_be_unsynced |= answer.is_unsynced;
+        if link.granted == Time(0) {
+            let open = self.unconfirmed.front();
+            link.missed_open = open.is_some_and(|open| Time(answer.ticket) > open.sent_at);
+        }
         link.granted = link.granted.max(Time(answer.ticket).min(now));
         link.silent_since = (link.granted < self.renewed).then_some(now);
         if answer.held <= link.held || answer.held > Some(self.sent.length) {
@@ -303,8 +310,10 @@ impl Head {
                 *place = Some(now);
             }
         }
-        link.lag
-            .add(now - first_confirmed, now, self.timing.lag_half_life());
+        if !std::mem::take(&mut link.missed_open) {
+            link.lag
+                .add(now - first_confirmed, now, self.timing.lag_half_life());
+        }
         (link.held, self.progressed) = (answer.held, now);
         let all_hold = self.links.iter().map(|link| link.held).min().flatten();
         let done = self.unconfirmed.partition_point(|it| it.held <= all_hold);
@@ -582,6 +591,19 @@ pub(super) mod tests {
         assert_eq!(head.slow_backups(20_000, bearable), [0, 1].map(backup));
         report(&mut head, 2, 10_000_000);
         assert_eq!(head.slow_backups(1 << 20, bearable), []);
+    }
+
+    #[test]
+    fn waiting_for_a_repeat_of_the_open_is_no_lag() {
+        let (name, backups) = ((LogId(9), SegmentId(1)), [0, 1, 2].map(backup));
+        for (ticket, lag_ms) in [(at(1), 39), (at(40), 0)] {
+            let mut head = Head::new(name, &backups, Bytes::new(), Timing::default(), at(1));
+            head.acked(backups[0].addr, answer(at(1), 0), at(2));
+            for backup in &backups[1..] {
+                head.acked(backup.addr, answer(ticket, 0), at(41));
+            }
+            assert_eq!(head.usual_lag(at(41)).as_millis(), lag_ms);
+        }
     }
 
     #[test]
