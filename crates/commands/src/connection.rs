@@ -77,6 +77,8 @@ pub struct Session {
     pub requests: u64,
     /// When the front request was first run, if that was in an earlier turn.
     pub began: Option<Time>,
+    /// The front request had arrived by then. It is noted only if the lease is confirmed for each.
+    pub arrived: Time,
     /// What the front request is blocked for.
     pub wait: Option<Box<Wait>>,
     /// Nothing more is run, and the connection ends when its replies are sent.
@@ -242,7 +244,7 @@ impl Connection {
                         work,
                     }));
                 }
-                None if cause != Cause::NotReady => {
+                None if !matches!(cause, Cause::NotReady | Cause::Unconfirmed) => {
                     self.refuse("TRYAGAIN writes are backed up", context)
                 }
                 None => self.refuse(&format!("TRYAGAIN slot {slot} is not ready yet"), context),
@@ -373,6 +375,9 @@ impl Connection {
 
     fn run(&mut self, context: &mut Context) -> (Outcome, Tally) {
         context.arena.reset();
+        if context.shared.config.confirms_lease {
+            self.session.arrived = self.input.arrived(|| context.host.ask_confirmation());
+        }
         if let Some(upcoming) = self
             .input
             .upcoming(&mut context.shared.lookahead_parser, context.arena)

@@ -35,6 +35,7 @@ impl Situation {
         let Waiting { front, next } = self.waiting;
         let deadline = match (self.cause, next) {
             (Cause::Backlog | Cause::Cleaner, _) => front + FOR_BACKLOG,
+            (Cause::Unconfirmed, _) => front + ALONE,
             _ if self.prefers_refusal => now,
             // A refusal would help no healthy key, and would send the request to the back of the
             // line.

@@ -2,7 +2,7 @@
 
 use scatterback_log::Log;
 use scatterback_protocol::map::{ClusterMap, Member};
-use scatterback_protocol::{Addr, Seq, Slot};
+use scatterback_protocol::{Addr, Seq, Slot, Time};
 
 /// The node, at the instant of one poll.
 pub trait Host {
@@ -17,6 +17,18 @@ pub trait Host {
 
     /// Already accounts for the lease, at this poll's time.
     fn access(&self, slot: Slot) -> Access<'_>;
+
+    /// Requests that had arrived by this time may be run. Unless the node confirms its lease for
+    /// each request, that is all of them (rule: wait-out-the-lease).
+    fn confirmed_at(&self) -> Time {
+        Time::NEVER
+    }
+
+    /// The time to note for the requests that have arrived by now, and has the lease confirmed for
+    /// them. It is called only if [`Self::confirmed_at`] can hold a request.
+    fn ask_confirmation(&mut self) -> Time {
+        Time(0)
+    }
 
     /// Whether a write may be appended now.
     fn writes(&self) -> Writes;
@@ -89,6 +101,7 @@ pub enum Writes {
 pub struct Conditions {
     access: Access<'static>,
     writes: Writes,
+    confirmed_at: Time,
 }
 
 impl Conditions {
@@ -113,6 +126,7 @@ impl Conditions {
         Conditions {
             access,
             writes: host.writes(),
+            confirmed_at: host.confirmed_at(),
         }
     }
 }

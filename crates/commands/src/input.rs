@@ -37,6 +37,8 @@ pub struct Input {
     dry_runs: Option<Box<DryRuns>>,
     /// The stream had reached each offset by that time. Kept only from when a request is held.
     arrivals: VecDeque<(usize, Time)>,
+    /// The same for [`Self::arrived`], which must never name too early a time.
+    stamps: VecDeque<(usize, Time)>,
 }
 
 /// Since when the front request has waited, and the one behind it if there is one.
@@ -208,6 +210,19 @@ impl Input {
     /// When the front request had arrived, if it has been held or has waited behind one that was.
     pub fn waiting_since(&self) -> Option<Time> {
         self.arrivals.front().map(|&(_, at)| at)
+    }
+
+    /// A time by which the front request had arrived. Input that is new since the last call gets
+    /// the time that `now` returns.
+    pub fn arrived(&mut self, now: impl FnOnce() -> Time) -> Time {
+        let (front_end, end) = (self.offset + self.parser.extent(), self.offset + self.len());
+        if self.stamps.back().is_none_or(|&(reached, _)| reached < end) {
+            self.stamps.push_back((end, now()));
+        }
+        while self.stamps.len() > 1 && self.stamps[0].0 < front_end {
+            self.stamps.pop_front();
+        }
+        self.stamps[0].1
     }
 
     /// The next [`Self::waiting`] takes all input as new.

@@ -15,7 +15,7 @@ use crate::view::{Effects, FRESH_BYTE_WORK, REQUEST_WORK_MAX, STEP_WORK, View};
 use bumpalo::Bump;
 use scatterback_log::{AppendError, Kind, Write};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::{Clock, Seq, Slot, SlotRange};
+use scatterback_protocol::{Clock, Seq, Slot, SlotRange, Time};
 
 /// One request, and all that it may touch. Commands about the node or the connection are given
 /// this.
@@ -257,6 +257,12 @@ impl<'a> Request<'a> {
     /// replayed, returns the number above which entries are final.
     pub fn admit(&self, slot: Slot) -> Outcome<Option<Seq>> {
         match self.host.access(slot) {
+            Access::Open | Access::Restoring { .. }
+                if self.session.arrived > Time(0)
+                    && self.session.arrived > self.host.confirmed_at() =>
+            {
+                Err(Stop::Held(slot, Cause::Unconfirmed))
+            }
             Access::Open => Ok(None),
             Access::Restoring { final_above, .. } => Ok(Some(final_above)),
             Access::Wait => Err(Stop::Held(slot, Cause::NotReady)),

@@ -39,6 +39,8 @@ pub struct Blocked {
 pub enum Cause {
     /// The slot, or the key within it, cannot be served yet.
     NotReady,
+    /// The backups have yet to confirm the lease since the request arrived.
+    Unconfirmed,
     /// The backups are behind.
     Backlog,
     /// The cleaner has yet to make room.

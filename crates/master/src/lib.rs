@@ -147,6 +147,18 @@ impl Master {
         self.replication.lease_until()
     }
 
+    /// No other node had answered for this master's slots when its clock showed this, however the
+    /// clocks have run.
+    pub fn lease_confirmed_at(&self) -> Time {
+        self.replication.lease_confirmed_at()
+    }
+
+    /// Has the lease renewed at the end of this turn. Returns the time that
+    /// [`Self::lease_confirmed_at`] will reach only by a request that has yet to be sent.
+    pub fn confirm_lease(&mut self, now: Time) -> Time {
+        self.replication.confirm_lease(now)
+    }
+
     pub fn has_lease(&self, now: Time) -> bool {
         now < self.replication.lease_until() && !self.awaits_time
             || Mutant::ReadWithoutLease.is_on()

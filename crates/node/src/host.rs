@@ -83,6 +83,17 @@ impl Host for NodeHost<'_> {
         access.unwrap_or_else(|| self.send_elsewhere(slot))
     }
 
+    fn confirmed_at(&self) -> Time {
+        let master = self.master.as_deref();
+        let master = master.filter(|_| self.config.clients.confirms_lease);
+        master.map_or(Time::NEVER, Master::lease_confirmed_at)
+    }
+
+    fn ask_confirmation(&mut self) -> Time {
+        let master = self.master.as_deref_mut();
+        master.map_or(self.now, |master| master.confirm_lease(self.now))
+    }
+
     fn writes(&self) -> Writes {
         match self.master.as_deref() {
             Some(master) if master.takes_writes() && !master.has_disk_room() => Writes::Refused(

@@ -61,6 +61,8 @@ pub struct Setup {
     pub replication_threads: bool,
     /// Monotonic clocks differ in rate by up to 1/64, which is all that the design allows.
     pub drifting_clocks: bool,
+    /// Masters have their leases confirmed for each request.
+    pub confirm_lease: bool,
 }
 
 /// So many nodes that are 90% full have room for the data of one of them.
@@ -187,6 +189,7 @@ impl Setup {
             watchers: !rng.one_in(3),
             replication_threads: seed % 5 < 2,
             drifting_clocks: seed % 7 < 4,
+            confirm_lease: seed % 13 == 6,
         }
     }
 
@@ -227,6 +230,7 @@ impl Setup {
             watchers: false,
             replication_threads: false,
             drifting_clocks: false,
+            confirm_lease: false,
         }
     }
 }

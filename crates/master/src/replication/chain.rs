@@ -43,6 +43,10 @@ pub struct Chain {
     stage: Stage,
     fence: Fence,
     lease: Lease,
+    /// When requests may last have been sent to the backups.
+    driven: Time,
+    /// A client waits for a renewal that is sent at this time or later.
+    renewal_wanted: Time,
     hedging: Hedging,
     /// Records of which the present head does not have all yet.
     unsent: VecDeque<Appended>,
@@ -114,6 +118,8 @@ impl Chain {
             },
             fence: Fence::default(),
             lease: Lease::new(timing, now),
+            driven: now,
+            renewal_wanted: Time::NEVER,
             hedging: Hedging::new(timing, now),
             unsent: VecDeque::new(),
             last_appended: Seq(0),
@@ -138,6 +144,12 @@ impl Chain {
 
     pub fn lease(&self) -> &Lease {
         &self.lease
+    }
+
+    /// Returns a time that no request to the backups has had yet, and has one sent then.
+    pub fn confirm_lease(&mut self, now: Time) -> Time {
+        self.renewal_wanted = now.max(self.driven + Duration::from_nanos(1));
+        self.renewal_wanted
     }
 
     pub fn last_appended(&self) -> Seq {
@@ -330,6 +342,7 @@ impl Chain {
 
     /// Does whatever the head needs next, and returns when to look at it again.
     pub fn drive(&mut self, parts: &mut Parts, turn: &mut Turn) -> Time {
+        self.driven = turn.now;
         let closes = self.close_ended_heads(parts.segments, turn);
         if !self.head().is_some_and(Head::takes_writes) {
             parts.placement.probe_penalized(turn);
@@ -352,14 +365,19 @@ impl Chain {
         let Some(head) = &mut self.head else {
             return Time::NEVER;
         };
-        if turn.now >= head.renewal_due() {
+        let is_wanted = turn.now >= self.renewal_wanted;
+        if is_wanted {
+            self.renewal_wanted = Time::NEVER;
+        }
+        if is_wanted || turn.now >= head.renewal_due() {
             // Oldest first, since a backup opens no head below one that it has opened.
             self.fence.send_renewals(turn.now, turn.out);
             head.send_renewal(turn.now, turn.out);
         }
         let writes_wait = !(self.unsent.is_empty() && head.is_drained());
         let trouble_at = head.trouble(&self.hedging, writes_wait, turn.now).err();
-        head.renewal_due().min(trouble_at.unwrap_or(Time::NEVER))
+        let renew_at = head.renewal_due().min(self.renewal_wanted);
+        renew_at.min(trouble_at.unwrap_or(Time::NEVER))
     }
 
     fn send_appends(&mut self, log: &Log, turn: &mut Turn) {

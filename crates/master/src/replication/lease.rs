@@ -7,6 +7,7 @@ pub struct Lease {
     timing: Timing,
     began: Time,
     until: Time,
+    confirmed_at: Time,
     answered_in_full: Time,
 }
 
@@ -16,6 +17,7 @@ impl Lease {
             timing,
             began: now,
             until: now,
+            confirmed_at: Time(0),
             answered_in_full: Time(0),
         }
     }
@@ -24,9 +26,15 @@ impl Lease {
         self.until
     }
 
+    /// When the request was sent from which the lease runs.
+    pub fn confirmed_at(&self) -> Time {
+        self.confirmed_at
+    }
+
     /// Every backup that could prove the end of the log has answered a request sent at this time.
     pub fn extend_from(&mut self, sent_at: Time) {
         let lease = self.timing.lease();
+        self.confirmed_at = self.confirmed_at.max(sent_at);
         self.until = self.until.max(sent_at + (lease - drift(lease)));
     }
 

@@ -66,6 +66,14 @@ impl Replication {
         self.chain.lease().until()
     }
 
+    pub fn lease_confirmed_at(&self) -> Time {
+        self.chain.lease().confirmed_at()
+    }
+
+    pub fn confirm_lease(&mut self, now: Time) -> Time {
+        self.chain.confirm_lease(now)
+    }
+
     pub fn takes_writes(&self) -> bool {
         self.chain.head().is_some_and(Head::takes_writes)
     }

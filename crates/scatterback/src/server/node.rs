@@ -77,6 +77,10 @@ pub struct Flags {
     /// 0s is no limit [default: 150ms, or 3/7 of --failure-timeout if that is more]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     request_time_limit: Option<Duration>,
+    /// With on, each request for keys waits for a round trip to three backups. That is needed where
+    /// a machine's clocks can stand still while it is paused, as under some hypervisors
+    #[arg(long, default_value = "off", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
+    confirm_lease: bool,
     /// Start as a backup only. The node takes no slots until some master dies, or the last node
     /// that started with slots leaves
     #[arg(long)]
@@ -195,6 +199,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         watch,
         clients: scatterback_commands::Config {
             allow_flush: flags.allow_flush,
+            confirms_lease: flags.confirm_lease,
             users: users.to_vec(),
             time_limit,
             ..Default::default()

@@ -3,12 +3,15 @@
 use crate::dice::Dice;
 use fastrand::Rng;
 use scatterback_protocol::Time;
+use std::time::Duration;
 
 #[derive(Clone, Copy)]
 pub(super) struct MonotonicClock {
     origin: Time,
     /// The clock gains one nanosecond in so many.
     gain: u64,
+    /// For how many nanoseconds it has stood still.
+    lost: u64,
 }
 
 impl MonotonicClock {
@@ -17,17 +20,23 @@ impl MonotonicClock {
         MonotonicClock {
             origin: Time(rng.u64(..1 << 50) * u64::from(rng.bool())),
             gain: rng.pick(&[fastest, 10_000, 1_000_000_000]),
+            lost: 0,
         }
     }
 
     /// What the clock shows at this time of the world.
     pub fn reading(self, now: Time) -> Time {
-        Time(self.origin.0 + now.0 + now.0 / self.gain)
+        Time(self.origin.0 + now.0 + now.0 / self.gain - self.lost)
+    }
+
+    /// It has stood still for this long, during which nobody has read it.
+    pub fn lose(&mut self, duration: Duration) {
+        self.lost += duration.as_nanos() as u64;
     }
 
     /// The world's time at which the clock has reached `reading`.
     pub fn when(self, reading: Time) -> Time {
-        let elapsed = reading.0.saturating_sub(self.origin.0);
+        let elapsed = (reading.0.saturating_add(self.lost)).saturating_sub(self.origin.0);
         Time(elapsed - elapsed / (self.gain + 1))
     }
 }
