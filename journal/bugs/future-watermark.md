@@ -1,10 +1,25 @@
 # After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
 
-**State:** partly fixed.
+**State:** fixed.
+
+## The dedup watermark
+
+**How it showed.** In `proxy/future_watermark`, all clocks were an hour fast for eleven minutes. Once they were right again, 20 of 20 writes through a new proxy got `-INDOUBT`. In the audit's `clocks`, one second of wrong time was enough.
+
+**The cause.** Dropping a client's receipts raises its slot's dedup watermark to their `sent-ms`, and no request at or below that runs. It cannot be lowered, since an old request could then run twice.
+
+**The fix** has two parts. A node drops no receipts until its time has run for 10 minutes without a jump ahead, so a shorter error leaves no trace. After a longer one, `-FORGOTTEN` names the least `sent-ms` that will run, and the node
+accepts that although it lies ahead. The proxy and the Rust client send the write again with it, unless an earlier attempt is in doubt, and remember it for the slot. A watched transaction fails once, as if a key had changed.
+A saved reply is now also returned however far ahead its `sent-ms` is.
+
+**The tests** are `a_time_that_is_briefly_wrong_drops_no_receipts`, `a_dedup_watermark_in_the_future_is_named_and_can_be_passed` and `only_a_write_that_is_not_in_doubt_is_sent_again_with_a_later_time`.
+
+**The cost.** Receipts stay for up to 10 minutes longer after a node starts. Those with a time in the future stay until it has come. An application that sends `ONCE` itself must follow
+[the new rule](../../docs/commands.md#exactly-once), or it is still refused after an error of over 10 minutes. The node cannot do that for it, since only the client knows that an attempt is its first.
 
 ## The expiry watermark
 
-If all clocks were fast while writes were refused, [the expiry watermark](../expiry-watermark.md) followed them, and could never go back. Each node's time then stood still at it.
+If all clocks were fast while writes were refused, [the expiry watermark](../expiry-watermark.md) followed them, and could never go back. Each node's time then stood still at it, so nothing more expired.
 
 Now each node reports when it has saved a tombstone for every key that such a watermark hides. Once all have done so for the same map, and no slot has a source, the coordinator brings the watermark back to the cluster's time.
 So no key comes back to life. It takes a few heartbeats after writes work again, and needs feature level 4. Keys that are written until then get deadlines by the watermark, and live too long by as much as it was ahead.

@@ -36,6 +36,8 @@ struct SlotSenders {
     count: u32,
     idle: SmallVec<[u32; 4]>,
     last_seq: i64,
+    /// The slot refuses earlier times, although they may not have come yet.
+    sent_ms_min: u128,
 }
 
 impl Senders {
@@ -56,16 +58,12 @@ impl Senders {
         let sender = senders.idle.pop().unwrap_or(senders.count);
         senders.count = senders.count.max(sender + 1);
         senders.last_seq += 1;
-        let sent_ms = SystemTime::now()
-            .duration_since(UNIX_EPOCH)
-            .unwrap_or_default()
-            .as_millis();
         Ticket {
             senders: self.clone(),
             slot,
             sender,
             seq: senders.last_seq,
-            sent_ms,
+            sent_ms: now_ms().max(senders.sent_ms_min),
             is_settling: false,
         }
     }
@@ -76,6 +74,30 @@ impl Senders {
 }
 
 impl Ticket {
+    /// For a write whose slot only the node knows, so that what one slot has demanded is no guide.
+    pub fn for_any_slot(mut self) -> Ticket {
+        self.sent_ms = now_ms();
+        self
+    }
+
+    /// If this refusal says that the write's time is too early, gives it and later writes to the
+    /// slot the time that the refusal names, and returns true. Every attempt so far must be known
+    /// to have had no effect, or the write could run twice.
+    pub fn postdate(&mut self, refusal: &str) -> bool {
+        let named = (refusal.strip_prefix("FORGOTTEN "))
+            .and_then(|text| text.rsplit_once(" a sent-ms of at least ")?.1.parse().ok());
+        let Some(least) = named.filter(|&least| least > self.sent_ms && !self.is_settling) else {
+            return false;
+        };
+        self.sent_ms = least;
+        self.senders
+            .lock()
+            .entry(self.slot)
+            .or_default()
+            .sent_ms_min = least;
+        true
+    }
+
     /// Appends `ONCE sender seq acked sent-ms command...`. Acknowledging all before it also
     /// keeps a write that this sender gave up from taking effect after this one.
     pub fn encode(&self, command: &Command, wire: &mut Vec<u8>) {
@@ -97,6 +119,11 @@ impl Ticket {
         let [seq, acked, sent_ms] = numbers.map(str::as_bytes);
         command.encode_after(&[b"ONCE", &name, seq, acked, sent_ms], wire);
     }
+}
+
+fn now_ms() -> u128 {
+    let since = SystemTime::now().duration_since(UNIX_EPOCH);
+    since.unwrap_or_default().as_millis()
 }
 
 impl Drop for Ticket {

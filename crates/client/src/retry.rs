@@ -117,6 +117,18 @@ impl Retries {
         }
     }
 
+    /// `-FORGOTTEN` says nothing of earlier attempts. But if they are all known to have had no
+    /// effect, the write has not run, and may be sent as a new one with a later time.
+    pub fn unless_postdated(&mut self, failure: Error) -> Error {
+        let ticket = self.ticket.as_mut().filter(|_| !self.in_doubt);
+        match failure {
+            Error::Unknown(why) if ticket.is_some_and(|it| it.postdate(&why)) => {
+                Error::NoEffect(why)
+            }
+            failure => failure,
+        }
+    }
+
     /// Decides what follows a failed attempt at `node`, while `waiters` requests are in trouble. An
     /// error is the request's result, and covers all of its attempts.
     pub fn after(
@@ -125,7 +137,7 @@ impl Retries {
         node: Option<SocketAddr>,
         waiters: usize,
     ) -> Result<Retry, Error> {
-        let (why, may_retry) = match failure {
+        let (why, may_retry) = match self.unless_postdated(failure) {
             Error::NoEffect(why) => {
                 // "No effect" would be a lie while an earlier attempt may have had one.
                 let may_retry = self.in_doubt || !is_lasting(&why, self.outwait_unavailable);
@@ -138,7 +150,7 @@ impl Retries {
             }
             // It is no receipt, so it says nothing about the earlier attempts.
             Error::Server(why) if self.in_doubt => (why, false),
-            Error::Server(_) => return Err(failure),
+            failure @ Error::Server(_) => return Err(failure),
         };
         let now = Instant::now();
         if self.outlast_doubt && self.in_doubt && now >= self.deadline {

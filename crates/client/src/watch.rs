@@ -63,7 +63,7 @@ impl<'a> Watch<'a> {
     }
 
     /// `exec` is a transaction's request. It must follow a [`begin`](Self::begin) that succeeded.
-    pub async fn commit(&mut self, exec: Request<'_>) -> Result<Verdict, Error> {
+    pub async fn commit(&mut self, mut exec: Request<'_>) -> Result<Verdict, Error> {
         let (node, link) = self.link.take().expect("the keys are watched");
         if self.map.owner(self.watch.slot) != node {
             return Ok(Verdict::TryAgain("the watched keys have moved".into()));
@@ -81,10 +81,9 @@ impl<'a> Watch<'a> {
         if outcome.is_answered() {
             self.map.keep_spare(node, link);
         }
-        match (
-            result_of(outcome, exec.command.writes),
-            exec.attempts.ticket,
-        ) {
+        let result = result_of(outcome, exec.command.writes);
+        let result = result.map_err(|failure| exec.attempts.unless_postdated(failure));
+        match (result, exec.attempts.ticket) {
             (Ok(reply), _) => Ok(Verdict::of(reply)),
             (Err(Error::NoEffect(why)), _)
                 if !is_lasting(&why, exec.attempts.outwait_unavailable) =>

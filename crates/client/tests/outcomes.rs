@@ -96,6 +96,15 @@ async fn a_refusal_does_not_settle_an_earlier_sending() {
 }
 
 #[tokio::test]
+async fn only_a_write_that_is_not_in_doubt_is_sent_again_with_a_later_time() {
+    let refusal = "-FORGOTTEN this request may have run before; a new one needs a sent-ms of at least 99000000000000";
+    let (result, seen) = increment(true, &[refusal, ":1"]).await;
+    assert_eq!((result, &seen[1][4][..]), (Ok(1), &b"99000000000000"[..]));
+    let (result, seen) = increment(true, &[HANG_UP, refusal, ":1"]).await;
+    assert!(matches!(result, Err(Error::Unknown(_))) && seen.len() == 2);
+}
+
+#[tokio::test]
 async fn after_a_lost_answer_only_a_receipt_settles_a_write() {
     let (error, server) = ("-ERR not now", |text: &str| Err(Error::Server(text.into())));
     for (receipt, expected) in [

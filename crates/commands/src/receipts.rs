@@ -10,7 +10,8 @@
 //! Receipts lie in their slot, so they follow it through recovery like any key. Those of a quiet
 //! client are dropped in the record that raises the dedup watermark, and a request without a
 //! receipt runs only if it was sent after the dedup watermark. So clocks decide when to forget, but
-//! never whether a request runs twice.
+//! never whether a request runs twice. If all clocks have been fast, the dedup watermark may lie in
+//! the future. The refusal names it, so that a new request can be sent with a time just above it.
 
 use crate::outcome::{CORRUPT, Cause, Outcome, Stop, refused};
 use crate::request::Call;
@@ -105,14 +106,22 @@ pub fn run_once<'a, 'log>(
         }
         Ok(place) | Err(place) => place,
     };
-    if id.seq <= receipts.acked || id.sent_ms <= receipts.dedup_watermark_ms {
+    if id.seq <= receipts.acked {
         return Err(refused(
             "FORGOTTEN this request may have run before, and its reply is no longer kept",
         ));
     }
+    if id.sent_ms <= receipts.dedup_watermark_ms {
+        let least = dedup_watermark_ms(&mut call.keys)?.saturating_add(1);
+        return Err(Stop::Refused(
+            format!("FORGOTTEN this request may have run before; a new one needs a sent-ms of at least {least}").into(),
+        ));
+    }
     // Its receipt would stay until that time had passed.
     let lead_ms_max = call.shared.config.receipts_kept.as_millis() as u64 / 2;
-    if id.sent_ms > call.keys.wall_ms.saturating_add(lead_ms_max) {
+    if id.sent_ms > call.keys.wall_ms.saturating_add(lead_ms_max)
+        && id.sent_ms > dedup_watermark_ms(&mut call.keys)?.saturating_add(1)
+    {
         return Err(refused("ERR sent-ms is too far ahead of this node's clock"));
     }
     let reply = if id.is_settling {

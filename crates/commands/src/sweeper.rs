@@ -10,7 +10,7 @@ use crate::request::{Call, Request, Tally};
 use crate::view::LOOKUP_WORK;
 use scatterback_log::{Kind, Log, ReceiptCursor};
 use scatterback_probes::Mutant;
-use scatterback_protocol::{Slot, Time};
+use scatterback_protocol::{Clock, Slot, Time};
 use std::time::Duration;
 
 /// Together, some 25,000 entries a second for a few percent of a core.
@@ -44,6 +44,8 @@ struct PageSweeper {
 struct ReceiptSweeper {
     /// The last position that is done in this round.
     done: Option<ReceiptCursor>,
+    /// The clocks when it last looked, and since when the wall clock has not jumped ahead.
+    steady: Option<(Clock, Time)>,
     next_turn: Time,
 }
 
@@ -104,10 +106,31 @@ impl PageSweeper {
 }
 
 impl ReceiptSweeper {
+    /// Whether the wall clock has run for as long as receipts are kept, without a jump ahead. A time
+    /// that is wrong for less than that then drops no receipt early, and cannot take the dedup
+    /// watermark into the future.
+    fn is_steady(&mut self, clock: Clock, kept: Duration) -> bool {
+        let (last, mut since) = self.steady.unwrap_or((clock, clock.now));
+        let advance = Duration::from_millis(clock.wall_ms.saturating_sub(last.wall_ms));
+        if advance > clock.now - last.now + kept / 2 {
+            since = clock.now;
+        }
+        self.steady = Some((clock, since));
+        clock.now >= since + kept
+    }
+
     /// What fails is left for the next round.
     fn sweep(&mut self, context: &mut Context) {
         let now = context.clock.now;
-        if now < self.next_turn || !context.host.log().has_receipts() {
+        if now < self.next_turn {
+            return;
+        }
+        let is_steady = self.is_steady(context.clock, context.shared.config.receipts_kept);
+        if !context.host.log().has_receipts() {
+            return;
+        }
+        if !is_steady {
+            self.next_turn = now + BETWEEN_ROUNDS;
             return;
         }
         self.next_turn = now + BETWEEN_TURNS;

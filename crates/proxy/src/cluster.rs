@@ -130,7 +130,7 @@ impl Cluster {
     }
 
     pub fn ticket_for_any_slot(&self) -> Ticket {
-        self.roaming_senders.ticket(Slot::default())
+        self.roaming_senders.ticket(Slot::default()).for_any_slot()
     }
 
     /// The name of a caller's series of fenced links, and a number above all that it has had.

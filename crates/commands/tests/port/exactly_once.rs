@@ -104,6 +104,41 @@ fn a_quiet_client_is_forgotten_for_good_whatever_the_next_clock_says() {
 }
 
 #[test]
+fn a_time_that_is_briefly_wrong_drops_no_receipts() {
+    let mut rig = Rig::new();
+    rig.wait_ms(700_000);
+    rig.clock.wall_ms += 700_000;
+    let early = once("fast", 1, 0, rig.clock.wall_ms, "INCR k");
+    assert_eq!(rig.ask(&early), ":1");
+    rig.clock.wall_ms += 86_400_000;
+    rig.wait_ms(590_000);
+    rig.clock.wall_ms -= 87_100_000;
+    assert_eq!(rig.ask(&once("c", 1, 0, rig.clock.wall_ms, "INCR k")), ":2");
+    assert_eq!(rig.ask(&early), ":1");
+}
+
+#[test]
+fn a_dedup_watermark_in_the_future_is_named_and_can_be_passed() {
+    let (mut rig, fast_ms) = (Rig::new(), START_MS + 3_600_000);
+    rig.clock.wall_ms = fast_ms;
+    let old = once("fast", 1, 0, fast_ms, "INCR k");
+    assert_eq!(rig.ask(&old), ":1");
+    rig.wait_ms(660_000);
+    rig.clock.wall_ms = START_MS + 660_000;
+    let refusal = rig.ask(&once("c", 1, 0, rig.clock.wall_ms, "INCR k"));
+    assert!(
+        refusal.ends_with(&format!(" at least {}", fast_ms + 1)),
+        "{refusal}"
+    );
+    assert!(
+        rig.ask(&once("c", 1, 0, fast_ms + 2, "INCR k"))
+            .starts_with("-ERR sent-ms")
+    );
+    assert_eq!(rig.ask(&once("c", 1, 0, fast_ms + 1, "INCR k")), ":2");
+    assert!(rig.ask(&old).starts_with("-FORGOTTEN"));
+}
+
+#[test]
 fn a_full_node_still_deletes() {
     let mut rig = Rig::new();
     rig.ask("SET k v");

@@ -97,6 +97,7 @@ impl Watch {
         if outcome.is_ok() {
             cluster.give_back(private);
         }
+        let outcome = outcome.map_err(|failure| attempts.retries.unless_postdated(failure));
         let reply = match outcome.map_err(|error| transaction.kind.weigh(error)) {
             Ok(reply) => Some(reply),
             Err(Error::NoEffect(why)) if !is_lasting(&why, false) => None,
