@@ -69,3 +69,6 @@ A wall clock's jump now counts only once a majority confirms it (rule: clocks-ar
 | `all_clocks_but_one_run_ahead_while_writes_are_refused` | It waits 200 ms after the jump. |
 
 The random seeds gained the fault `StrayClock`, and four in seven of them have monotonic clocks that gain 1/64. A seed with a stray clock allows a key to expire up to 2 s early, and not by that clock's error.
+
+The script `proxy/future_watermark` checked its set-up with one `TIME`, straight after moving all clocks. `TIME` now gives the cluster's time, which follows some milliseconds later. [The copy](../testing/reproductions/proxy/future_watermark.py) waits up to 2 s for that, and is otherwise the same.
+[The copy of `loss/paused_clock`](../testing/reproductions/loss/paused_clock.py) starts the nodes with `--confirm-lease on` if they know that setting. The original still fails, as a known issue.

@@ -10,7 +10,7 @@
 
 **The fix** has two parts. A node drops no receipts until its time has run for 10 minutes without a jump ahead, so a shorter error leaves no trace. After a longer one, `-FORGOTTEN` names the least `sent-ms` that will run, and the node
 accepts that although it lies ahead. The proxy and the Rust client send the write again with it, unless an earlier attempt is in doubt, and remember it for the slot. A watched transaction fails once, as if a key had changed.
-A saved reply is now also returned however far ahead its `sent-ms` is.
+A saved reply is now also returned, and a request settled, however far ahead its `sent-ms` is.
 
 **The tests** are `a_time_that_is_briefly_wrong_drops_no_receipts`, `a_dedup_watermark_in_the_future_is_named_and_can_be_passed` and `only_a_write_that_is_not_in_doubt_is_sent_again_with_a_later_time`.
 

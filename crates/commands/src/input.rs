@@ -35,10 +35,16 @@ pub struct Input {
     previewed: usize,
     /// Few connections ever need it.
     dry_runs: Option<Box<DryRuns>>,
-    /// The stream had reached each offset by that time. Kept only from when a request is held.
-    arrivals: VecDeque<(usize, Time)>,
-    /// The same for [`Self::arrived`], which must never name too early a time.
-    stamps: VecDeque<(usize, Time)>,
+    arrivals: Option<Box<Arrivals>>,
+}
+
+/// The stream had reached each offset by that time.
+#[derive(Default)]
+struct Arrivals {
+    /// Kept only from when a request is held, and only roughly.
+    held: VecDeque<(usize, Time)>,
+    /// For [`Input::arrived`], which must never name too early a time.
+    exact: VecDeque<(usize, Time)>,
 }
 
 /// Since when the front request has waited, and the one behind it if there is one.
@@ -191,12 +197,13 @@ impl Input {
     /// for this.
     pub fn waiting(&mut self, now: Time) -> Waiting {
         let (front_end, end) = (self.offset + self.parser.extent(), self.offset + self.len());
-        match self.arrivals.back_mut() {
+        let arrivals = &mut self.arrivals.get_or_insert_default().held;
+        match arrivals.back_mut() {
             Some((reached, at)) if *reached == end || now - *at < ARRIVAL_GRAIN => *reached = end,
-            _ => self.arrivals.push_back((end, now)),
+            _ => arrivals.push_back((end, now)),
         }
         let reached = |offset| {
-            self.arrivals
+            arrivals
                 .iter()
                 .find(|&&(end, _)| end >= offset)
                 .map(|&(_, at)| at)
@@ -209,25 +216,28 @@ impl Input {
 
     /// When the front request had arrived, if it has been held or has waited behind one that was.
     pub fn waiting_since(&self) -> Option<Time> {
-        self.arrivals.front().map(|&(_, at)| at)
+        self.arrivals.as_ref()?.held.front().map(|&(_, at)| at)
     }
 
     /// A time by which the front request had arrived. Input that is new since the last call gets
     /// the time that `now` returns.
     pub fn arrived(&mut self, now: impl FnOnce() -> Time) -> Time {
         let (front_end, end) = (self.offset + self.parser.extent(), self.offset + self.len());
-        if self.stamps.back().is_none_or(|&(reached, _)| reached < end) {
-            self.stamps.push_back((end, now()));
+        let stamps = &mut self.arrivals.get_or_insert_default().exact;
+        if stamps.back().is_none_or(|&(reached, _)| reached < end) {
+            stamps.push_back((end, now()));
         }
-        while self.stamps.len() > 1 && self.stamps[0].0 < front_end {
-            self.stamps.pop_front();
+        while stamps.len() > 1 && stamps[0].0 < front_end {
+            stamps.pop_front();
         }
-        self.stamps[0].1
+        stamps[0].1
     }
 
     /// The next [`Self::waiting`] takes all input as new.
     pub fn forget_arrivals(&mut self) {
-        self.arrivals.clear();
+        if let Some(arrivals) = &mut self.arrivals {
+            arrivals.held.clear();
+        }
     }
 
     pub fn footprint(&self) -> usize {
@@ -237,7 +247,7 @@ impl Input {
     /// Gives back the room beyond `spare_bytes`, if none of it is in use.
     pub fn trim(&mut self, spare_bytes: usize) {
         if self.len() == 0 && self.bytes.capacity() > spare_bytes {
-            (self.bytes, self.start, self.arrivals) = (Vec::new(), 0, VecDeque::new());
+            (self.bytes, self.start, self.arrivals) = (Vec::new(), 0, None);
         }
     }
 
@@ -248,11 +258,13 @@ impl Input {
     fn consume(&mut self, length: usize) {
         self.start += length;
         self.offset += length;
-        while self
-            .arrivals
-            .pop_front_if(|(end, _)| *end <= self.offset)
-            .is_some()
-        {}
+        if let Some(arrivals) = &mut self.arrivals {
+            while arrivals
+                .held
+                .pop_front_if(|(end, _)| *end <= self.offset)
+                .is_some()
+            {}
+        }
     }
 }
 

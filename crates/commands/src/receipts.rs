@@ -117,9 +117,10 @@ pub fn run_once<'a, 'log>(
             format!("FORGOTTEN this request may have run before; a new one needs a sent-ms of at least {least}").into(),
         ));
     }
-    // Its receipt would stay until that time had passed.
+    // Its receipt would stay until that time had passed. But a doubt must be settled all the same.
     let lead_ms_max = call.shared.config.receipts_kept.as_millis() as u64 / 2;
-    if id.sent_ms > call.keys.wall_ms.saturating_add(lead_ms_max)
+    if !id.is_settling
+        && id.sent_ms > call.keys.wall_ms.saturating_add(lead_ms_max)
         && id.sent_ms > dedup_watermark_ms(&mut call.keys)?.saturating_add(1)
     {
         return Err(refused("ERR sent-ms is too far ahead of this node's clock"));

@@ -118,6 +118,15 @@ fn a_time_that_is_briefly_wrong_drops_no_receipts() {
 }
 
 #[test]
+fn a_request_can_be_settled_although_the_time_has_gone_back() {
+    let mut rig = Rig::new();
+    rig.clock.wall_ms -= 700_000;
+    let request = once("c", 1, 0, START_MS, "INCR k");
+    assert!(rig.ask(&request).starts_with("-ERR sent-ms"));
+    assert_eq!(rig.ask(&request.replace(" 1 0 ", " 1 SETTLE ")), "*0");
+}
+
+#[test]
 fn a_dedup_watermark_in_the_future_is_named_and_can_be_passed() {
     let (mut rig, fast_ms) = (Rig::new(), START_MS + 3_600_000);
     rig.clock.wall_ms = fast_ms;
