@@ -134,10 +134,12 @@ impl Clocks {
 
     /// Returns whether the node needs to be told the time.
     fn record(&mut self, reading: ClockReading, turn: &Turn) -> bool {
-        // A reading that was held up on its way would pass for that of a slow clock.
+        // A reading that was held up on its way would pass for that of a slow clock. One that
+        // was asked for in the future answers a process from before this machine rebooted.
         let took = turn.now - Time(reading.asked_at);
         let took_max = Duration::from_millis(TOLERANCE_MS / 2);
-        let is_prompt = took <= took_max.max(turn.config.timing.failure_timeout);
+        let is_prompt = Time(reading.asked_at) <= turn.now
+            && took <= took_max.max(turn.config.timing.failure_timeout);
         let Some(node) = self.nodes.get_mut(&reading.log).filter(|_| is_prompt) else {
             return false;
         };
@@ -255,6 +257,31 @@ fn millis(time: Time) -> i64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::testing::{self, Driver};
+
+    #[test]
+    fn only_a_prompt_answer_to_this_process_is_recorded() {
+        let (store, mut driver) = (testing::store(4), Driver::new());
+        let mut map = store.committed().map.clone();
+        map.feature_level = FeatureLevel::SAFEGUARDS;
+        let mut turn = driver.turn();
+        turn.now = Time(0) + Duration::from_secs(100);
+        for (asked_at_ms, is_recorded) in [(99_500, true), (90_000, false), (900_000, false)] {
+            let (mut clocks, member) = (Clocks::default(), map.up().next().unwrap());
+            clocks.follow_map(&map, &mut turn);
+            let reading = ClockReading {
+                log: member.log,
+                asked_at: asked_at_ms * 1_000_000,
+                ..ClockReading::default()
+            };
+            clocks.record(reading, &turn);
+            assert_eq!(
+                clocks.sample(member).is_some(),
+                is_recorded,
+                "{asked_at_ms}"
+            );
+        }
+    }
 
     #[test]
     fn a_majority_decides_and_without_one_the_cluster_keeps_its_time() {
