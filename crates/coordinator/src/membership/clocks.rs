@@ -21,6 +21,8 @@ pub struct Clocks {
     arrived: Vec<ClockReading>,
     /// The offset of the cluster's time, once that is known.
     offset: Option<i64>,
+    /// The last that a majority agreed on.
+    voted: Option<i64>,
     lacks_majority: bool,
 }
 
@@ -170,7 +172,9 @@ impl Clocks {
         };
         ballot.walls.sort_unstable();
         ballot.told.sort_unstable();
-        self.offset = ballot.outcome(own_offset(turn)).or(self.offset);
+        self.voted = ballot.majority().or(self.voted);
+        let without_vote = || ballot.without_majority(own_offset(turn));
+        self.offset = self.voted.or_else(without_vote).or(self.offset);
         self.lacks_majority =
             ballot.is_complete && ballot.walls.len() > 1 && ballot.majority().is_none();
     }
@@ -223,9 +227,10 @@ impl Ballot {
         (agreeing > (self.machines / 2).max(1)).then_some(median)
     }
 
-    /// Without a majority, the cluster goes on from the time that it had. If it had none, it takes
-    /// the clock in the middle, and only then does the coordinator's `own` count.
-    fn outcome(&self, own: i64) -> Option<i64> {
+    /// Until this coordinator has seen a majority, the cluster goes on from the time that its nodes
+    /// were told. If they were not, it takes the clock in the middle, and only then does the
+    /// coordinator's `own` count.
+    fn without_majority(&self, own: i64) -> Option<i64> {
         let nearest_middle = |all: &[i64]| {
             let middles = [all.len().checked_sub(1)? / 2, all.len() / 2].map(|at| all[at]);
             middles.into_iter().min_by_key(|it| it.abs_diff(own))
@@ -235,9 +240,7 @@ impl Ballot {
             all.sort_unstable();
             nearest_middle(&all).filter(|_| self.is_complete && !self.walls.is_empty())
         };
-        (self.majority())
-            .or_else(|| nearest_middle(&self.told))
-            .or_else(first_time)
+        nearest_middle(&self.told).or_else(first_time)
     }
 }
 
@@ -308,7 +311,8 @@ mod tests {
                 told: told.into(),
                 is_complete,
             };
-            assert_eq!(ballot.outcome(own), expected, "row {row}");
+            let found = ballot.majority().or(ballot.without_majority(own));
+            assert_eq!(found, expected, "row {row}");
         }
     }
 }
