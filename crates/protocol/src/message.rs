@@ -372,10 +372,10 @@ pub enum ToCoordinator {
         #[cbor(n(3), with = "blob")]
         figures: Bytes,
     },
-    #[n(23)]
+    #[n(35)]
     Clock(#[n(0)] ClockReading),
     /// The node's wall clock has jumped, so it wants to be asked for it.
-    #[n(24)]
+    #[n(36)]
     ClockJumped {
         #[n(0)]
         log: LogId,
