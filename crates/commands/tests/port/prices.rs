@@ -1,6 +1,7 @@
 //! Requests whose work was once not charged, and ordinary ones that were charged too much.
 
-use crate::rig::{Rig, encode, processor_time};
+use crate::expensive::processor_time;
+use crate::rig::{Rig, encode};
 use scatterback_commands::Access;
 use scatterback_protocol::Seq;
 use scatterback_protocol::machine::{ClientId, ClientPort};

@@ -1,6 +1,5 @@
 //! A client port on a real log, with a host that does only what a test tells it to.
 
-use rustix::time::{ClockId, clock_gettime};
 use scatterback_commands::{Access, Clients, Config, Host, Peers, Writes};
 use scatterback_log::{Kind, Log, SlotState};
 use scatterback_probes::Mutant;
@@ -203,11 +202,6 @@ pub fn catching(mutants: &[Mutant], test: fn(Rig)) {
         );
     }
     Mutant::activate(None);
-}
-
-/// What this thread has used so far.
-pub fn processor_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap()
 }
 
 pub fn encode(args: &[impl AsRef<[u8]>]) -> Vec<u8> {

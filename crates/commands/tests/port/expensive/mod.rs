@@ -14,9 +14,10 @@
 mod grammar;
 mod states;
 
-use crate::rig::{Rig, encode, processor_time};
+use crate::rig::{Rig, encode};
 use fastrand::Rng;
 use grammar::{HARD_TO_PARSE, HARD_TO_PRINT, KEYS, LONG, Template, Usage};
+use rustix::time::{ClockId, clock_gettime};
 use scatterback_commands::Writes;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use std::collections::BTreeSet;
@@ -373,6 +374,11 @@ impl Cost {
         self.total += took;
         result
     }
+}
+
+/// What this thread has used so far.
+pub fn processor_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap()
 }
 
 /// The command's plainest form on all data, and with each slow value where no key exists.
