@@ -168,6 +168,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'scatterback_node_disk_failed{job="scatterback",instance="a"}', values: 0x60 1x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: DiskFailed}
+      - eval_time: 110m
+        alertname: DiskFailed
+        exp_alerts:
+          - exp_labels: {severity: page, job: scatterback, instance: a}
+            exp_annotations: {summary: "The disk of a has failed"}
+
+  - interval: 1m
+    input_series:
       - {series: 'scatterback_node_disk_nearly_full{job="scatterback",instance="a"}', values: 0x60 1x60}
     alert_rule_test:
       - {eval_time: 60m, alertname: DiskNearlyFull}

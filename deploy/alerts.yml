@@ -80,6 +80,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The next recovery may take {{ $value }} s"}
 
+      - alert: DiskFailed
+        expr: scatterback_node_disk_failed > 0
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} has failed"}
+
       - alert: DiskNearlyFull
         expr: scatterback_node_disk_nearly_full > 0
         for: 1m

@@ -112,6 +112,7 @@ impl Backup {
                 charged: self.scheduler.charged(),
                 replicas: self.catalog.len() + self.housekeeping.deletions().files_left(),
                 is_disk_low: self.housekeeping.space().is_disk_low(),
+                is_disk_failed: self.scheduler.has_disk_failed(),
                 syncs: self.scheduler.syncs().times(now),
             },
         }
@@ -205,7 +206,14 @@ impl Backup {
     /// Takes the results of a disk job.
     pub fn disk_done(&mut self, now: Time, done: DiskDone, out: &mut Outbox) {
         self.scheduler.finished(now, done.lane);
+        let had_failed = self.scheduler.has_disk_failed();
+        (self.scheduler.watch()).finished(now, &done, self.config.timing);
         match done.lane {
+            // (rule: replicas-are-rechecked) nothing says what the disk has kept meanwhile.
+            DiskLane::Probe if had_failed && !self.scheduler.has_disk_failed() => {
+                self.catalog.forget_verifications()
+            }
+            DiskLane::Probe => {}
             DiskLane::Head if self.startup.is_writing() => {
                 let succeeded = done.results.iter().all(Result::is_ok);
                 let step = self.startup.written(now, succeeded, &mut self.journal);
@@ -263,6 +271,7 @@ impl Backup {
             self.fill_background_lane(now, out),
             self.report_silent_masters(now, map, out),
             self.send_inventories(now, map, out),
+            self.watch_disk(now, out),
             self.scheduler.end_turn(now),
         ];
         deadlines.into_iter().fold(Time::NEVER, Time::min)
@@ -280,6 +289,15 @@ impl Backup {
     fn is_synced(&self) -> bool {
         let is_writing = self.housekeeping.is_running() || self.heads.is_writing();
         !is_writing && !self.checkpoints.has_requests()
+    }
+
+    fn watch_disk(&mut self, now: Time, out: &mut Outbox) -> Time {
+        match self.membership {
+            Some(_) => self
+                .scheduler
+                .probe(now, self.config.timing, &self.catalog, out),
+            None => Time::NEVER,
+        }
     }
 
     fn report_silent_masters(&mut self, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {

@@ -111,6 +111,12 @@ impl Catalog {
         self.listed(key).is_verified = is_verified;
     }
 
+    /// Has every file checked again before it next counts as a copy.
+    pub fn forget_verifications(&mut self) {
+        let files = self.files.values_mut().filter(|it| it.replica.is_some());
+        files.for_each(|stored| stored.is_verified = false);
+    }
+
     /// Records how much of its segment a file holds now, and returns where its records start.
     pub fn advance(&mut self, key: Key, segment: SegmentInfo, state: ReplicaState) -> usize {
         let stored = self.listed(key);

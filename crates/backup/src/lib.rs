@@ -17,12 +17,14 @@
 //! | `inventory` | when to tell others what is here |
 //! | `housekeeping` | checkpoints, deletions, the identity file, and the free space |
 //! | `scheduler`, `pace`, `syncs` | the disk limit, who goes first, and how slow the disk is |
+//! | `disk_watch` | whether the disk has failed |
 
 mod backup;
 mod batch;
 mod catalog;
 mod dead_logs;
 mod directories;
+mod disk_watch;
 #[cfg(test)]
 mod fixtures;
 mod head;

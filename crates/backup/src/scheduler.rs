@@ -16,15 +16,17 @@
 //! A real disk can also fill up below its limit, when others use it or it takes long over a
 //! deletion. So the scheduler also keeps the [`Pace`] of copies and deletions.
 
+use crate::catalog::Catalog;
+use crate::disk_watch::DiskWatch;
 use crate::pace::Pace;
 use crate::syncs::Syncs;
 use crate::throughput::Throughput;
 use scatterback_probes::Mutant;
-use scatterback_protocol::Time;
 use scatterback_protocol::disk::{DiskClass, DiskJob, DiskLane, DiskOp, FileName};
 use scatterback_protocol::disk::{SECTOR_BYTES, USUAL_WRITE_RATE};
 use scatterback_protocol::halves::Charged;
 use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::{Time, Timing};
 use std::time::Duration;
 
 /// A disk that has been idle is credited with this much, which forgives a thread that wakes late.
@@ -65,6 +67,7 @@ pub struct Scheduler {
     syncs: Syncs,
     throughput: Throughput,
     pace: Pace,
+    watch: DiskWatch,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -92,6 +95,7 @@ impl Scheduler {
             syncs: Syncs::default(),
             throughput: Throughput::default(),
             pace: Pace::default(),
+            watch: DiskWatch::default(),
         }
     }
 
@@ -190,7 +194,7 @@ impl Scheduler {
         }
     }
 
-    /// The only way to the disk.
+    /// The only way to the disk, but for the few bytes of a probe, which must wait for nothing.
     pub fn start(
         &mut self,
         now: Time,
@@ -223,7 +227,9 @@ impl Scheduler {
             DiskLane::Background => self.pace.background_starts(now),
             _ => {}
         }
-        out.disk.push(DiskJob { lane, ops });
+        let job = DiskJob { lane, ops };
+        self.watch.started(&job);
+        out.disk.push(job);
     }
 
     /// Called at the end of each turn. A class that no longer asks loses its place, and then the
@@ -253,6 +259,29 @@ impl Scheduler {
 
     pub fn pace(&mut self) -> &mut Pace {
         &mut self.pace
+    }
+
+    pub fn watch(&mut self) -> &mut DiskWatch {
+        &mut self.watch
+    }
+
+    /// Starts a probe if one is due, and returns when to be called again.
+    pub fn probe(
+        &mut self,
+        now: Time,
+        timing: Timing,
+        catalog: &Catalog,
+        out: &mut Outbox,
+    ) -> Time {
+        if let Some(job) = self.watch.poll(now, timing, catalog) {
+            self.count(&job.ops);
+            out.disk.push(job);
+        }
+        self.watch.due()
+    }
+
+    pub fn has_disk_failed(&self) -> bool {
+        self.watch.has_failed()
     }
 
     fn waiting(&self) -> impl Iterator<Item = DiskClass> {

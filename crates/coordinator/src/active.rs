@@ -260,7 +260,7 @@ impl Active {
             self.renew_reserve(turn);
             let movers = self.source_drops.propose(&mut self.store);
             self.balancer.moves_end(movers, self.store.draft());
-            duty::note_low_disks(&self.detector, &mut self.store);
+            duty::note_disks(&self.detector, &mut self.store);
             expiry_watermark::advance(&self.detector, &mut self.store);
             expiry_watermark::bring_back(&self.clocks, &mut self.store, turn);
             let (balancer, store, inputs) = self.balancing();

@@ -92,6 +92,7 @@ pub fn member(node: u32) -> Member {
         up: true,
         duty: Duty::Full,
         is_disk_low: false,
+        is_disk_failed: false,
     }
 }
 

@@ -26,6 +26,7 @@ pub fn member(number: u16) -> Member {
         up: true,
         duty: Duty::Full,
         is_disk_low: false,
+        is_disk_failed: false,
     }
 }
 

@@ -55,6 +55,7 @@ impl Sources<'_> {
         }
         Health {
             is_disk_low: self.backup.disk.is_disk_low,
+            is_disk_failed: self.backup.disk.is_disk_failed,
             requests_per_second: self.traffic.total_rate(),
             hottest: self.traffic.hottest(),
             wall_ms: self.expiry.wall_ms(),
@@ -81,6 +82,7 @@ impl Sources<'_> {
             largest_slots: health.largest_slots,
             log_bytes: health.log_bytes,
             is_disk_low: health.is_disk_low,
+            is_disk_failed: health.is_disk_failed,
             requests_per_second: self.traffic.exact_rate(),
             hottest: health.hottest,
             is_walked: health.is_walked,

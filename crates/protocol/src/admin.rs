@@ -263,6 +263,9 @@ pub struct Figures {
     /// Its disk is nearly full.
     #[n(14)]
     pub is_disk_low: bool,
+    /// Its disk hangs, or keeps returning errors.
+    #[cbor(n(42), default)]
+    pub is_disk_failed: bool,
     /// Its limit, in bytes a second. 0 is none.
     #[n(15)]
     pub disk_rate: u64,
@@ -389,6 +392,17 @@ impl RecoveryReport {
                 self.removed.push(name.clone());
             }
         }
+    }
+}
+
+impl Status {
+    /// A disk that has failed deletes no replicas. Its node is drained once it has no slots, and
+    /// every segment has three copies elsewhere.
+    pub fn is_drained_but_for_failed_disk(&self, node: &NodeStatus) -> bool {
+        let has_copies = |it: &NodeStatus| it.health.is_some_and(|it| it.segments_short == 0);
+        (node.member.is_disk_failed && node.member.duty == Duty::Draining && node.slots == 0)
+            && node.health.is_some_and(|it| it.slots_kept == 0)
+            && self.nodes.iter().filter(|it| it.member.up).all(has_copies)
     }
 }
 

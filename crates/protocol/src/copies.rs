@@ -43,10 +43,15 @@ impl BackupId {
     }
 
     /// A draining backup's replicas are made again as if they were lost, and freed when that is
-    /// done.
+    /// done. So are those on a disk that has failed.
     pub fn keeps_replicas(self, map: &ClusterMap) -> bool {
         map.alive(self.node, self.incarnation)
-            .is_some_and(|member| member.duty != Duty::Draining)
+            .is_some_and(|member| member.duty != Duty::Draining && !member.is_disk_failed)
+    }
+
+    pub fn is_disk_failed(self, map: &ClusterMap) -> bool {
+        map.alive(self.node, self.incarnation)
+            .is_some_and(|member| member.is_disk_failed)
     }
 }
 

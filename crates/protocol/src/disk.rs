@@ -57,6 +57,8 @@ pub enum DiskLane {
     Replay,
     Read,
     Background,
+    /// Tests of whether the disk still works.
+    Probe,
 }
 
 /// Operations to do in order. One that fails does not stop the rest, up to a

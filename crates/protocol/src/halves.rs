@@ -58,6 +58,7 @@ pub struct DiskStats {
     pub charged: Charged,
     pub replicas: usize,
     pub is_disk_low: bool,
+    pub is_disk_failed: bool,
     pub syncs: SyncTimes,
 }
 

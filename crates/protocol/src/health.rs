@@ -49,6 +49,9 @@ pub struct Health {
     /// Its disk is nearly full.
     #[n(8)]
     pub is_disk_low: bool,
+    /// Its disk hangs, or keeps returning errors.
+    #[cbor(n(19), default)]
+    pub is_disk_failed: bool,
     #[n(9)]
     pub requests_per_second: u64,
     /// Its busiest slot, and that slot's requests a second.

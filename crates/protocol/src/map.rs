@@ -74,6 +74,10 @@ pub struct Member {
     /// Its disk is nearly full, so it gets new replicas only if no other node can take them.
     #[n(6)]
     pub is_disk_low: bool,
+    /// Its disk hangs or keeps returning errors, so it counts as a backup no more than a dead node
+    /// does. It is still a master. Set only from [`FeatureLevel::SAFEGUARDS`] on.
+    #[cbor(n(7), default)]
+    pub is_disk_failed: bool,
 }
 
 /// What a member is asked to do, for the rest of its present incarnation.

@@ -199,6 +199,8 @@ impl Timing {
         free_space = 16;
         /// Before an operation that the disk has failed is tried again.
         disk_retry = 16;
+        /// Between the looks at whether the disk still works.
+        disk_watch = 16;
         /// The least time between the replicas that are scrubbed.
         scrub_pause = 1;
     }

@@ -1,14 +1,13 @@
 //! Does a backup's [`DiskJob`]s on real files, with a thread for each lane.
 //!
-//! Waking a thread and being woken by it costs far more than a small write to the page cache. So
-//! those, when clients are waiting for them, are done on the spot, for as long as the kernel takes
-//! them promptly.
+//! Even a small write to the page cache can wait for the disk without end. So no job is done on the
+//! driver's thread, where a hung disk would silence the whole node.
 
 use crate::direct::DirectFile;
 use crate::slicing::Slicing;
 use crate::trash::{self, Trash};
 use crate::worker::{Results, Worker};
-use crate::{Error, clock, sys};
+use crate::{Error, sys};
 use bytes::Bytes;
 use rustix::buffer::spare_capacity;
 use rustix::fs::Access;
@@ -22,20 +21,13 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 const OPEN_FILES_MAX: usize = 64;
 /// A process that was just killed holds its lock until the kernel has freed its memory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
-/// More than this would keep the serving thread from its readers for longer than a round trip.
-const ON_THE_SPOT_BYTES_MAX: usize = 32 << 10;
-/// A write of that size which takes longer has waited for the disk.
-const PROMPT_WRITE: Duration = Duration::from_millis(2);
-/// The serving thread then leaves all writes to the workers for this multiple of the time that it
-/// took. So it can lose only a small share of its own time to a slow disk.
-const WARINESS: u32 = 100;
 
 /// Under load the heads' next batch follows the last this soon, which is sooner than a thread wakes.
 const NEXT_BATCH_WITHIN: Duration = Duration::from_micros(100);
@@ -47,8 +39,6 @@ pub struct DataDir {
     handle: File,
     cache: Mutex<OpenFiles>,
     trash: Trash,
-    /// Until this [`Time`](scatterback_protocol::Time), a write is expected to block.
-    wary_until: AtomicU64,
     /// The driver is waiting awake, so there are cores for the heads' worker to do the same.
     may_spin: AtomicBool,
     slicing: Slicing,
@@ -81,18 +71,7 @@ impl Disk {
         }
     }
 
-    /// Returns the job's result if it is done already.
-    pub fn start(
-        &mut self,
-        DiskJob { lane, ops }: DiskJob,
-        may_spin: bool,
-    ) -> io::Result<Option<DiskDone>> {
-        if lane == DiskLane::Head && self.folder.is_quick(&ops) {
-            return Ok(Some(DiskDone {
-                lane,
-                results: self.folder.run(&ops),
-            }));
-        }
+    pub fn start(&mut self, DiskJob { lane, ops }: DiskJob, may_spin: bool) -> io::Result<()> {
         self.folder.may_spin.store(may_spin, Relaxed);
         let worker = match self.workers.entry(lane) {
             Entry::Occupied(entry) => entry.into_mut(),
@@ -115,7 +94,7 @@ impl Disk {
             DiskLane::Head if may_spin => worker.give_and_keep_awake(ops, NEXT_BATCH_WITHIN),
             _ => worker.give(ops),
         }
-        Ok(None)
+        Ok(())
     }
 }
 
@@ -140,13 +119,12 @@ impl DataDir {
         loop {
             match handle.try_lock() {
                 Ok(()) => {
-                    let (cache, wary_until, may_spin, slicing) = Default::default();
+                    let (cache, may_spin, slicing) = Default::default();
                     return Ok(DataDir {
                         path: path.into(),
                         handle,
                         trash: Trash::open(path).map_err(failed)?,
                         cache,
-                        wary_until,
                         may_spin,
                         slicing,
                     });
@@ -158,17 +136,6 @@ impl DataDir {
                 Err(_) => std::thread::sleep(Duration::from_millis(10)),
             }
         }
-    }
-
-    /// Whether these are only a few writes, to files that are open, on a disk that is keeping up.
-    fn is_quick(&self, ops: &[DiskOp]) -> bool {
-        let cache = self.cache();
-        let bytes = ops.iter().try_fold(0, |sum, op| match op {
-            DiskOp::Write { file, bytes, .. } => cache.position(file).map(|_| sum + bytes.len()),
-            _ => None,
-        });
-        bytes.is_some_and(|bytes| bytes <= ON_THE_SPOT_BYTES_MAX)
-            && clock::now().0 >= self.wary_until.load(Relaxed)
     }
 
     /// A background job that begins with a sync is a checkpoint. Copies come in chunks already.
@@ -268,10 +235,7 @@ impl DataDir {
     }
 
     fn write(&self, name: &FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let (file, began) = (self.open(name)?, clock::now());
-        let result = file.write_all_at(bytes, offset);
-        self.note_write(bytes.len(), clock::now() - began);
-        result
+        self.open(name)?.write_all_at(bytes, offset)
     }
 
     /// Writes and syncs.
@@ -289,13 +253,6 @@ impl DataDir {
             self.write(name, offset, bytes)?;
             file.sync_data()
         })
-    }
-
-    fn note_write(&self, bytes: usize, took: Duration) {
-        if took > PROMPT_WRITE * bytes.div_ceil(ON_THE_SPOT_BYTES_MAX) as u32 {
-            self.wary_until
-                .fetch_max((clock::now() + took * WARINESS).0, Relaxed);
-        }
     }
 
     fn list(&self) -> io::Result<Vec<(FileName, u64)>> {
@@ -548,17 +505,17 @@ mod tests {
     }
 
     #[test]
-    fn only_small_writes_to_open_files_on_a_prompt_disk_are_quick() {
+    fn not_even_a_small_write_is_made_on_the_drivers_thread() {
         let temp = tempfile::tempdir().unwrap();
         let folder = DataDir::lock(temp.path()).unwrap();
-        let append = write("a", 0, b"x");
-        assert!(!folder.is_quick(std::slice::from_ref(&append)));
         folder.run(&[DiskOp::Create("a".into())]);
-        assert!(folder.is_quick(&[append.clone(), append.clone()]));
-        assert!(!folder.is_quick(&[append.clone(), DiskOp::Sync("a".into())]));
-        assert!(!folder.is_quick(&[write("a", 0, &[0; ON_THE_SPOT_BYTES_MAX]), append.clone()]));
-        folder.note_write(1, Duration::from_secs(1));
-        assert!(!folder.is_quick(&[append]));
+        let (poll, (sender, results)) = (mio::Poll::new().unwrap(), std::sync::mpsc::channel());
+        let waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let mut disk = Disk::new(folder, Results { sender, waker });
+        let (lane, ops) = (DiskLane::Head, vec![write("a", 0, b"x")]);
+        disk.start(DiskJob { lane, ops }, false).unwrap();
+        assert!(disk.workers.contains_key(&lane));
+        assert!(matches!(results.recv(), Ok(Input::Disk(_))));
     }
 
     #[test]

@@ -280,7 +280,7 @@ impl<M: Machine> Driver<M> {
 
         let mut due = self.poll_machine()?;
         if !self.inputs.is_empty() {
-            // Mostly a write that was done on the spot, whose confirmation need not wait for
+            // What sending has brought about, such as a failed connection, need not wait for
             // another turn.
             self.hand_over();
             due = self.poll_machine()?;
@@ -343,10 +343,7 @@ impl<M: Machine> Driver<M> {
                 .disk
                 .as_mut()
                 .expect("a machine that uses a disk was given one");
-            self.inputs.extend(
-                disk.start(job, self.is_spinning && has_own_thread)?
-                    .map(Input::Disk),
-            );
+            disk.start(job, self.is_spinning && has_own_thread)?;
         }
         for order in self.outbox.pages.drain(..) {
             if let PageWorker::Wanted = self.pages {

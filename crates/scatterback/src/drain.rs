@@ -83,6 +83,9 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
         } else if node.is_drained() {
             bar.finish_and_clear();
             return Ok("holds no slots and no replicas. It can be stopped");
+        } else if status.is_drained_but_for_failed_disk(node) {
+            bar.finish_and_clear();
+            return Ok("holds no slots, and its failed disk is not needed. It can be stopped");
         } else if let Some(health) = node.health {
             let slots = node.slots.max(health.slots_kept);
             let left = slots as u64 + health.replicas;

@@ -46,6 +46,7 @@ listed_enum! {
         CopyGaveWayToReplay,
         FetchedDamage,
         ReadFailed,
+        DiskFailed,
         ScrubberFoundDamage,
         AppendOutOfOrder,
         WriteFailed,

@@ -198,6 +198,8 @@ listed_enum! {
         TrustDeadHolders,
         /// Replicas are never read back until a recovery needs them (rule: replicas-are-rechecked).
         NoScrubbing,
+        /// A disk that hangs or dies goes on counting as a copy (rule: replicas-are-rechecked).
+        DisksNeverFail,
         /// Nobody replaces the lost replicas of a dead log (rule: replicas-are-rechecked).
         NoSourceRepair,
         /// The disk limit holds nothing back (rule: heads-go-first).

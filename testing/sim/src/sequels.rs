@@ -1,4 +1,4 @@
-//! Three more stories, which some seeds tell in a cluster of their own. In the first story every
+//! Four more stories, which some seeds tell in a cluster of their own. In the first story every
 //! victim is restarted before recovery is demanded, and at most one master is full. That would hide
 //! a recovery that waits for the dead, or one that needs more memory than a real cluster has.
 
@@ -9,7 +9,9 @@ use crate::nemesis::Nemesis;
 use crate::run::add_clients;
 use crate::setup::{FULL_NODES, Setup};
 use crate::world::World;
+use crate::world::disk::DiskTrouble;
 use scatterback_log::Usage;
+use scatterback_protocol::admin::NodeStatus;
 use scatterback_protocol::room::SLOTS_REPORTED;
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{COPIES, Slot};
@@ -19,6 +21,8 @@ pub type Sequel = (&'static str, Setup, fn(&mut World));
 
 /// In failure timeouts: how soon every key must be read after deaths with no other fault.
 const FAILOVER_TIMEOUTS: u32 = 10;
+/// And how soon a failed disk must be noticed, and its replicas made anew.
+const DISK_FAILURE_TIMEOUTS: u32 = 200;
 const FILL_ROUNDS_MAX: u32 = 14;
 const FULL_PERCENT: RangeInclusive<u64> = 85..=90;
 /// With fewer nodes and larger slots, the limit on growth may stop the filling this early
@@ -33,6 +37,15 @@ pub fn of(seed: u64) -> Option<Sequel> {
             "with victims that stay dead",
             Setup::with_spare_machines(seed),
             lasting_deaths,
+        )),
+        9 | 21 => Some((
+            "with disks that fail for good",
+            // An older build cannot note a failed disk in the map.
+            Setup {
+                mixed_builds: false,
+                ..Setup::with_spare_machines(seed)
+            },
+            lasting_disk_failures,
         )),
         3 => Some(("in a full cluster", Setup::for_filling(seed), full_cluster)),
         5 | 17 => Some(("in racks", Setup::with_racks(seed), lost_rack)),
@@ -74,6 +87,55 @@ fn lasting_deaths(world: &mut World) {
     world.end_load();
     world.operator().demand_recovery(false);
     world.operator().demand_clean_memory();
+}
+
+/// The disks of one or two machines hang or die, while their nodes run on. Once `status` says that
+/// all has its copies, the cluster must bear the loss of those machines and of two more disks.
+fn lasting_disk_failures(world: &mut World) {
+    world.operator().await_service();
+    world.operator().demand_recovery(false);
+    let spare = (world.setup.machines - COPIES - 1).min(2);
+    let mut machines: Vec<_> = (0..world.setup.machines).collect();
+    world.rng.shuffle(&mut machines);
+    let (failing, sound) = machines.split_at(world.rng.usize(1..=spare));
+    add_clients(world);
+    let mut disks = 0;
+    for &machine in failing {
+        let gap = world.rng.up_to(world.timeout() * 20);
+        world.run_for(gap);
+        for node in world.on_machine(machine) {
+            let trouble = world.rng.pick(&[DiskTrouble::Hung, DiskTrouble::Dead]);
+            world.fail_disk(node, trouble);
+            disks += 1;
+        }
+    }
+    let deadline = world.now + world.timeout() * DISK_FAILURE_TIMEOUTS;
+    let are_noticed =
+        |it: &World| it.observer.map.up().filter(|it| it.is_disk_failed).count() == disks;
+    if !world.run_until(deadline - world.now, are_noticed) {
+        Promise::ThreeCopies.fail("a failed disk still counts");
+    }
+    demand_failover(world);
+    world.end_load();
+    loop {
+        world.run_for(world.setup.timing.heartbeat() * 2);
+        let status = world
+            .operator()
+            .status()
+            .expect("no coordinator has failed");
+        let has_copies = |node: &NodeStatus| node.health.is_some_and(|it| !it.is_copying());
+        if status.nodes.iter().all(has_copies) {
+            break;
+        } else if world.now > deadline {
+            Promise::ThreeCopies.fail("a failed disk's replicas are not made anew");
+        }
+    }
+    failing.iter().for_each(|&machine| world.destroy(machine));
+    for &machine in &sound[..2] {
+        (world.on_machine(machine).into_iter()).for_each(|node| world.wipe(node));
+    }
+    world.end_faults();
+    world.operator().demand_recovery(false);
 }
 
 /// After a storm in which whole racks fail too, one rack is gone for good.

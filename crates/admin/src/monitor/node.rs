@@ -18,6 +18,7 @@ impl Snapshot for Report {
         metrics.gauge("clock_ahead_seconds", self.clock_ahead_ms as f64 / 1000.0, "How far its wall clock is ahead of the cluster's time, or 0 if they agree");
         metrics.gauge("node_replicas", disk.replicas, "Files that it keeps as a backup");
         metrics.gauge("node_disk_nearly_full", disk.is_disk_low, "Whether masters are asked to use other backups");
+        metrics.gauge("node_disk_failed", disk.is_disk_failed, "Whether its disk hangs or keeps returning errors");
         metrics.counter("node_disk_read_bytes", disk.charged.bytes_read, "Bytes read from its disk");
         metrics.counter("node_disk_written_bytes", disk.charged.bytes_written, "Bytes written to its disk");
         metrics.counter("node_syncs", disk.syncs.count, "Batches of other masters' writes that it has stored");
@@ -44,6 +45,7 @@ impl Snapshot for Report {
     fn readiness(&self) -> Result<(), &'static str> {
         match self.figures {
             _ if self.is_stopping => Err("it is stopping"),
+            _ if self.disk.is_disk_failed => Err("its disk has failed"),
             None => Err("it has not joined the cluster"),
             Some(figures) if !figures.takes_writes => {
                 Err("it has no lease, or too few backups for writes")

@@ -24,6 +24,7 @@ const RECOVERY_LEGEND: &str = "Times count from the declared death. Any key answ
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum State {
     Silent,
+    DiskFailed,
     Serves(usize),
     DiskLow,
     ReadOnly,
@@ -193,6 +194,10 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         ("Slots", Some(slots_line(status, summary))),
         ("Nodes", Some(nodes_line(status))),
         ("Copies", Some(copies)),
+        (
+            "Failed disks",
+            ranking(&summary.failed_disks, |it| it.to_string()),
+        ),
         ("Memory", Some(memory)),
         (
             "Racks",
@@ -381,6 +386,7 @@ impl State {
             _ if node.is_missing() => State::Down,
             _ if !node.member.up => State::Retired,
             None => State::Silent,
+            Some(health) if health.is_disk_failed => State::DiskFailed,
             _ if node.slots_served < node.slots => State::Serves(node.slots_served),
             Some(health) if health.is_disk_low => State::DiskLow,
             Some(health) if !health.takes_writes => State::ReadOnly,
@@ -402,6 +408,7 @@ impl Display for State {
             State::Down => write!(f, "down"),
             State::Silent => write!(f, "not heard from yet"),
             State::Serves(slots) => write!(f, "serves {slots} of its slots"),
+            State::DiskFailed => write!(f, "disk has failed"),
             State::DiskLow => write!(f, "disk nearly full"),
             State::ReadOnly => write!(f, "takes no writes"),
             State::Draining => write!(f, "draining"),
@@ -481,6 +488,20 @@ mod tests {
     use super::*;
     use crate::status::summary::tests::{health, made_up};
     use scatterback_protocol::{LogId, SegmentId, Slot, SlotRange};
+
+    #[test]
+    fn a_failed_disk_is_named_and_its_node_can_be_drained_once_all_is_copied() {
+        let mut status = made_up(6);
+        health(&mut status, 2).is_disk_failed = true;
+        let text = render(&status, false);
+        assert!(text.contains("Failed disks node-2\n") && text.contains("disk has failed\n"));
+
+        let node = &mut status.nodes[2];
+        (node.member.is_disk_failed, node.member.duty, node.slots) = (true, Duty::Draining, 0);
+        assert!(status.is_drained_but_for_failed_disk(&status.nodes[2]));
+        health(&mut status, 0).segments_short = 1;
+        assert!(!status.is_drained_but_for_failed_disk(&status.nodes[2]));
+    }
 
     #[test]
     fn trouble_among_a_thousand_nodes_fits_on_one_screen() {

@@ -46,6 +46,8 @@ pub struct Summary<'a> {
     pub hot_nodes: Vec<Outlier<'a>>,
     pub hot_slots: Vec<HotSlot<'a>>,
     pub slow_disks: Vec<Outlier<'a>>,
+    /// The nodes whose disks hang, or keep returning errors.
+    pub failed_disks: Vec<&'a str>,
 }
 
 /// For the node that would take longest: from its falling silent until all its keys are back.
@@ -125,6 +127,9 @@ impl Summary<'_> {
                 it.requests_per_second
             }),
             hot_slots: hot_slots(&heard, HOT_MIN.max(mean_requests / 2)),
+            failed_disks: (heard.iter().filter(|(_, it)| it.is_disk_failed))
+                .map(|(node, _)| node.member.profile.name.as_str())
+                .collect(),
             slow_disks: outliers(
                 &heard,
                 (median_sync_us * 4).clamp(SLOW_US.0, SLOW_US.1),
@@ -251,6 +256,7 @@ pub mod tests {
                 up: true,
                 duty: Duty::Full,
                 is_disk_low: false,
+                is_disk_failed: false,
             };
             NodeStatus {
                 member,

@@ -129,6 +129,7 @@ fn remarks(status: &Status, summary: &Summary) -> Vec<Remark> {
     for (state, label) in [
         (NodeState::Down, "Down"),
         (NodeState::ReadOnly, "Taking no writes"),
+        (NodeState::DiskFailed, "Disk has failed"),
         (NodeState::DiskLow, "Disk nearly full"),
         (NodeState::Slow, "Slow disk"),
         (NodeState::Hot, "Hot"),
@@ -208,7 +209,7 @@ fn node(node: &NodeStatus, summary: &Summary) -> Value {
 fn tone(state: NodeState) -> Tone {
     use NodeState::*;
     match state {
-        Down | Serves(_) => Tone::Bad,
+        Down | DiskFailed | Serves(_) => Tone::Bad,
         Silent | DiskLow | ReadOnly | Slow | Hot => Tone::Warn,
         Draining | Stopping | Copying(_) => Tone::Busy,
         Ok => Tone::Ok,

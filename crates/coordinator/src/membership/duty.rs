@@ -1,9 +1,10 @@
-//! Changes to a member's entry within one incarnation: it leaves, is drained, or its disk fills.
+//! Changes to a member's entry within one incarnation: it leaves, is drained, or its disk fills or
+//! fails.
 
 use super::Detector;
 use crate::store::Store;
 use scatterback_protocol::map::{Duty, Member};
-use scatterback_protocol::{COPIES, LogId};
+use scatterback_protocol::{COPIES, FeatureLevel, LogId};
 use std::collections::BTreeSet;
 
 /// The master of this log is stopping, and wants its slots moved away first.
@@ -22,7 +23,9 @@ pub fn drain(name: &str, cancel: bool, store: &mut Store) -> Result<(), String> 
     let map = &store.draft().map;
     let member = map.members.values().find(|it| it.profile.name == name);
     let member = member.ok_or_else(|| format!("there is no node named {name}"))?;
-    let stays = |other: &&Member| other.duty == Duty::Full && other.id != member.id;
+    let stays = |other: &&Member| {
+        other.duty == Duty::Full && !other.is_disk_failed && other.id != member.id
+    };
     let machines = map.up().filter(stays).map(|other| &other.profile.machine);
     let machines = BTreeSet::from_iter(machines).len();
     if machines <= COPIES && member.up && !cancel {
@@ -40,13 +43,19 @@ pub fn drain(name: &str, cancel: bool, store: &mut Store) -> Result<(), String> 
     Ok(())
 }
 
-/// Notes in the map which disks are nearly full, so that masters place no replicas on them.
-pub fn note_low_disks(detector: &Detector, store: &mut Store) {
+/// Notes in the map which disks are nearly full or have failed, so that masters place no replicas
+/// on them.
+pub fn note_disks(detector: &Detector, store: &mut Store) {
+    let may_note_failures = store.committed().map.feature_level >= FeatureLevel::SAFEGUARDS;
     let changed = store.draft().map.up().filter_map(|member| {
         store.committed().map.alive(member.id, member.log)?;
-        let is_disk_low = detector.health(member.id)?.is_disk_low;
-        (is_disk_low != member.is_disk_low).then(|| Member {
+        let health = detector.health(member.id)?;
+        let is_disk_low = health.is_disk_low;
+        let is_disk_failed = health.is_disk_failed && may_note_failures;
+        let is_news = (is_disk_low, is_disk_failed) != (member.is_disk_low, member.is_disk_failed);
+        is_news.then(|| Member {
             is_disk_low,
+            is_disk_failed,
             ..member.clone()
         })
     });

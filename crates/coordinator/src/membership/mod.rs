@@ -7,7 +7,7 @@
 //! | [`detector`], [`verdict`] | pings and probes, and the decision that a silent node is dead |
 //! | [`cut_off`] | masters that answer the coordinator but reach too few backups |
 //! | [`exits`] | deaths that a watcher has proven |
-//! | [`duty`] | leaving, draining, and disks that are nearly full |
+//! | [`duty`] | leaving, draining, and disks that are nearly full or have failed |
 //! | [`min_open_segment`] | the lowest segment that may be taken for a log's end |
 //! | [`durable_marks`], [`timeline`] | how far each log has been saved, and when |
 //! | [`clocks`] | the cluster's time, which most machines' wall clocks agree on |
@@ -93,6 +93,7 @@ impl Membership {
             up: true,
             duty: Duty::Full,
             is_disk_low: false,
+            is_disk_failed: false,
         });
         let watch = request.watch;
         let process = watch.hash.map_or(Process::Unwatched, Process::Watched);

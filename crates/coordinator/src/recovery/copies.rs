@@ -69,7 +69,8 @@ impl Copies {
                 .filter(|member| !held_on.contains(member.profile.machine.as_str()))
         };
         // Never one: the loss of a single disk must cost nothing.
-        let no_more_can_be_had = others().all(|member| self.cannot_store.contains(&member.id));
+        let no_more_can_be_had =
+            others().all(|it| it.is_disk_failed || self.cannot_store.contains(&it.id));
         if held_on.len() >= COPIES || held_on.len() == COPIES - 1 && no_more_can_be_had {
             return true;
         }
@@ -179,13 +180,14 @@ impl Copies {
         for _ in 0..lacking {
             let is_fit = |answer: &&Answer| {
                 !self.failed.is_avoided(&answer.node, turn.now)
+                    && !answer.is_disk_failed
                     && !view.detector.is_in_doubt(answer.node)
                     && !taken.contains(machine(answer.node, view))
             };
-            let origin = turn
-                .rng
-                .choose_multiple(replica_map.holders(wanted.segment), 1)
-                .pop();
+            let holders = || replica_map.holders(wanted.segment);
+            let sound = holders().filter(|(answer, _)| !answer.is_disk_failed);
+            let origin = turn.rng.choose_multiple(sound, 1).pop();
+            let origin = origin.or_else(|| turn.rng.choose_multiple(holders(), 1).pop());
             let stays =
                 |answer: &&Answer| view.state.map.members[&answer.node].duty != Duty::Draining;
             let staying = replica_map.answers().filter(is_fit).filter(stays);
@@ -194,6 +196,7 @@ impl Copies {
             // Nor is a draining backup chosen merely because it was quicker to answer the seal.
             let is_awaited = |member: &Member| {
                 member.duty != Duty::Draining
+                    && !member.is_disk_failed
                     && !view.detector.is_in_doubt(member.id)
                     && !taken.contains(machine(member.id, view))
                     && replica_map.answers().all(|it| it.node != member.id)
@@ -242,7 +245,8 @@ impl Copies {
         let (now, timing) = (turn.now, turn.config.timing);
         self.transfers.cancel(|transfer| {
             let answer = replica_map.answer(transfer.target.node);
-            answer.is_none_or(|it| it.incarnation != transfer.target.incarnation)
+            answer
+                .is_none_or(|it| it.incarnation != transfer.target.incarnation || it.is_disk_failed)
                 || transfer.is_unanswered(now, timing)
         });
         self.transfers.send_orders(now, timing, turn.out);
@@ -253,6 +257,7 @@ impl Wanted {
     fn machines<'a>(&self, replica_map: &ReplicaMap, view: View<'a>) -> BTreeSet<&'a str> {
         let holders = replica_map
             .holders(self.segment)
+            .filter(|(answer, _)| !answer.is_disk_failed)
             .filter(|(_, replica)| replica.has_digest || self.digest.is_empty());
         holders
             .map(|(answer, _)| machine(answer.node, view))

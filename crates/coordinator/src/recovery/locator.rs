@@ -60,6 +60,7 @@ struct Walk {
 
 struct Backup {
     machine: String,
+    is_disk_failed: bool,
     /// Of the segments whose first holder it is.
     bytes_to_read: u64,
 }
@@ -135,12 +136,13 @@ impl Locator {
 
 impl Walk {
     fn visit(&mut self, segment: SegmentInfo, replica_map: &ReplicaMap, view: View) {
-        let mut holders: Vec<(bool, u64, u32)> = Vec::with_capacity(COPIES);
+        let mut holders: Vec<(bool, bool, u64, u32)> = Vec::with_capacity(COPIES);
         for (answer, replica) in replica_map.holders(segment) {
             let index = *self.indexes.entry(answer.node).or_insert_with(|| {
                 self.manifest.backups.push(answer.addr);
                 self.backups.push(Backup {
                     machine: view.state.map.members[&answer.node].profile.machine.clone(),
+                    is_disk_failed: answer.is_disk_failed,
                     bytes_to_read: 0,
                 });
                 self.backups.len() as u32 - 1
@@ -148,20 +150,22 @@ impl Walk {
             // A head that was never closed has no directory on the disk.
             let is_open = matches!(replica.state, ReplicaState::Open(_));
             if holders.iter().all(|&(.., other)| other != index) {
-                holders.push((is_open, self.backups[index as usize].bytes_to_read, index));
+                let bytes_to_read = self.backups[index as usize].bytes_to_read;
+                holders.push((answer.is_disk_failed, is_open, bytes_to_read, index));
             }
         }
         holders.sort_unstable();
         let holders: Vec<u32> = holders.into_iter().map(|(.., index)| index).collect();
-        let machine = |index: &u32| &self.backups[*index as usize].machine;
-        let machines = holders.iter().map(machine).collect::<BTreeSet<_>>().len();
+        let backups = holders.iter().map(|&index| &self.backups[index as usize]);
+        let sound = backups.filter(|backup| !backup.is_disk_failed);
+        let machines = BTreeSet::from_iter(sound.map(|backup| &backup.machine)).len();
         match holders.first() {
             None if Mutant::IgnoreMissingSegments.is_on() => return,
             None => self.missing.push(segment),
             Some(&first) => {
                 self.backups[first as usize].bytes_to_read += u64::from(segment.length);
                 match machines {
-                    1 => self.lone.push(segment),
+                    0 | 1 => self.lone.push(segment),
                     COPIES.. => {}
                     _ => self.short.push(segment),
                 }

@@ -29,6 +29,8 @@ pub struct Answer {
     pub addr: Addr,
     /// No lease that it granted lasts longer.
     pub lease_until: Time,
+    /// Its replicas do not count as copies, and are read only if there is no other.
+    pub is_disk_failed: bool,
     stamp: u64,
     replicas: Vec<Replica>,
     /// Whether its own replica of a head begins with these bytes, as far as it has said.
@@ -137,6 +139,11 @@ impl ReplicaMap {
         for node in dead.map(|answer| answer.node).collect::<Vec<_>>() {
             self.remove(node);
         }
+        for answer in self.answers.values_mut() {
+            let is_disk_failed = map.members[&answer.node].is_disk_failed;
+            self.revision += u64::from(answer.is_disk_failed != is_disk_failed);
+            answer.is_disk_failed = is_disk_failed;
+        }
         let unanswered = map
             .up()
             .filter(|member| !self.answers.contains_key(&member.id));
@@ -206,6 +213,7 @@ impl ReplicaMap {
                 incarnation,
                 addr: member.profile.peer_addr,
                 lease_until,
+                is_disk_failed: member.is_disk_failed,
                 stamp,
                 replicas,
                 prefixes: Vec::new(),

@@ -225,12 +225,15 @@ impl Chain {
         if let Some(took) = head.round_trip(from, answer, turn.now) {
             self.hedging.note_round_trip(from, took, turn.now);
         }
+        let is_progress = head.is_progress(from, answer);
         head.acked(from, answer, turn.now);
         if !is_present {
             return;
         }
         if let Some(backup) = head.backup_at(from) {
-            placement.note_answer(backup, turn.map);
+            if is_progress {
+                placement.note_progress(backup, turn.map);
+            }
             if answer.is_disk_low {
                 placement.note_disk_low(backup, turn);
             }
@@ -405,6 +408,10 @@ impl Chain {
         let head = self.head()?;
         let writes_wait = !(self.unsent.is_empty() && head.is_drained());
         let trouble = head.trouble(&self.hedging, writes_wait, turn.now).ok();
+        let trouble = match trouble {
+            Some(Trouble::Broken) => trouble,
+            _ => failed_disks(head, placement, turn.map).or(trouble),
+        };
         let trouble = trouble.or_else(|| self.foreseen_trouble(head))?;
         let must_rest = self.changes >= QUICK_CHANGES_MAX
             && turn.now < self.changed + self.timing.head_change().first;
@@ -412,7 +419,9 @@ impl Chain {
             Trouble::Broken => true,
             // The next head could count only once these very backups had closed this one.
             _ if self.needs_closes(turn.now) => false,
-            Trouble::Silent(_) => true,
+            // These backups still grant the lease, and their disks may return.
+            _ if placement.have_all_disks_failed() => false,
+            Trouble::Silent(_) | Trouble::DiskFailed(_) => true,
             // A slow backup is better than none.
             Trouble::Late(late) => {
                 late.len() == head.backups().count() || placement.has_spare(head.backups(), turn)
@@ -461,7 +470,7 @@ impl Chain {
         match &trouble {
             Trouble::Late(late) => self.hedging.note_hedge(late.len(), waited, turn.now),
             Trouble::Slow(_) => self.slow_heads_left += 1,
-            Trouble::Broken | Trouble::Silent(_) => {}
+            Trouble::Broken | Trouble::Silent(_) | Trouble::DiskFailed(_) => {}
         }
         let backups = self.next_backups(&prompt, parts.placement, turn);
         self.change_head(&backups, true, parts, turn);
@@ -472,7 +481,7 @@ impl Chain {
         let Some(head) = self.head() else {
             return true;
         };
-        if self.stage != Stage::Counts {
+        if self.stage != Stage::Counts || parts.placement.have_all_disks_failed() {
             return false;
         }
         if let Some(((buffer, start), next)) = head.start().zip(self.unsent.front()) {
@@ -660,4 +669,12 @@ impl Chain {
         }
         ask.due()
     }
+}
+
+fn failed_disks(head: &Head, placement: &Placement, map: &ClusterMap) -> Option<Trouble> {
+    let ineligible = head
+        .backups()
+        .filter(|it| !placement.is_still_eligible(*it));
+    let failed = Vec::from_iter(ineligible.filter(|it| it.is_disk_failed(map)));
+    (!failed.is_empty()).then_some(Trouble::DiskFailed(failed))
 }

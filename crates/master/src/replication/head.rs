@@ -99,6 +99,8 @@ pub enum Trouble {
     Late(Vec<BackupId>),
     /// These say that their disks are far slower than another's, and would be late.
     Slow(Vec<BackupId>),
+    /// The map says that the disks of these have failed.
+    DiskFailed(Vec<BackupId>),
 }
 
 impl Head {
@@ -280,6 +282,12 @@ impl Head {
     pub fn round_trip(&self, from: Addr, answer: Answer, now: Time) -> Option<Duration> {
         let link = self.links.iter().find(|link| link.backup.addr == from)?;
         (Time(answer.ticket) > link.granted).then(|| now - Time(answer.ticket))
+    }
+
+    /// Whether this answer says that its backup holds more than was known.
+    pub fn is_progress(&self, from: Addr, answer: Answer) -> bool {
+        let mut links = self.links.iter();
+        links.any(|link| link.backup.addr == from && answer.held > link.held)
     }
 
     pub fn acked(&mut self, from: Addr, answer: Answer, now: Time) {

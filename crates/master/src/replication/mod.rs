@@ -96,8 +96,10 @@ impl Replication {
     }
 
     /// A head that is only waiting for the coordinator or for a disk is answered all the same.
+    /// And where all disks have failed, this master's memory is the only copy that can be read.
     pub fn is_cut_off(&self, now: Time) -> bool {
         now >= self.chain.lease().answered_in_full() + self.timing.lease()
+            && !self.placement.have_all_disks_failed()
     }
 
     pub fn figures(&self, map: &ClusterMap) -> Figures {
@@ -200,6 +202,10 @@ impl Replication {
                 inventory::reconcile(inventory, &self.chain, segments, copying, turn);
             }
             ToMaster::Copy(report) if report.log == mine => {
+                let backup = turn.map.alive(report.backup, report.incarnation);
+                if backup.is_some_and(|it| it.is_disk_failed) {
+                    return;
+                }
                 // If the segment has gone bad in memory, every further attempt would fail too.
                 if matches!(report.outcome, CopyOutcome::CannotFetch)
                     && let Some(segment) = self.segments.get(report.segment.id)

@@ -20,6 +20,8 @@ pub struct Placement {
     ineligible: BTreeSet<NodeId>,
     /// They are on more than one machine.
     has_choice: bool,
+    /// There are none, but some nodes would be if their disks had not failed.
+    have_all_disks_failed: bool,
     /// What the best three of them would give.
     least_crowding: usize,
     standard: Standard,
@@ -60,6 +62,7 @@ impl Placement {
             candidates: Vec::new(),
             ineligible: BTreeSet::new(),
             has_choice: false,
+            have_all_disks_failed: false,
             least_crowding: 0,
             standard: Standard::Staying,
             disk_low: Penalties::default(),
@@ -89,6 +92,8 @@ impl Placement {
             .filter(|member| self.meets(self.standard, member))
             .map(|member| member.id)
             .collect();
+        self.have_all_disks_failed =
+            self.candidates.is_empty() && others().any(|it| it.is_disk_failed);
         let members = map.members.values();
         let unfit = members.filter(|member| !self.meets(self.standard, member));
         self.ineligible = unfit.map(|member| member.id).collect();
@@ -155,12 +160,16 @@ impl Placement {
         self.standard != Standard::Any
     }
 
+    pub fn have_all_disks_failed(&self) -> bool {
+        self.have_all_disks_failed
+    }
+
     /// Whether the map itself explains a head with so few backups, rather than the network.
     pub fn can_expect_no_more_than(&self, backups: usize) -> bool {
         !self.has_room() && (backups > 1 || !self.has_choice)
     }
 
-    /// False once it is leaving or low on disk, and can be done without.
+    /// False once its disk has failed, or it is leaving or low on disk and can be done without.
     pub fn is_still_eligible(&self, backup: BackupId) -> bool {
         !self.ineligible.contains(&backup.node)
     }
@@ -172,8 +181,9 @@ impl Placement {
             .note_failure(backup.node, now, self.timing.avoid_slow());
     }
 
-    pub fn note_answer(&mut self, backup: BackupId, map: &ClusterMap) {
-        self.unreached.note_answer(backup.node, map);
+    /// It has put something on its disk. A mere answer does not show that its rack can.
+    pub fn note_progress(&mut self, backup: BackupId, map: &ClusterMap) {
+        self.unreached.note_progress(backup.node, map);
     }
 
     /// What holds up one node often holds up its whole machine.
@@ -256,12 +266,16 @@ impl Placement {
         } else {
             Duty::Leaving
         };
-        *machine != self.me.machine && member.duty <= duty_max && !others.iter().any(shares_machine)
+        *machine != self.me.machine
+            && member.duty <= duty_max
+            && !member.is_disk_failed
+            && !others.iter().any(shares_machine)
     }
 
     fn meets(&self, standard: Standard, member: &Member) -> bool {
         let has_room = !member.is_disk_low && !self.disk_low.contains(&member.log);
         match standard {
+            _ if member.is_disk_failed => false,
             Standard::Staying => member.duty == Duty::Full && has_room,
             Standard::HasRoom => member.duty != Duty::Draining && has_room,
             Standard::Any => member.duty != Duty::Draining,

@@ -20,7 +20,7 @@ pub struct Racks<'a> {
     backups: Vec<Option<&'a str>>,
 }
 
-/// Backups that have lately failed a master, in racks from which it has had no answer since.
+/// Backups that have lately failed a master, in racks that have stored nothing for it since.
 ///
 /// With four racks each head needs all of them. A master that is cut off from one would otherwise
 /// try that rack's nodes one after another, and save no write meanwhile.
@@ -96,7 +96,7 @@ impl Unreached {
         self.0.penalize(node, now, remembered);
     }
 
-    pub fn note_answer(&mut self, node: NodeId, map: &ClusterMap) {
+    pub fn note_progress(&mut self, node: NodeId, map: &ClusterMap) {
         self.0
             .forgive_all(|&failed| rack_of(failed, map) == rack_of(node, map));
     }

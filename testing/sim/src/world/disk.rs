@@ -26,6 +26,10 @@ pub enum DiskTrouble {
     Slow(u32),
     /// Jobs on this lane finish only when the trouble ends.
     Stuck(DiskLane),
+    /// No job finishes until the trouble ends.
+    Hung,
+    /// Every operation fails.
+    Dead,
     Full,
     /// One operation in so many fails.
     FailingWrites(u32),
@@ -254,6 +258,7 @@ impl Disk {
             return Some(ErrorKind::StorageFull);
         }
         match (self.trouble_at(now)?, op) {
+            (DiskTrouble::Dead, op) if !matches!(op, StopOnFailure) => Some(ErrorKind::Other),
             (
                 DiskTrouble::FailingWrites(odds),
                 Create(_) | Rename { .. } | Write { .. } | Delete(_),

@@ -157,7 +157,7 @@ impl Place {
         self.disk.lose_power(cx.rng);
         cx.observer.lost_power[self.id] = cx.now;
         if cx.setup.durability == Durability::Memory && self.id < cx.setup.nodes {
-            cx.observer.damaged[self.id] = cx.now;
+            self.note_damage(cx, cx.now);
         }
     }
 
@@ -186,26 +186,38 @@ impl Place {
         if **file == *"journal" {
             cx.observer.journal_rotted[self.id] = cx.now;
         }
-        cx.observer.damaged[self.id] = cx.now;
+        self.note_damage(cx, cx.now);
+    }
+
+    /// A trouble that is still going on may already be recorded until later.
+    fn note_damage(&self, cx: &mut Context, until: Time) {
+        let damaged = &mut cx.observer.damaged[self.id];
+        *damaged = until.max(*damaged);
     }
 
     pub(super) fn trouble_disk(&mut self, cx: &mut Context, trouble: DiskTrouble, span: Duration) {
-        use DiskTrouble::{FailingReads, FailingSyncs, FailingWrites, Full};
+        use DiskTrouble::{Dead, FailingReads, FailingSyncs, FailingWrites, Full, Hung};
         tracing::info!("{}'s disk is {trouble:?} for {span:?}", self.name);
         let until = cx.now + span;
         self.disk.trouble = Some((trouble, until));
-        if matches!(trouble, Full | FailingWrites(_) | FailingSyncs(_)) {
+        if matches!(
+            trouble,
+            Full | Hung | Dead | FailingWrites(_) | FailingSyncs(_)
+        ) {
             cx.observer.unwritable_until[self.id] = until;
             cx.observer.count_hands(cx.now);
         }
-        if matches!(trouble, FailingReads(_) | FailingSyncs(_)) {
-            cx.observer.damaged[self.id] = until;
+        if matches!(trouble, Dead | FailingReads(_) | FailingSyncs(_)) {
+            self.note_damage(cx, until);
         }
     }
 
     /// Mends the disk's trouble and the wall clock, and ends any pause.
     pub(super) fn end_faults(&mut self, cx: &mut Context) {
         self.disk.trouble = None;
+        for times in [&mut cx.observer.damaged, &mut cx.observer.unwritable_until] {
+            times[self.id] = times[self.id].min(cx.now);
+        }
         self.set_wall_clock(0);
         if let Some(process) = &mut self.process {
             process.resume(cx);
@@ -258,6 +270,10 @@ impl Place {
     ) {
         if !self.runs(owner) {
             return;
+        }
+        if self.disk.trouble_at(cx.now) == Some(DiskTrouble::Hung) {
+            let pause = cx.setup.timing.renewal();
+            return cx.schedule(pause, Event::DiskJob(owner, lane));
         }
         let job = self.jobs.extract_if(.., |job| job.lane == lane).next();
         let job = job.expect("it was started");

@@ -9,6 +9,7 @@ mod drains;
 mod ends;
 mod exits;
 mod failback;
+mod failed_disks;
 mod false_deaths;
 mod fixtures;
 mod full_size;

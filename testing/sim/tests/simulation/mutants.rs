@@ -77,6 +77,12 @@ fn script(mutant: Mutant) -> Option<Script> {
         ForgetRenaming => races::power_is_lost_while_only_the_journal_names_the_head,
         ReuseDirtyJournal => races::power_is_lost_while_only_the_journal_is_synced,
         JournalEndsAtDamage => races::power_is_lost_after_the_journals_have_rotted,
+        DisksNeverFail => {
+            return Some((
+                crate::failed_disks::patient,
+                crate::failed_disks::two_disks_hang_and_later_two_servers_die,
+            ));
+        }
         IgnoreRacks => return Some((racks::four_racks, racks::rack_is_destroyed)),
         NoSourceRepair => races::source_loses_one_disk_after_another,
         IgnoreDiskLimit => return Some((limits::slow_disks, limits::recovery_on_slow_disks)),

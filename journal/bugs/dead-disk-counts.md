@@ -1,0 +1,19 @@
+# A disk that had died or hung under a running node went on counting as a copy
+
+**State:** fixed.
+
+**How it showed.** In `disk/dead_disk_counts`, two disks died 25 s apart, and `status` said that all segments had three copies. Two crashes then made keys unavailable.
+In `ops/dead_disk_looks_healthy`, the node stayed `ok` and ready. The audit's `dead-disks` shows the same.
+
+**Cause.** Nothing ever concluded that a disk had failed. The scrubber condemned one file at a time, which takes 30 hours at full size, and never gave up a read that hung.
+
+**Fix.** A backup probes its disk after any error, and when it has synced nothing for 2.4 s (`disk_watch.rs`). The disk has failed after four failed probes in a row, one that takes 5 s, or another job that takes 30 s.
+The coordinator puts that into the map. Masters, and the coordinator for dead logs, then stop counting its replicas and choose it for nothing. Four good probes in a row undo the verdict, and each
+replica is checked before it counts again. The node does not exit, and goes on granting leases. A master that has no sound disk left keeps its head, and is not declared dead for being cut off.
+`status`, `/ready`, `node_disk_failed` and the alert `DiskFailed` show the failure, and `drain` does not wait for such a disk to delete its files.
+
+**Tests.** The simulator's `failed_disks.rs`, its story "with disks that fail for good", the mutant `DisksNeverFail`, and the unit tests in `disk_watch.rs`.
+
+**Cost.** An idle backup syncs a tiny file every 2.4 s, and has one more thread. The map has a new field, at feature level 4. Below that level the failure is only shown.
+A disk that stalls for over 5 s has its replicas copied, although it may return. When all disks stall for that long, they are found one after another, so even an idle master changes its head
+several times, and may serve no reads until they return.

@@ -1,0 +1,13 @@
+# Under `--durability memory`, a hung disk silenced its whole node
+
+**State:** fixed.
+
+**How it showed.** It was the documented limit `hung-disk`, which the audit's scenario of that name reaches. Had all disks stalled together, all nodes would have fallen silent.
+
+**Cause.** Small writes to heads were made on the thread that talks to other nodes, to save waking a worker.
+
+**Fix.** Every disk job goes to a worker.
+
+**Test.** `not_even_a_small_write_is_made_on_the_drivers_thread`.
+
+**Cost.** Under that setting, each batch of small writes waits for a thread to wake on each backup. That has not been measured, so the published latencies for that setting are too low. The default setting is not affected.

@@ -1,0 +1,156 @@
+//! Disks that hang or die under nodes that go on running.
+
+use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
+use scatterback_protocol::admin::Figures;
+use scatterback_sim::clients::KeyKind;
+use scatterback_sim::world::Id;
+use scatterback_sim::world::disk::DiskTrouble::{self, Dead, Hung, Slow};
+use scatterback_sim::world::network::peer_addr;
+use scatterback_sim::{Promise, Setup, World};
+use std::time::Duration;
+
+/// Without scrubbing, and with a long wait for dead backups, as in a real cluster.
+pub fn patient(seed: u64) -> Setup {
+    Setup {
+        scrub_timeouts: 1_000_000,
+        repair_timeouts: 40,
+        ..Setup::plain(seed, 8)
+    }
+}
+
+fn is_failed(world: &World, node: Id) -> bool {
+    let mut members = world.observer.map.up();
+    members.any(|it| it.profile.peer_addr == peer_addr(node) && it.is_disk_failed)
+}
+
+fn total(world: &mut World, figure: fn(Figures) -> u64) -> u64 {
+    let status = world.operator().status().expect("a coordinator is up");
+    let figures = status.nodes.iter().filter_map(|it| it.health);
+    figures.map(figure).sum()
+}
+
+/// How long the slowest write of any of a few keys takes over this time.
+fn longest_write(world: &mut World, time: Duration) -> Duration {
+    let (keys, end) = (world.keys(|it| it.kind == KeyKind::Cold), world.now + time);
+    let mut longest = Duration::ZERO;
+    while world.now < end {
+        let (began, key) = (world.now, keys[world.rng.usize(..keys.len())]);
+        world.set(key);
+        longest = longest.max(world.now - began);
+        world.run_for(SECOND / 50);
+    }
+    longest
+}
+
+fn two_disks_fail_and_later_two_servers(world: &mut World, trouble: DiskTrouble) {
+    let subject = world.subject();
+    let [first, second, third] = subject.backups;
+    for node in [first, second] {
+        world.trouble_disk(node, trouble, FOREVER);
+        world.run_for(SECOND * 10);
+    }
+    if total(world, |it| it.segments_short) > 0 {
+        Promise::ThreeCopies.fail("the replicas have not been made anew");
+    }
+    world.wipe(subject.master);
+    world.wipe(third);
+    world.read_keys(|_| true);
+    assert!(is_failed(world, first) && is_failed(world, second));
+    assert_eq!(total(world, |it| it.is_disk_failed.into()), 2);
+}
+
+pub fn two_disks_hang_and_later_two_servers_die(world: &mut World) {
+    two_disks_fail_and_later_two_servers(world, Hung);
+}
+
+#[test]
+fn a_dead_disk_stops_counting_as_a_copy() {
+    play_with(patient, |world| {
+        two_disks_fail_and_later_two_servers(world, Dead)
+    });
+}
+
+#[test]
+fn a_hung_disk_stops_counting_as_a_copy() {
+    play_with(patient, two_disks_hang_and_later_two_servers_die);
+}
+
+#[test]
+fn hung_disks_in_one_of_three_racks_hold_up_no_write_for_long() {
+    let setup = |seed| Setup {
+        racks: Some(3),
+        ..Setup::plain(seed, 6)
+    };
+    play_with(setup, |world| {
+        let nodes = world.nodes();
+        for node in world.in_rack(0).into_iter().filter(|it| nodes.contains(it)) {
+            world.trouble_disk(node, Hung, FOREVER);
+        }
+        let longest = longest_write(world, SECOND * 40);
+        assert!(longest < SECOND, "a write took {longest:?}");
+    });
+}
+
+#[test]
+fn reads_go_on_when_one_of_five_disks_hangs_and_another_node_dies() {
+    play(5, |world| {
+        let [hung, dead, _] = world.subject().backups;
+        world.trouble_disk(hung, Hung, FOREVER);
+        world.run_for(SECOND * (world.setup.seed % 6) as u32 * 2);
+        world.kill(dead);
+        world.run_for(SECOND * 10);
+        world.read_keys(|key| key.kind == KeyKind::Cold);
+    });
+}
+
+#[test]
+fn when_all_disks_stall_no_master_is_given_up_and_the_cluster_resumes() {
+    for nodes in [4, 6] {
+        play(nodes, |world| {
+            if world.setup.seed % 2 == 0 {
+                world.add_traffic();
+            }
+            let deaths = world.observer.deaths.len();
+            for node in world.nodes() {
+                world.trouble_disk(node, Hung, SECOND * 30);
+            }
+            world.run_for(SECOND * 25);
+            assert!(world.nodes().all(|node| is_failed(world, node)));
+            world.run_for(SECOND * 12);
+            assert!(!world.nodes().any(|node| is_failed(world, node)));
+            assert!(longest_write(world, SECOND) < SECOND);
+            assert_eq!(world.observer.deaths.len(), deaths);
+        });
+    }
+}
+
+#[test]
+fn a_slow_disk_has_not_failed() {
+    play(6, |world| {
+        world.add_traffic();
+        // Each job takes up to 3 s.
+        world.trouble_disk(0, Slow(6000), SECOND * 30);
+        assert!(!world.run_until(SECOND * 30, |world| is_failed(world, 0)));
+    });
+}
+
+#[test]
+fn a_dead_logs_replicas_on_a_failed_disk_are_made_anew() {
+    play_with(patient, |world| {
+        let subject = world.subject();
+        let [first, second, third] = subject.backups;
+        // The log stays a source, since it is never replayed.
+        world.hinder_replays(1, scatterback_sim::world::network::Fate::Lost);
+        world.kill(subject.master);
+        world.await_recovery_master(subject);
+        for node in [first, second] {
+            world.trouble_disk(node, Hung, FOREVER);
+            world.run_for(SECOND * 12);
+        }
+        world.wipe(third);
+        world.run_for(SECOND);
+        let client = world.begin(&[world.workload.read(subject.key)]);
+        let reply = world.finish(client, SECOND * 10);
+        assert!(reply.is_some_and(|reply| reply.error().is_none()));
+    });
+}
