@@ -473,7 +473,10 @@ impl Backup {
         let awaits_deletion = |key| deletions.is_waiting(key);
         self.copies
             .start(now, cluster, &mut self.catalog, awaits_deletion);
-        let (deadline, failed) = self.copies.fetch(now, self.scheduler.chunk_bytes(), out);
+        let chunk_bytes = self.scheduler.chunk_bytes();
+        self.copies
+            .take_from_memory(chunk_bytes, &mut self.directories);
+        let (deadline, failed) = self.copies.fetch(now, chunk_bytes, out);
         self.end_copies(failed, out);
         deadline
     }
@@ -530,7 +533,8 @@ impl Backup {
 
     fn poll_reads(&mut self, now: Time, out: &mut Outbox) -> Time {
         if !self.is_loaded() && self.reads.is_idle() && self.is_synced() {
-            self.startup.disk_is_idle();
+            let step = self.startup.disk_is_idle(&self.catalog, &self.journal);
+            self.take_step(now, step, out);
         }
         let listing_at = self.startup.listing_due();
         let deadline = if self.is_loaded() {
@@ -548,10 +552,10 @@ impl Backup {
     fn read_finished(&mut self, now: Time, finished: Finished, out: &mut Outbox) {
         match finished {
             Finished::Listing(files) => {
-                let step = self.startup.listed(now, files, &self.journal);
+                let step = self.startup.listed(now, files);
                 self.take_step(now, step, out);
             }
-            Finished::Read(Subject::Journal, read) => {
+            Finished::Read(Subject::Journal { .. }, read) => {
                 let step = self.startup.journal_read(now, read, &self.journal);
                 self.take_step(now, step, out);
             }
@@ -581,7 +585,7 @@ impl Backup {
     fn take_step(&mut self, now: Time, step: Step, out: &mut Outbox) {
         match step {
             Step::Wait => {}
-            Step::ReadJournal(length) => self.reads.journal(length),
+            Step::ReadJournal(length, skips_errors) => self.reads.journal(length, skips_errors),
             Step::Write(ops) => {
                 self.scheduler
                     .start(now, DiskClass::Head, DiskLane::Head, ops, out)
@@ -617,10 +621,11 @@ impl Backup {
         if !stored.is_some_and(|it| it.header().is_none() || it.is_damaged()) {
             return;
         }
-        let Ok(bytes) = read else {
+        let Ok(mut bytes) = read else {
             self.scrubber.read_later(now, key);
             return self.mark_damaged(key);
         };
+        self.startup.redo_blanking(key, &mut bytes);
         let mut notes = self.config.notes.iter().copied();
         let setting = Setting {
             cluster: self.identity().cluster,
@@ -628,7 +633,8 @@ impl Backup {
             note: notes.find(|note| Key::head(note.log, note.confirmed.id) == key),
         };
         match contents::identify(key, &bytes, whole, setting) {
-            Contents::Holds(header, segment, state) => {
+            Contents::Holds(header, segment, mut state) => {
+                self.startup.doubt(&header, &bytes, &mut state);
                 self.identity.set_cluster(header.cluster);
                 self.catalog.set_header(key, header);
                 self.catalog.set_verified(key, whole);

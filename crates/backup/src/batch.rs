@@ -120,6 +120,7 @@ impl Batch {
                         segment,
                         is_final: false,
                         is_whole: false,
+                        may_be_short: false,
                     }
                     .write_to(&share.key.file_name()),
                 );

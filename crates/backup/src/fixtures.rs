@@ -38,6 +38,7 @@ pub fn head_header(key: Key, boot_id: Option<u64>) -> Header {
         backups: Vec::new(),
         lease: LEASE,
         boot_id,
+        skips_journal: false,
     };
     Header::new(CLUSTER, key, DIGEST, Some(terms))
 }

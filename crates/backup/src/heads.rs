@@ -141,6 +141,7 @@ impl Heads {
             backups: open.backups,
             lease: open.lease,
             boot_id: (self.durability == Durability::Memory).then_some(self.boot_id),
+            skips_journal: !cx.journal.is_in_use(),
         };
         let header = Header::new(cx.cluster, key, &open.digest, Some(terms));
         let spare = cx.spares.take().map(spares::file_name);

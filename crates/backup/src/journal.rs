@@ -14,13 +14,16 @@
 //! comes only with a close, which is final. And a head's unsaved tail may overwrite its key directory
 //! again, which is then rebuilt. Each *pass* over a half has a random number, which keeps what is left of the
 //! last one, clients' values included, from being taken for a record.
+//!
+//! A loss of power can tear only the last record of a pass. So an unsound record with a sound one
+//! behind it proves damage, and then any head may lack writes that were confirmed.
 
 use crate::spares;
 use bytes::{Buf, BufMut, Bytes};
 use minicbor::{Decode, Encode};
 use scatterback_format::replica::{BLOCKS_BYTES, Key};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::checksum::{checksum, flipped_bit};
 use scatterback_protocol::disk::{DiskOp, FileName, SECTOR_BYTES};
 use scatterback_protocol::message::{decode, encode_into};
 use scatterback_protocol::{LogId, SegmentId, blob};
@@ -115,6 +118,15 @@ impl Journal {
         self.is_in_use = succeeded;
     }
 
+    pub fn is_in_use(&self) -> bool {
+        self.is_in_use
+    }
+
+    /// The length of its file.
+    pub fn bytes(&self) -> usize {
+        2 * self.half_bytes
+    }
+
     /// How many records have been written.
     pub fn records(&self) -> u64 {
         self.records
@@ -132,7 +144,7 @@ impl Journal {
     }
 
     /// The operations that make these writes last, unless there is no room.
-    pub fn append(&mut self, writes: &[Write]) -> Option<[DiskOp; 2]> {
+    pub fn append(&mut self, writes: &[Write]) -> Option<Vec<DiskOp>> {
         if !self.is_in_use || writes.is_empty() {
             return None;
         }
@@ -154,15 +166,24 @@ impl Journal {
         let sum = checksum(&record[4..]);
         record[..4].copy_from_slice(&sum.to_le_bytes());
         let offset = (self.half * self.half_bytes + self.offset) as u64;
-        self.offset += record.len();
-        Some([
-            DiskOp::Write {
-                file: self.file.clone(),
+        let (record, mut ops) = (Bytes::from(record), Vec::with_capacity(2));
+        let mut write = |bytes| {
+            let file = self.file.clone();
+            ops.push(DiskOp::Write {
+                file,
                 offset,
-                bytes: record.into(),
-            },
-            DiskOp::SyncLastWrite(self.file.clone()),
-        ])
+                bytes,
+            });
+            ops.push(DiskOp::SyncLastWrite(self.file.clone()));
+        };
+        // The first sector ends the last pass. If a loss of power kept only later ones, that pass
+        // would seem damaged.
+        if self.offset == 0 && record.len() > SECTOR_BYTES {
+            write(record.slice(..SECTOR_BYTES));
+        }
+        self.offset += record.len();
+        write(record);
+        Some(ops)
     }
 
     pub fn appended(&mut self, succeeded: bool) {
@@ -175,12 +196,25 @@ impl Journal {
     }
 }
 
-/// The operations that restore what a loss of power may have taken from the heads, given the
-/// journal's bytes and the files that are present. There are none if the journal names no such file.
-pub fn redo(journal: &[u8], present: &BTreeSet<FileName>) -> Vec<DiskOp> {
+/// What restores the writes that a loss of power may have taken from the heads.
+pub struct Redo {
+    /// There are none if the journal names no file that is present.
+    pub ops: Vec<DiskOp>,
+    /// The heads that were made from spare files.
+    pub from_spares: BTreeSet<Key>,
+    /// Some records are lost.
+    pub is_damaged: bool,
+}
+
+/// Takes the journal's bytes, and the files that are present.
+pub fn redo(journal: &[u8], present: &BTreeSet<FileName>) -> Redo {
     let (first, second) = journal.split_at(journal.len() / 2);
-    let writes = [first, second].into_iter().flat_map(records).flatten();
+    let halves = [first, second].map(read_half);
+    let is_damaged = halves.iter().any(|half| half.is_damaged);
+    let writes = halves.into_iter().flat_map(|half| half.writes);
     let writes: Vec<Write> = writes.filter(|write| !write.blanks_blocks()).collect();
+    let renamed = writes.iter().filter(|write| write.spare.is_some());
+    let from_spares = renamed.map(|it| Key::head(it.log, it.segment)).collect();
     let (mut ops, mut touched) = (Vec::new(), BTreeSet::new());
     for write in &writes {
         let key = Key::head(write.log, write.segment);
@@ -210,28 +244,67 @@ pub fn redo(journal: &[u8], present: &BTreeSet<FileName>) -> Vec<DiskOp> {
         ops.extend(touched.iter().map(|key| DiskOp::Sync(key.file_name())));
         ops.push(DiskOp::SyncFolder);
     }
-    ops
+    Redo {
+        ops,
+        from_spares,
+        is_damaged,
+    }
 }
 
-/// The sound records of the last pass over this half. A damaged record does not hide those after it,
-/// or old damage to the disk would cost writes that were made and confirmed later.
-fn records(half: &[u8]) -> Vec<Vec<Write>> {
-    let (mut found, mut rest) = (Vec::new(), half);
-    let Some(pass) = pass_of(half) else {
-        return found;
+/// What the last pass over one half has left.
+#[derive(Default)]
+struct Half {
+    writes: Vec<Write>,
+    is_damaged: bool,
+}
+
+/// A damaged record does not hide those after it, or old damage to the disk would cost writes that
+/// were made and confirmed later.
+fn read_half(bytes: &[u8]) -> Half {
+    let mut half = Half::default();
+    let Some(pass) = pass_of(bytes) else {
+        let is_sound = |it: Record| it.pass != 0 && it.is_sound_in(it.pass);
+        half.is_damaged = (0..bytes.len()).any(|at| Record::at(&bytes[at..]).is_some_and(is_sound));
+        return half;
     };
-    while !rest.is_empty() {
-        let record = Record::at(rest).filter(|it| it.pass == pass && it.is_sound_in(pass));
-        rest = match record {
-            Some(record) => {
-                found.extend(decode(record.writes).ok());
-                record.rest
+    let (mut at, mut sound_until) = (0, 0);
+    while at < bytes.len() {
+        let record = Record::at(&bytes[at..]).filter(|it| it.pass == pass && it.is_sound_in(pass));
+        let Some(record) = record else {
+            if Mutant::JournalEndsAtDamage.is_on() {
+                break;
             }
-            None if Mutant::JournalEndsAtDamage.is_on() => break,
-            None => &rest[1..],
+            at += 1;
+            continue;
         };
+        if sound_until < at {
+            match mend(&bytes[sound_until..at], pass) {
+                Some(writes) => half.writes.extend(writes),
+                None => half.is_damaged = true,
+            }
+        }
+        match decode::<Vec<Write>>(record.writes) {
+            Ok(writes) => half.writes.extend(writes),
+            Err(_) => half.is_damaged = true,
+        }
+        at = bytes.len() - record.rest.len();
+        sound_until = at;
     }
-    found
+    half
+}
+
+/// The writes of a record of this pass, if all that is wrong with it is one flipped bit.
+fn mend(record: &[u8], pass: u64) -> Option<Vec<Write>> {
+    let (mut header, writes) = record.split_at_checked(HEADER_BYTES)?;
+    let length = (writes.len() as u32).to_le_bytes();
+    let mut covered = [&length[..], &pass.to_le_bytes(), writes].concat();
+    let difference = header.get_u32_le() ^ checksum(&covered);
+    // Otherwise the bit is in the header.
+    if difference.count_ones() > 1 {
+        let bit = flipped_bit(difference, covered.len())?;
+        covered[bit / 8] ^= 1 << (bit % 8);
+    }
+    decode(&covered[covered.len() - writes.len()..]).ok()
 }
 
 /// The number of the last pass over this half, which its first record gives. If the number itself is
@@ -287,18 +360,19 @@ mod tests {
             bytes: bytes.to_vec().into(),
             spare: None,
         };
-        let Some([DiskOp::Write { offset, bytes, .. }, _]) = journal.append(&[write]) else {
+        let ops = journal.append(&[write]).unwrap_or_default();
+        let [.., DiskOp::Write { offset, bytes, .. }, _] = &ops[..] else {
             return false;
         };
-        disk[offset as usize..][..bytes.len()].copy_from_slice(&bytes);
+        disk[*offset as usize..][..bytes.len()].copy_from_slice(bytes);
         journal.appended(true);
         true
     }
 
     fn numbers(half: &[u8]) -> Vec<u32> {
-        records(half)
+        read_half(half)
+            .writes
             .iter()
-            .flatten()
             .map(|write| write.offset)
             .collect()
     }
@@ -334,15 +408,46 @@ mod tests {
     }
 
     #[test]
-    fn a_flipped_bit_costs_only_the_record_that_it_is_in() {
+    fn a_flipped_bit_costs_at_most_the_last_record() {
         let sound = three_records();
         let record_bytes = HEADER_BYTES + Record::at(&sound).unwrap().writes.len();
         for bit in 0..sound.len() * 8 {
             let mut disk = sound;
             disk[bit / 8] ^= 1 << (bit % 8);
-            let spared = (1..=3).filter(|&number| number as usize != bit / 8 / record_bytes + 1);
+            let spared = (1..=3).filter(|&number| number < 3 || bit / 8 / record_bytes != 2);
+            assert!(!read_half(&disk).is_damaged, "bit {bit}");
             assert_eq!(numbers(&disk), spared.collect::<Vec<_>>(), "bit {bit}");
         }
+    }
+
+    #[test]
+    fn a_loss_of_power_while_a_half_is_reused_does_not_look_like_damage() {
+        let (mut journal, mut disk) = (Journal::new(8192, 1), [0; 8192]);
+        journal.created(true);
+        while append(&mut journal, &mut disk, 1, &[7; 100]) {}
+        journal.release(journal.records());
+        let large = Write {
+            log: LogId(1),
+            segment: SegmentId(1),
+            offset: 2,
+            bytes: vec![8; 1500].into(),
+            spare: None,
+        };
+        for op in journal.append(&[large]).unwrap() {
+            let DiskOp::Write {
+                offset: 0, bytes, ..
+            } = op
+            else {
+                continue;
+            };
+            for (sector, kept) in bytes.chunks(SECTOR_BYTES).enumerate() {
+                let mut torn = disk;
+                torn[sector * SECTOR_BYTES..][..kept.len()].copy_from_slice(kept);
+                assert!(!read_half(&torn[..4096]).is_damaged);
+            }
+            disk[..bytes.len()].copy_from_slice(&bytes);
+        }
+        assert_eq!(numbers(&disk[..4096]), [2]);
     }
 
     #[test]

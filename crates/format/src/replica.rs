@@ -76,6 +76,9 @@ pub struct HeadHeader {
     /// boot.
     #[n(2)]
     pub boot_id: Option<u64>,
+    /// Its backup had no journal in use, so it lacks nothing if a journal is lost.
+    #[cbor(n(3), default)]
+    pub skips_journal: bool,
 }
 
 /// This block is written last in a copy, which is therefore invisible until it is complete
@@ -97,6 +100,9 @@ pub struct Watermark {
     /// has gone back lacks this mark, so one that has it holds every saved write (rule: proof-of-end).
     #[cbor(n(2), default)]
     pub is_whole: bool,
+    /// The head may lack records that were confirmed, because its journal was lost.
+    #[cbor(n(3), default)]
+    pub may_be_short: bool,
 }
 
 /// What a node remembers of its cluster from one process to the next.
@@ -166,6 +172,7 @@ impl Closing {
                 segment: self.0,
                 is_final: false,
                 is_whole: false,
+                may_be_short: false,
             }
             .to_bytes(),
         ]
@@ -303,6 +310,7 @@ mod tests {
             backups: vec![NodeId(!0); 3],
             lease: Duration::MAX,
             boot_id: Some(!0),
+            skips_journal: true,
         };
         let key = Key::head(LogId(!0), SegmentId(!0));
         let header = Header::new(ClusterId(!0), key, b"digest", Some(head));

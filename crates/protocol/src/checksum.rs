@@ -13,6 +13,17 @@ pub fn extend(checksum: u32, more: &[u8]) -> u32 {
     digest.finalize() as u32
 }
 
+/// Which one bit of so many bytes changes their checksum by this `difference`, if any does. Bits are
+/// counted from the lowest of the first byte.
+pub fn flipped_bit(difference: u32, bytes: usize) -> Option<usize> {
+    const POLYNOMIAL: u32 = 0x82f6_3b78;
+    let mut effect = 1;
+    (0..bytes * 8).rev().find(|_| {
+        effect = (effect >> 1) ^ ((effect & 1) * POLYNOMIAL);
+        effect == difference
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -135,7 +135,7 @@ pub enum DiskValue {
     Done,
     Bytes(Bytes),
     FreeSpace(u64),
-    /// Names and lengths.
+    /// Names and lengths. A length that cannot be found out is `u64::MAX`.
     Files(Vec<(FileName, u64)>),
 }
 

@@ -160,7 +160,7 @@ pub enum Custody {
     /// It was found on a disk, which might be an old one.
     #[n(1)]
     Restarted,
-    /// It was not synced when its machine went down.
+    /// It was not synced when its machine went down, or the journal that it needed is lost.
     #[n(2)]
     Rebooted,
 }

@@ -219,7 +219,7 @@ impl DataDir {
             } => {
                 return read(&*self.open(file)?, *offset, *length).map(DiskValue::Bytes);
             }
-            DiskOp::Create(name) => drop(self.open_anew(name, true)?),
+            DiskOp::Create(name) => self.create(name)?,
             DiskOp::Rename { from, to } => self.rename(from, to)?,
             DiskOp::Write {
                 file,
@@ -259,15 +259,29 @@ impl DataDir {
         let mut files = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
-            match (entry.file_name().to_str(), entry.metadata()) {
-                (Some(name), Ok(metadata)) if metadata.is_file() && !trash::holds(name) => {
-                    files.push((name.into(), metadata.len()))
-                }
-                (_, Err(error)) if error.kind() != ErrorKind::NotFound => return Err(error),
-                _ => {}
+            // Links are followed, as they are when a file is opened.
+            let length = match fs::metadata(entry.path()) {
+                Ok(metadata) if metadata.is_file() => metadata.len(),
+                Err(error) if error.kind() != ErrorKind::NotFound => u64::MAX,
+                _ => continue,
+            };
+            if let Some(name) = entry.file_name().to_str().filter(|it| !trash::holds(it)) {
+                files.push((name.into(), length));
             }
         }
         Ok(files)
+    }
+
+    fn create(&self, name: &FileName) -> io::Result<()> {
+        self.open_anew(name, true)?;
+        let path = self.path.join(&**name);
+        // No sync of this folder would make the name last that a link leads to.
+        if path.is_symlink()
+            && let Some(folder) = fs::canonicalize(path)?.parent()
+        {
+            File::open(folder)?.sync_all()?;
+        }
+        Ok(())
     }
 
     fn rename(&self, from: &FileName, to: &FileName) -> io::Result<()> {
@@ -516,6 +530,20 @@ mod tests {
         disk.start(DiskJob { lane, ops }, false).unwrap();
         assert!(disk.workers.contains_key(&lane));
         assert!(matches!(results.recv(), Ok(Input::Disk(_))));
+    }
+
+    #[test]
+    fn a_link_is_listed_as_its_file_and_one_bad_entry_hides_no_other() {
+        let (temp, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let link = |to: &Path, name| std::os::unix::fs::symlink(to, temp.path().join(name));
+        link(&elsewhere.path().join("file"), "linked").unwrap();
+        link(&elsewhere.path().join("nothing"), "dangling").unwrap();
+        link(Path::new("loop"), "loop").unwrap();
+        let folder = DataDir::lock(temp.path()).unwrap();
+        folder.run(&[DiskOp::Create("linked".into()), write("linked", 0, b"abc")]);
+        let mut files = folder.list().unwrap();
+        files.sort();
+        assert_eq!(files, [("linked".into(), 3), ("loop".into(), u64::MAX)]);
     }
 
     #[test]

@@ -149,6 +149,7 @@ fn watermark(
             && (head.custody == Custody::Unbroken
                 || head.is_whole
                 || Mutant::AnyFinalHeadIsWhole.is_on()),
+        may_be_short,
     })
 }
 

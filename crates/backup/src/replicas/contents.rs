@@ -200,6 +200,7 @@ mod tests {
                 segment,
                 is_final,
                 is_whole: false,
+                may_be_short: false,
             })
         };
         let closed = file(&synced, closing, None);

@@ -4,8 +4,12 @@
 //! One mechanism stores a master's side segments, repairs lost replicas and brings a dead log's end
 //! to three copies. The backup asks for each chunk when it is ready for it, so a slow disk holds up
 //! only its own copies, and needs no memory for them.
+//!
+//! The exception is a copy that replaces a damaged file of the same name. That file may only have
+//! failed one read, and be the last there is. So it is not touched until the whole segment is in
+//! memory (rule: keep-while-needed).
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Stored};
 use crate::directories::Directories;
 use crate::scheduler::Scheduler;
 use bytes::Bytes;
@@ -51,6 +55,16 @@ struct Job {
     received: u32,
     checksum: u32,
     stage: Stage,
+    source: Source,
+}
+
+enum Source {
+    /// Each chunk is written as it comes.
+    Origin,
+    /// The chunks so far, for a file that must not be touched yet.
+    Gathering(Vec<u8>),
+    /// The rest of a segment that has been gathered and checked.
+    Memory(Bytes),
 }
 
 enum Stage {
@@ -118,6 +132,7 @@ impl Copies {
             received: 0,
             checksum: 0,
             stage: Stage::Queued,
+            source: Source::Origin,
         };
         self.jobs.insert(key, job);
     }
@@ -154,6 +169,15 @@ impl Copies {
         catalog: &mut Catalog,
         awaits_deletion: impl Fn(Key) -> bool,
     ) {
+        // A file that could be read after all is not replaced. The next order will find it.
+        self.jobs.retain(|&key, job| {
+            let is_sound = |it: &Stored| it.replica().is_some() && !it.is_damaged();
+            let is_ready = matches!(
+                (&job.stage, &job.source),
+                (Stage::Queued, Source::Memory(_))
+            );
+            !(is_ready && catalog.get(key).is_some_and(is_sound))
+        });
         let jobs = self.jobs.iter_mut();
         let (mut queued, running): (Vec<_>, Vec<_>) =
             jobs.partition(|(_, job)| matches!(job.stage, Stage::Queued));
@@ -169,8 +193,24 @@ impl Copies {
             if ahead + started >= RUNNING_MAX && job.order.purpose != Purpose::End {
                 break;
             }
-            catalog.begin(key, Header::new(cluster, key, &job.order.digest, None));
+            let has_file = catalog.get(key).is_some_and(|it| it.replica().is_some());
+            if has_file && matches!(job.source, Source::Origin) {
+                job.source = Source::Gathering(Vec::new());
+            } else {
+                catalog.begin(key, Header::new(cluster, key, &job.order.digest, None));
+            }
             job.stage = Stage::Fetching(Retry::default());
+        }
+    }
+
+    /// Gives each copy that has gathered its segment the next chunk, if it is ready for that.
+    pub fn take_from_memory(&mut self, chunk_bytes: usize, directories: &mut Directories) {
+        for (&key, job) in &mut self.jobs {
+            if let (Stage::Fetching(_), Source::Memory(rest)) = (&job.stage, &mut job.source) {
+                let chunk = rest.split_to(chunk_bytes.min(rest.len()));
+                directories.add(key, job.received, &chunk);
+                job.receive(chunk);
+            }
         }
     }
 
@@ -225,6 +265,7 @@ impl Copies {
         let keys = [false, true].map(|has_digest| Key::copy(fetch.log, fetch.segment, has_digest));
         let (&key, job) = self.jobs.iter_mut().find(|(key, job)| {
             let is_fetching = matches!(job.stage, Stage::Fetching(_));
+            let is_fetching = is_fetching && !matches!(job.source, Source::Memory(_));
             keys.contains(key) && is_fetching && job.received == fetch.offset
         })?;
         let (log, segment) = (fetch.log, job.order.segment);
@@ -232,14 +273,20 @@ impl Copies {
         let Some(bytes) = bytes.filter(|bytes| bytes.len() <= missing) else {
             return self.end(key, CopyOutcome::CannotFetch);
         };
-        directories.add(key, job.received, &bytes);
-        job.received += bytes.len() as u32;
-        job.checksum = checksum::extend(job.checksum, &bytes);
-        job.stage = Stage::Fetched(bytes);
+        if matches!(job.source, Source::Origin) {
+            directories.add(key, job.received, &bytes);
+        }
+        job.receive(bytes);
         if job.received == segment.length && job.checksum != segment.checksum {
             Mark::FetchedDamage.hit();
             out.send(from, ToBackup::Verify { log, segment });
             return self.end(key, CopyOutcome::CannotFetch);
+        }
+        if let Source::Gathering(all) = &mut job.source
+            && job.received == segment.length
+        {
+            job.source = Source::Memory(std::mem::take(all).into());
+            (job.stage, job.received, job.checksum) = (Stage::Queued, 0, 0);
         }
         None
     }
@@ -348,6 +395,18 @@ impl Job {
     /// Clients are waiting for the ends of dead logs, and for urgent copies, so those never rest.
     fn rests(&self) -> bool {
         self.order.class() > DiskClass::Replay && !self.order.skips_rests
+    }
+
+    fn receive(&mut self, chunk: Bytes) {
+        self.received += chunk.len() as u32;
+        self.checksum = checksum::extend(self.checksum, &chunk);
+        self.stage = match &mut self.source {
+            Source::Gathering(all) => {
+                all.extend_from_slice(&chunk);
+                Stage::Fetching(Retry::default())
+            }
+            Source::Origin | Source::Memory(_) => Stage::Fetched(chunk),
+        };
     }
 
     fn next_fetch(&self, chunk_bytes: usize) -> Fetch {
@@ -463,6 +522,39 @@ mod tests {
         assert_eq!(outcome(b"Abcdef", |_| false), CopyOutcome::CannotFetch);
         let folder_fails = |op: &DiskOp| matches!(op, DiskOp::SyncFolder);
         assert_eq!(outcome(RECORDS, folder_fails), CopyOutcome::CannotStore);
+    }
+
+    #[test]
+    fn a_damaged_file_is_replaced_only_once_the_whole_segment_has_been_fetched() {
+        for origin in [b"Abcdef", RECORDS] {
+            let order = order(1, Purpose::Repair);
+            let (key, mut catalog) = (file_of(&order), Catalog::default());
+            catalog.add_unread(at(0), key, 300);
+            catalog.mark_damaged(key);
+            let (mut copies, directories) =
+                (Copies::new(Timing::default()), &mut Directories::default());
+            let (scheduler, out) = (
+                &mut Scheduler::new(0, Duration::ZERO),
+                &mut Outbox::default(),
+            );
+            copies.order(at(0), PEER, &order);
+            let ended = (0..10).find_map(|_| {
+                copies.start(at(0), CLUSTER, &mut catalog, |_| false);
+                copies.take_from_memory(4, directories);
+                if let Some(fetch) = fetches(&mut copies, at(0)).pop() {
+                    assert!(catalog.get(key).is_some_and(Stored::is_damaged));
+                    let bytes = Some(origin[fetch.range().unwrap()].into());
+                    return copies.fetched(PEER, fetch, bytes, directories, out);
+                }
+                copies.write(at(0), &catalog, scheduler, out);
+                copies.written(at(0), &results(&out.disk.pop()?.ops, |_| false), scheduler)
+            });
+            let is_held = ended.unwrap().outcome == CopyOutcome::Held;
+            assert_eq!(
+                [is_held, catalog.is_unfinished(key)],
+                [origin == RECORDS; 2]
+            );
+        }
     }
 
     #[test]

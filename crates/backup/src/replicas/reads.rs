@@ -19,6 +19,8 @@ use scatterback_protocol::{Addr, LogId, SegmentId, Time};
 use std::collections::VecDeque;
 use std::ops::Range;
 
+const PAGE_BYTES: usize = 4096;
+
 #[derive(Default)]
 pub struct Reads {
     /// The tasks of one class run in order.
@@ -67,7 +69,10 @@ enum Goal {
 
 /// What the backup reads for itself.
 pub enum Subject {
-    Journal,
+    /// If it `skips_errors`, a page that cannot be read is taken for zeros.
+    Journal {
+        skips_errors: bool,
+    },
     Identity,
     /// A file of which nothing is known: its blocks, or the `whole` of it if those do not tell.
     Identify {
@@ -95,8 +100,8 @@ impl Reads {
         matches!(self.lane, Lane::Idle) && self.waiting.iter().all(VecDeque::is_empty)
     }
 
-    pub fn journal(&mut self, length: usize) {
-        let goal = Goal::Own(Subject::Journal);
+    pub fn journal(&mut self, length: usize, skips_errors: bool) {
+        let goal = Goal::Own(Subject::Journal { skips_errors });
         self.add(journal::FILE.into(), 0..length, DiskClass::Lookup, goal);
     }
 
@@ -220,7 +225,10 @@ impl Reads {
         let read = DiskOp::Read {
             file: task.file.clone(),
             offset: task.unread.start as u64,
-            length: task.unread.len().min(scheduler.chunk_bytes()),
+            length: task.unread.len().min(match task.goal.skips_errors() {
+                true => PAGE_BYTES,
+                false => scheduler.chunk_bytes(),
+            }),
         };
         self.lane = Lane::Reading(Box::new(task));
         scheduler.start(now, class, DiskLane::Read, vec![read], out);
@@ -234,6 +242,12 @@ impl Reads {
         catalog: &Catalog,
         out: &mut Outbox,
     ) -> Option<Finished> {
+        if let (Lane::Reading(task), Some(result @ Err(_))) = (&self.lane, results.last_mut())
+            && task.goal.skips_errors()
+        {
+            let zeros = vec![0; task.unread.len().min(PAGE_BYTES)];
+            *result = Ok(DiskValue::Bytes(zeros.into()));
+        }
         match (std::mem::take(&mut self.lane), results.pop()) {
             (Lane::Listing, Some(Ok(DiskValue::Files(files)))) => {
                 Some(Finished::Listing(Some(files)))
@@ -332,6 +346,10 @@ impl Reads {
 }
 
 impl Goal {
+    fn skips_errors(&self) -> bool {
+        matches!(self, Goal::Own(Subject::Journal { skips_errors: true }))
+    }
+
     fn repeats(&self, other: &Goal) -> bool {
         use Goal::{Digest, Fetch, Prefix, Scrub};
         match (self, other) {

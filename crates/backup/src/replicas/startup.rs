@@ -1,20 +1,38 @@
 //! Start-up: the steps that come before a backup can say what it holds.
 //!
-//! The folder is listed, and the journal's writes are done again. Then a new journal is made, the
-//! folder is listed once more, and each file is read. Without the journal's writes a head could
-//! pass for whole and be short, so a failure in the first steps starts them over.
+//! The folder is listed, and the journal's writes are done again. Then the folder is listed once
+//! more, and each file is read, and synced if it is an open head. Only then is a new journal made.
+//!
+//! Without the journal's writes a head could pass for whole and be short. So if they cannot all be
+//! had, after a few tries, the heads that needed them prove nothing (rule: keep-while-needed). That is
+//! noted in each before the journal is replaced. If it cannot be, or if the writes may yet be done,
+//! the old journal is kept for the next process, and this one syncs each head by itself.
 
 use super::reads::ReadResult;
+use crate::catalog::Catalog;
 use crate::journal::{self, JOURNAL_BYTES_MAX, Journal};
+use scatterback_format::replica::{Block, Closing, Header, Key, Kind, Watermark};
 use scatterback_protocol::Time;
 use scatterback_protocol::disk::{DiskOp, Durability, FileName};
+use scatterback_protocol::segment::{Custody, ReplicaState};
 use std::collections::BTreeSet;
 use std::time::Duration;
+
+/// How often the journal is read, and how often its writes are tried, before start-up goes on.
+const TRIES_MAX: u32 = 8;
 
 pub struct Startup {
     durability: Durability,
     retry_pause: Duration,
     stage: Stage,
+    failed_reads: u32,
+    failed_redos: u32,
+    /// Some of its records, or all, are missing.
+    is_journal_lost: bool,
+    /// The heads whose open may have lost its blanking of the closing block.
+    from_spares: BTreeSet<Key>,
+    /// Those for which that has to be done again.
+    to_blank: BTreeSet<Key>,
 }
 
 enum Stage {
@@ -34,8 +52,8 @@ enum Stage {
 #[derive(Debug)]
 pub enum Step {
     Wait,
-    /// Read so many bytes of the journal.
-    ReadJournal(usize),
+    /// Read so many bytes of the journal, and say whether to pass over those that cannot be read.
+    ReadJournal(usize, bool),
     /// Run this job on the head lane.
     Write(Vec<DiskOp>),
     /// Find out what these files, of these lengths, hold.
@@ -47,6 +65,11 @@ impl Startup {
         Startup {
             durability,
             retry_pause,
+            failed_reads: 0,
+            failed_redos: 0,
+            is_journal_lost: false,
+            from_spares: BTreeSet::new(),
+            to_blank: BTreeSet::new(),
             stage: Stage::Listing {
                 at: Time(0),
                 is_journal_done: false,
@@ -72,12 +95,7 @@ impl Startup {
     }
 
     /// `files` is None if the listing failed.
-    pub fn listed(
-        &mut self,
-        now: Time,
-        files: Option<Vec<(FileName, u64)>>,
-        journal: &Journal,
-    ) -> Step {
+    pub fn listed(&mut self, now: Time, files: Option<Vec<(FileName, u64)>>) -> Step {
         let Stage::Listing {
             is_journal_done, ..
         } = self.stage
@@ -93,49 +111,112 @@ impl Startup {
             return Step::ReadFiles(files);
         }
         let Some(&(_, length)) = files.iter().find(|(name, _)| **name == *journal::FILE) else {
-            return self.create_journal(now, journal);
+            self.is_journal_lost = true;
+            return self.list_at(now, true);
         };
         self.stage = Stage::ReadingJournal(files.into_iter().map(|(name, _)| name).collect());
-        Step::ReadJournal(length.min(JOURNAL_BYTES_MAX as u64) as usize)
+        let length = length.min(JOURNAL_BYTES_MAX as u64) as usize;
+        Step::ReadJournal(length, self.failed_reads == TRIES_MAX)
     }
 
     pub fn journal_read(&mut self, now: Time, read: ReadResult, journal: &Journal) -> Step {
-        let (Stage::ReadingJournal(present), Ok(bytes)) = (&self.stage, read) else {
+        let (Stage::ReadingJournal(present), Ok(mut bytes)) = (&self.stage, read) else {
+            self.failed_reads += 1;
             return self.start_over(now);
         };
-        let ops = journal::redo(&bytes, present);
-        if ops.is_empty() {
-            return self.create_journal(now, journal);
+        let is_short = bytes.len() < journal.bytes();
+        if is_short {
+            bytes.resize(journal.bytes(), 0);
+        }
+        let redo = journal::redo(&bytes, present);
+        self.is_journal_lost = redo.is_damaged || is_short || self.failed_reads == TRIES_MAX;
+        self.from_spares = redo.from_spares;
+        if redo.ops.is_empty() {
+            return self.list_at(now, true);
         }
         self.stage = Stage::RedoingWrites;
-        Step::Write(ops)
+        Step::Write(redo.ops)
     }
 
     /// A [`Step::Write`] has ended.
     pub fn written(&mut self, now: Time, succeeded: bool, journal: &mut Journal) -> Step {
-        match self.stage {
-            Stage::RedoingWrites if succeeded => self.create_journal(now, journal),
-            Stage::RedoingWrites => self.start_over(now),
-            _ => {
-                journal.created(succeeded);
-                self.list_at(now, true)
-            }
+        if let Stage::RedoingWrites = self.stage {
+            self.failed_redos += u32::from(!succeeded);
+            return match succeeded || self.failed_redos == TRIES_MAX {
+                true => self.list_at(now, true),
+                false => self.start_over(now),
+            };
+        }
+        journal.created(succeeded);
+        self.loaded(succeeded)
+    }
+
+    /// An open blanks the closing block of its spare file, in case a bit has flipped there. The
+    /// journal cannot do that again, since it would undo a close. But a block with a single bit set
+    /// was never written.
+    pub fn redo_blanking(&mut self, key: Key, file: &mut [u8]) {
+        if self.from_spares.contains(&key)
+            && let Some(block) = file.get_mut(Closing::PLACE)
+            && block.iter().map(|byte| byte.count_ones()).sum::<u32>() == 1
+        {
+            block.fill(0);
+            self.to_blank.insert(key);
+        }
+    }
+
+    /// Takes away the custody of an open head, read from this whole `file`, that may be short.
+    pub fn doubt(&self, header: &Header, file: &[u8], state: &mut ReplicaState) {
+        let (ReplicaState::Open(head), Some(terms)) = (state, &header.head) else {
+            return;
+        };
+        let watermark = Watermark::read_from(file).ok();
+        let needs_journal = terms.boot_id.is_none()
+            && !terms.skips_journal
+            && !watermark.is_some_and(|it| it.is_final);
+        let lacks_journal = self.is_journal_lost || self.failed_redos == TRIES_MAX;
+        let is_marked = watermark.is_some_and(|it| it.may_be_short);
+        if (needs_journal && lacks_journal || is_marked) && !head.is_whole {
+            let (log, segment) = (header.log, header.segment);
+            tracing::warn!(%log, %segment, "a head may lack writes that were in the journal");
+            head.custody = Custody::Rebooted;
         }
     }
 
     /// No file is waiting to be read or synced.
-    pub fn disk_is_idle(&mut self) {
-        if matches!(self.stage, Stage::ReadingFiles) {
-            self.stage = Stage::Loaded;
+    pub fn disk_is_idle(&mut self, catalog: &Catalog, journal: &Journal) -> Step {
+        if !matches!(self.stage, Stage::ReadingFiles) {
+            return Step::Wait;
         }
+        if self.durability == Durability::Memory {
+            return self.loaded(true);
+        }
+        let marks = match self.is_journal_lost {
+            true => mark_doubtful_heads(catalog),
+            false => Some(Vec::new()),
+        };
+        let Some(mut ops) = marks.filter(|_| self.failed_redos < TRIES_MAX) else {
+            return self.loaded(false);
+        };
+        for file in self.to_blank.iter().map(|key| key.file_name()) {
+            let blank = DiskOp::Write {
+                file: file.clone(),
+                offset: Closing::PLACE.start as u64,
+                bytes: vec![0; Closing::PLACE.len()].into(),
+            };
+            ops.extend([blank, DiskOp::Sync(file)]);
+        }
+        ops.push(DiskOp::StopOnFailure);
+        ops.extend(journal.create());
+        self.stage = Stage::CreatingJournal;
+        Step::Write(ops)
     }
 
-    fn create_journal(&mut self, now: Time, journal: &Journal) -> Step {
-        if self.durability == Durability::Memory {
-            return self.list_at(now, true);
+    fn loaded(&mut self, is_as_usual: bool) -> Step {
+        if !is_as_usual {
+            tracing::warn!("cannot make a new journal; writes are slower until the next restart");
         }
-        self.stage = Stage::CreatingJournal;
-        Step::Write(journal.create())
+        self.stage = Stage::Loaded;
+        Step::Wait
     }
 
     fn start_over(&mut self, now: Time) -> Step {
@@ -152,6 +233,29 @@ impl Startup {
     }
 }
 
+/// The operations that note in each doubtful head that it is. None if some head's file is damaged,
+/// since the next process may be able to read it.
+fn mark_doubtful_heads(catalog: &Catalog) -> Option<Vec<DiskOp>> {
+    let files = catalog.logs().flat_map(|log| catalog.of_log(log));
+    let mut ops = Vec::new();
+    for (key, stored) in files.filter(|(key, _)| key.kind == Kind::Head) {
+        let replica = stored.replica().filter(|_| !stored.is_damaged())?;
+        if let ReplicaState::Open(head) = &replica.state
+            && head.custody == Custody::Rebooted
+        {
+            let watermark = Watermark {
+                segment: replica.segment,
+                is_final: false,
+                is_whole: false,
+                may_be_short: true,
+            };
+            let file = key.file_name();
+            ops.extend([watermark.write_to(&file), DiskOp::Sync(file)]);
+        }
+    }
+    Some(ops)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -159,24 +263,24 @@ mod tests {
     use crate::replicas::reads::ReadFailed;
 
     #[test]
-    fn no_file_is_read_until_the_journal_has_been_read_and_made_anew() {
+    fn no_file_is_read_until_the_journal_has_been_and_that_is_made_anew_last() {
         let mut startup = Startup::new(Durability::Disk, Duration::from_millis(10));
-        let journal = &mut Journal::new(1024, 1);
+        let (journal, catalog) = (&mut Journal::new(64, 1), Catalog::default());
         let files = || Some(vec![(journal::FILE.into(), 64)]);
-        let step = startup.listed(at(0), files(), journal);
-        assert!(matches!(step, Step::ReadJournal(64)));
+        let step = startup.listed(at(0), files());
+        assert!(matches!(step, Step::ReadJournal(64, false)));
         startup.journal_read(at(0), Err(ReadFailed), journal);
-        startup.disk_is_idle();
+        startup.disk_is_idle(&catalog, journal);
         assert_eq!(startup.listing_due(), at(10));
 
-        let step = startup.listed(at(10), files(), journal);
-        assert!(matches!(step, Step::ReadJournal(64)));
-        let step = startup.journal_read(at(10), Ok(vec![0; 64]), journal);
-        assert!(matches!(step, Step::Write(_)) && startup.is_writing());
+        let step = startup.listed(at(10), files());
+        assert!(matches!(step, Step::ReadJournal(64, false)));
+        startup.journal_read(at(10), Ok(vec![0; 64]), journal);
+        let step = startup.listed(at(10), files());
+        assert!(matches!(step, Step::ReadFiles(_)));
+        let step = startup.disk_is_idle(&catalog, journal);
+        assert!(matches!(step, Step::Write(_)) && startup.is_writing() && !startup.is_loaded());
         startup.written(at(11), true, journal);
-        let step = startup.listed(at(11), files(), journal);
-        assert!(matches!(step, Step::ReadFiles(_)) && !startup.is_loaded());
-        startup.disk_is_idle();
-        assert!(startup.is_loaded());
+        assert!(startup.is_loaded() && journal.is_in_use());
     }
 }

@@ -154,3 +154,12 @@ fn a_dead_logs_replicas_on_a_failed_disk_are_made_anew() {
         assert!(reply.is_some_and(|reply| reply.error().is_none()));
     });
 }
+
+#[test]
+fn a_flipped_bit_does_not_shorten_the_record_of_a_failing_disk() {
+    play(5, |world| {
+        world.trouble_disk(0, DiskTrouble::FailingSyncs(10), SECOND);
+        world.flip_bit(0, &"journal".into(), 0);
+        assert_eq!(world.observer.damaged[0], world.now + SECOND);
+    });
+}

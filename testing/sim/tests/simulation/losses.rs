@@ -1,8 +1,12 @@
 //! Faults at and beyond the edge of the promises.
 
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
+use fastrand::Rng;
+use scatterback_protocol::Time;
 use scatterback_protocol::admin::AdminRequest;
+use scatterback_protocol::disk::DiskOp;
 use scatterback_protocol::disk::Durability;
+use scatterback_sim::world::disk::Disk;
 use scatterback_sim::{Setup, World};
 
 pub fn in_memory(seed: u64) -> Setup {
@@ -125,6 +129,33 @@ fn three_disks_that_are_cut_short_do_not_pass_for_the_whole_log() {
 
 /// They lose only the very last write, of which no coordinator has heard.
 pub fn all_three_disks_of_a_head_are_cut_short(world: &mut World) {
+    disks_are_cut_short(world, |_, _| {});
+}
+
+/// An empty journal is noticed by itself. An old one is not, which leaves only the watermarks.
+pub fn all_three_disks_of_a_head_are_cut_short_and_have_old_journals(world: &mut World) {
+    disks_are_cut_short(world, |disk, before| {
+        let journal = before.files().find(|(name, _)| ***name == *"journal");
+        let (file, bytes) = journal.expect("each backup has one");
+        let write = DiskOp::Write {
+            file: file.clone(),
+            offset: 0,
+            bytes: bytes.to_vec().into(),
+        };
+        let written = disk.execute(&write, Time(0), &mut Rng::with_seed(0), |_, _, _| {});
+        written.expect("the disk is sound");
+    });
+}
+
+#[test]
+fn heads_that_are_cut_short_are_not_believed_although_their_journals_look_sound() {
+    play_with(
+        crate::races::setup,
+        all_three_disks_of_a_head_are_cut_short_and_have_old_journals,
+    );
+}
+
+fn disks_are_cut_short(world: &mut World, finish: fn(&mut Disk, &Disk)) {
     let subject = world.subject();
     let before = subject
         .backups
@@ -137,6 +168,7 @@ pub fn all_three_disks_of_a_head_are_cut_short(world: &mut World) {
         for (name, bytes) in before.files() {
             disk.truncate(name, if **name == *"journal" { 0 } else { bytes.len() });
         }
+        finish(&mut disk, &before);
         world.replace_disk(backup, disk);
     }
     is_whole_or_unavailable(world, subject);

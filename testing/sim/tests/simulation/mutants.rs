@@ -167,7 +167,7 @@ fn script(mutant: Mutant) -> Option<Script> {
                 losses::all_three_disks_of_a_head_go_back_unreported,
             ));
         }
-        LateWatermark => losses::all_three_disks_of_a_head_are_cut_short,
+        LateWatermark => losses::all_three_disks_of_a_head_are_cut_short_and_have_old_journals,
         IgnoreOldStore => losses::store_goes_back,
         TrustStoreUnasked => losses::store_goes_back_and_an_empty_node_answers_first,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
