@@ -10,6 +10,7 @@
 That is noted in their watermarks before the journal is replaced. Three changes keep a sound disk from being doubted. The journal is now replaced last, when every head is synced and marked as complete.
 A head's header says if it never used the journal. And the first sector of each pass is synced first, since a torn first record would look like damage to the pass before.
 A record with one flipped bit is mended from its checksum, because `power_is_lost_after_the_journals_have_rotted` demands that such damage costs nothing.
+Since the journal now outlasts a start that is refused, the heads' versions are checked before it is replayed into them.
 
 Damage to the last record of a pass, or to all of a pass's number, still cannot be told from a torn write. Such a disk has gone back a moment, which is why restarted disks await confirmation.
 

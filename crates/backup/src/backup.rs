@@ -215,8 +215,7 @@ impl Backup {
             }
             DiskLane::Probe => {}
             DiskLane::Head if self.startup.is_writing() => {
-                let succeeded = done.results.iter().all(Result::is_ok);
-                let step = self.startup.written(now, succeeded, &mut self.journal);
+                let step = self.startup.written(now, &done.results, &mut self.journal);
                 self.take_step(now, step, out);
             }
             DiskLane::Head | DiskLane::LargeWrites => {
@@ -585,6 +584,7 @@ impl Backup {
     fn take_step(&mut self, now: Time, step: Step, out: &mut Outbox) {
         match step {
             Step::Wait => {}
+            Step::Refuse(file, version) => refuse_format(&file, version, out),
             Step::ReadJournal(length, skips_errors) => self.reads.journal(length, skips_errors),
             Step::Write(ops) => {
                 self.scheduler

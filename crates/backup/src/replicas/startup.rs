@@ -11,9 +11,9 @@
 use super::reads::ReadResult;
 use crate::catalog::Catalog;
 use crate::journal::{self, JOURNAL_BYTES_MAX, Journal};
-use scatterback_format::replica::{Block, Closing, Header, Key, Kind, Watermark};
+use scatterback_format::replica::{Block, Closing, Header, Key, Kind, Unread, Watermark};
 use scatterback_protocol::Time;
-use scatterback_protocol::disk::{DiskOp, Durability, FileName};
+use scatterback_protocol::disk::{DiskOp, DiskResult, DiskValue, Durability, FileName};
 use scatterback_protocol::segment::{Custody, ReplicaState};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -42,6 +42,8 @@ enum Stage {
     },
     /// These files exist.
     ReadingJournal(BTreeSet<FileName>),
+    /// The headers of these files are being read, before these writes to them are done again.
+    CheckingVersions(Vec<FileName>, Vec<DiskOp>),
     RedoingWrites,
     CreatingJournal,
     ReadingFiles,
@@ -58,6 +60,8 @@ pub enum Step {
     Write(Vec<DiskOp>),
     /// Find out what these files, of these lengths, hold.
     ReadFiles(Vec<(FileName, u64)>),
+    /// Stop, because this file is of this version.
+    Refuse(FileName, u8),
 }
 
 impl Startup {
@@ -83,7 +87,10 @@ impl Startup {
 
     /// Whether the head lane's job is a [`Step::Write`].
     pub fn is_writing(&self) -> bool {
-        matches!(self.stage, Stage::RedoingWrites | Stage::CreatingJournal)
+        matches!(
+            self.stage,
+            Stage::CheckingVersions(..) | Stage::RedoingWrites | Stage::CreatingJournal
+        )
     }
 
     /// When the folder is to be listed.
@@ -134,12 +141,34 @@ impl Startup {
         if redo.ops.is_empty() {
             return self.list_at(now, true);
         }
-        self.stage = Stage::RedoingWrites;
-        Step::Write(redo.ops)
+        let files = Vec::from_iter(redo.ops.iter().filter_map(|op| match op {
+            DiskOp::Sync(file) => Some(file.clone()),
+            _ => None,
+        }));
+        let reads = Vec::from_iter(files.iter().map(|file| DiskOp::Read {
+            file: file.clone(),
+            offset: 0,
+            length: Header::PLACE.end,
+        }));
+        self.stage = Stage::CheckingVersions(files, redo.ops);
+        Step::Write(reads)
     }
 
     /// A [`Step::Write`] has ended.
-    pub fn written(&mut self, now: Time, succeeded: bool, journal: &mut Journal) -> Step {
+    pub fn written(&mut self, now: Time, results: &[DiskResult], journal: &mut Journal) -> Step {
+        if let Stage::CheckingVersions(files, ops) = &mut self.stage {
+            for (file, result) in files.iter().zip(results) {
+                if let Ok(DiskValue::Bytes(bytes)) = result
+                    && let Err(Unread::OtherVersion(version)) = Header::read_from(bytes)
+                {
+                    return Step::Refuse(file.clone(), version);
+                }
+            }
+            let ops = std::mem::take(ops);
+            self.stage = Stage::RedoingWrites;
+            return Step::Write(ops);
+        }
+        let succeeded = results.iter().all(Result::is_ok);
         if let Stage::RedoingWrites = self.stage {
             self.failed_redos += u32::from(!succeeded);
             return match succeeded || self.failed_redos == TRIES_MAX {
@@ -148,6 +177,8 @@ impl Startup {
             };
         }
         journal.created(succeeded);
+        // Each head that it concerned now says so itself.
+        self.is_journal_lost &= !succeeded;
         self.loaded(succeeded)
     }
 
@@ -280,7 +311,7 @@ mod tests {
         assert!(matches!(step, Step::ReadFiles(_)));
         let step = startup.disk_is_idle(&catalog, journal);
         assert!(matches!(step, Step::Write(_)) && startup.is_writing() && !startup.is_loaded());
-        startup.written(at(11), true, journal);
+        startup.written(at(11), &[], journal);
         assert!(startup.is_loaded() && journal.is_in_use());
     }
 }
