@@ -81,3 +81,9 @@ The script `proxy/future_watermark` checked its set-up with one `TIME`, straight
 | `no_file_is_read_until_the_journal_has_been_read_and_made_anew` | The journal must still be read before any file, but is made anew after them. | Until the heads are synced and marked, the old journal is the evidence that they are whole. |
 | `only_small_writes_to_open_files_on_a_prompt_disk_are_quick` | It is replaced by a test that no write is made on the driver's thread. | That path was the limit `hung-disk`. |
 | The simulator's random seeds | They have one more fault and one more story. A disk's record of harm is cut back when its trouble is ended early, and is no longer cut back by a flipped bit. | The record excuses logs, and should say what happened. |
+
+## The test of an operator's second request (not yet reviewed)
+
+`an_operator_is_hung_up_on_for_more_than_one_short_request` demanded a hang-up after a second request even if the first had been answered. The older test of a generated
+cluster demands the opposite, and stays as it is. The new test sends its second request while the first is unanswered, and checks that answered requests may follow each other.
+Its long lists are as they were.

@@ -18,7 +18,7 @@ use std::sync::Arc;
 /// Below this, a read of its own costs more than the copy that it saves.
 const DIRECT_READ_BYTES_MIN: usize = 16 << 10;
 const WRITE_BYTES_MAX: usize = 512 << 10;
-/// An operator's tools make a connection for each request. The longest names every log.
+/// For one request of an operator. The longest names every log.
 const OPERATOR_BYTES_MAX: usize = 64 << 10;
 
 pub struct Connection {
@@ -28,9 +28,7 @@ pub struct Connection {
     pub lane: Lane,
     /// It has shown only an operator's certificate.
     pub is_operator: bool,
-    /// What it has sent as an operator.
-    operator_bytes: usize,
-    pub has_made_request: bool,
+    pub request: OperatorRequest,
     /// The TLS settings under which the other end was last trusted.
     pub trusted_under: Option<Arc<PeerSettings>>,
     pub opened: Time,
@@ -42,6 +40,14 @@ pub struct Connection {
     pub in_to_write: bool,
     pub queue: SendQueue,
     decoder: Decoder,
+}
+
+/// An operator may make its next request once the answer to this one has left.
+#[derive(Default)]
+pub struct OperatorRequest {
+    bytes: usize,
+    pub is_made: bool,
+    pub is_answered: bool,
 }
 
 /// Why a connection is given up.
@@ -82,8 +88,7 @@ impl Connection {
             peer: None,
             lane: Lane::Urgent,
             is_operator: false,
-            operator_bytes: 0,
-            has_made_request: false,
+            request: OperatorRequest::default(),
             trusted_under: None,
             opened: now,
             last_used: now,
@@ -141,8 +146,8 @@ impl Connection {
             self.is_operator = self.stream.session().is_some_and(|it| !tls::is_member(it));
         }
         if self.is_operator {
-            self.operator_bytes += length;
-            if self.operator_bytes > OPERATOR_BYTES_MAX {
+            self.request.bytes += length;
+            if self.request.bytes > OPERATOR_BYTES_MAX {
                 return Err(End::Garbled(WireError::TooMuchFromOperator));
             }
         }
@@ -156,6 +161,9 @@ impl Connection {
             result => result?,
         };
         self.readiness.full = taken < offered;
+        if self.request.is_answered && self.queue.bytes() == 0 {
+            self.request = OperatorRequest::default();
+        }
         Ok(taken)
     }
 }

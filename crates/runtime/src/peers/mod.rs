@@ -43,6 +43,10 @@ const SWEEP_TIMEOUTS: u32 = 25;
 /// never give up.
 const HANDSHAKE_TIMEOUTS: u32 = 3;
 
+/// What a read from an operator counts as in a turn, in bytes: as much as a handshake. A request is
+/// short, but its answer may describe the whole cluster.
+const OPERATOR_READ_WORK: usize = 256 << 10;
+
 /// The least time between two lines in the log about refused peers, which call again and again.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -171,6 +175,7 @@ impl Peers {
             let was_handshaking = connection.stream.is_handshaking();
             let result = connection.read(scratch, &mut self.items);
             bytes += connection.stream.take_tls_work();
+            bytes += usize::from(connection.is_operator) * OPERATOR_READ_WORK;
             let goes_on = lane == Lane::Bulk && self.items.is_empty();
             match self.deliver(key, inputs).and(result) {
                 Ok(length) => {
@@ -217,6 +222,7 @@ impl Peers {
         connection.last_used = now;
         let is_refusal = matches!(message, Message::Node(ToNode::JoinRefused(_)));
         connection.queue.push(cluster, message);
+        connection.request.is_answered = connection.request.is_made;
         if connection.queue.bytes() > queue_bytes_max(lane) {
             tracing::warn!(peer = %to, ?lane, "dropping a connection that cannot keep up");
             self.remove(key);
@@ -292,7 +298,7 @@ impl Peers {
                         if !matches!(message, Message::Coordinator(ToCoordinator::Admin(_))) {
                             return Err(End::Garbled(WireError::NotAMember));
                         }
-                        if std::mem::replace(&mut connection.has_made_request, true) {
+                        if std::mem::replace(&mut connection.request.is_made, true) {
                             return Err(End::Garbled(WireError::TooMuchFromOperator));
                         }
                     }

@@ -51,7 +51,7 @@ pub enum WireError {
     Tls(rustls::Error),
     #[error("it has an operator's certificate, and sent what only a node or coordinator may")]
     NotAMember,
-    #[error("it has an operator's certificate, and sent more than one short request")]
+    #[error("it has an operator's certificate, and sent more than one short request at a time")]
     TooMuchFromOperator,
     #[error("it speaks version {0} of the peer protocol, and this program version {WIRE_VERSION}")]
     Version(u16),

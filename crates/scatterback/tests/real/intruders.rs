@@ -167,7 +167,7 @@ fn only_an_operator_or_a_member_gets_an_answer_to_an_order() {
 }
 
 #[test]
-fn an_operator_is_hung_up_on_for_more_than_one_short_request() {
+fn an_operator_is_hung_up_on_for_more_than_one_short_request_at_a_time() {
     let scene = Scene::new();
     let operator = scene.operator_identity();
     let long = AdminRequest::ConfirmDisks(vec![scene.victim.log; 100_000]);
@@ -177,10 +177,21 @@ fn an_operator_is_hung_up_on_for_more_than_one_short_request() {
         assert_hung_up("a long list", call.and_then(|mut call| call.receive()));
     }
     let status = Message::from(ToCoordinator::Admin(AdminRequest::Status));
+    // A node answers no operator, so the first request is still open when the second comes.
+    let node = scene.victim.profile.peer_addr;
+    let mut call = scene.send(&operator, node, &status).unwrap();
+    let again = call.send(scene.id, status.clone());
+    assert_hung_up("a second request", again.and_then(|()| call.receive()));
+
+    // Together these are longer than one request may be.
     let mut call = scene.send(&operator, scene.coordinator, &status).unwrap();
     call.receive().unwrap();
-    let again = call.send(scene.id, status);
-    assert_hung_up("a second request", again.and_then(|()| call.receive()));
+    let list = AdminRequest::ConfirmDisks(vec![scene.victim.log; 40_000]);
+    for _ in 0..3 {
+        let list = ToCoordinator::Admin(list.clone());
+        call.send(scene.id, list.into()).unwrap();
+        call.receive().unwrap();
+    }
 }
 
 #[test]
