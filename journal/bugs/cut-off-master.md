@@ -13,3 +13,5 @@
 **The cost.** The operator has one more thing to check. The coordinators refuse the request from an earlier release's program. A log's record has a new field, whose loss is harmless.
 
 **What else was tried.** A node of the same name proves nothing by itself, since an operator may start one elsewhere while the old master runs.
+
+**Attacked.** Both tests fail without their fixes. The consent was read, and held. But a new owner could still [lose more than the operator was shown](second-manifest.md).

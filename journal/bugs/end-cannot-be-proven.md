@@ -13,3 +13,5 @@
 **The cost.** None beyond that of the proof.
 
 **What else was tried.** A timeout in place of the absent backup would let two old disks set the end unasked.
+
+**Attacked.** Both tests fail without their fixes. By reading, an absent backup that is only cut off with its master does no harm, since a lease and a close each need all three. But `confirm-disks` did not say that its word would stand in for nodes that might merely be slow to start. It now names them.

@@ -13,3 +13,5 @@
 **The cost.** None.
 
 **What else was tried.** Nothing.
+
+**Attacked.** The test fails without the fix. The rest was only read, and nothing was found.

@@ -11,3 +11,5 @@
 **The test.** `a_late_digest_of_another_head_is_never_stored_with_the_end`.
 
 **The cost.** None. Nothing else was tried.
+
+**Attacked.** The test fails without the fix, on the new assertion. Reading the callers found no other way to store a wrong digest.

@@ -13,3 +13,9 @@
 **The cost.** Only under that setting: two more background syncs for each head, and a change of head waits for one of them or else for the coordinator. If no backup ever confirms a head's close, the master waits 9.6 s, in which backups sync four times, and then goes on.
 
 **What else was tried.** Syncing opens and closes on the lane of the heads would hold up all other masters' writes for as long as a whole segment takes. Keeping a short head's prefix while the log goes on would leave a hole in its middle.
+
+**Attacked.** The test above fails without the step back. But old keys were still lost in two ways. The cleaner drops a value that a write in the head has replaced. If the power then took that write and left the next digest, the key had neither value.
+The step back was not taken if none of the head's records was left, which is usual for a young head. And it could not be taken if the head's digest was not synced either.
+Now an empty head counts as cut short, and a revision is published only when two backups have synced the digest of the head before.
+`a_power_cut_without_syncs_leaves_the_old_value_of_a_key_whose_new_one_it_takes` fails without either change. Under that setting alone, cleaning and the end of a takeover can wait for one more background sync.
+A backup also reported a digest as synced although the sync of its folder had failed. It now waits for a later checkpoint, which a unit test checks.

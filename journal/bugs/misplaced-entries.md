@@ -13,3 +13,5 @@
 **The cost.** After a power cut, replicas of different lengths cost one more read of the head. The two messages for it need feature level 4, and below that level only the order of the numbers is checked.
 
 **What else was tried.** The order of the numbers alone misses a later or foreign entry in the last place. Taking the shorter of two replicas would trust a disk that has gone back.
+
+**Attacked.** Only by reading. The part of the longest replica beyond the next longest is still checked only by its entries' checksums and order. No saved write can be there unless a second disk is at fault.

@@ -13,3 +13,5 @@
 **The cost.** One more field in a message, which earlier releases skip.
 
 **What else was tried.** Sending the mark in a message of its own, just before, would fail whenever that message is lost.
+
+**Attacked.** Only by reading. The mark that goes with the request is that of a head which counts, and so is not before the digest that lists the copies. The same moment was unguarded against [a store that goes back](store-loses-a-commit.md).

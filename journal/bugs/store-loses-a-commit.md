@@ -1,6 +1,6 @@
 # A store that lost a commit just before a power cut lost acknowledged writes
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** `control/limit_store_loses_a_commit` and the audit's `store-goes-back`. A key had its old value after `OK` for a new one.
 
@@ -13,3 +13,13 @@
 **The cost.** The first write after a new assignment, a manifest or an abandoned head takes one more sync, and after an abandoned head one more round trip. A restart of everything without three machines needs an operator. The new fields are skipped by earlier releases, whose backups give no such promise.
 
 **What else was tried.** Saving the counter at once in the background leaves a window of one sync. Having the coordinator wait for three disks before it acts would make every recovery wait for a slow disk.
+
+**Attacked.** The test of the three silent machines fails without its fix. Three more faults were shown by tests that fail without these fixes:
+
+- An idle new owner had its sources dropped and deleted while no disk held the counter of its assignment, so an old store was accepted. Its revisions are now done only when its head's backups hold the counter (`no_source_is_dropped_before_disks_remember_the_stores_state`). That can delay the drop by one renewal and one sync.
+- A node that had lost its disk counted as a witness, so two silent machines and one empty disk were enough. It now counts as silent (`a_node_that_has_lost_its_disk_does_not_vouch_for_the_store`). A restart of everything with three such machines needs an operator.
+- After one failed save of the identity file, a backup met no master's demand for up to 6.4 s. It now saves again at once (`a_failed_save_is_repeated_at_once_if_a_master_waits`).
+
+Three holes stay open, each with a `known_bug_an_old_store_` test. Their fixes were thought through, and not built. To wait for three silent machines although most nodes are running would let one failed rack stop all recoveries whenever the store or the coordinators restart.
+To wait for members that the store lists as dead would hold up every restart for good, since members never leave the map, and would still miss a node that joined in the lost commit.
+To hold reads until three disks have the counter would make the first answers of every recovery wait for the slowest disk, and for three backups.

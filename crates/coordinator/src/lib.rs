@@ -219,8 +219,12 @@ impl Coordinator {
             {
                 self.highest_counter = self.highest_counter.max(counter);
             }
-            ToCoordinator::Join { .. } | ToCoordinator::Admin(_)
-                if cluster == ClusterId::UNKNOWN => {}
+            ToCoordinator::Join { ref profile, .. } if cluster == ClusterId::UNKNOWN => {
+                if let Role::Standby(standby) = &mut self.role {
+                    standby.note_emptied(&profile.name);
+                }
+            }
+            ToCoordinator::Admin(_) if cluster == ClusterId::UNKNOWN => {}
             ToCoordinator::Join { .. } if self.cluster != ClusterId::UNKNOWN => {
                 let why = format!(
                     "its disk belongs to cluster {cluster}, but the coordinators' store to {}",

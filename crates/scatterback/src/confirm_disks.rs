@@ -6,6 +6,7 @@ use anyhow::{bail, ensure};
 use clap::Args;
 use scatterback_protocol::admin::{AdminReply, AdminRequest};
 use scatterback_runtime::admin::Admin;
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::time::Duration;
 
@@ -39,6 +40,14 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
          or dropped writes that they had synced, the last saved writes may be lost unnoticed.",
         masters.join(", ")
     );
+    let silent = BTreeSet::from_iter(waiting.iter().flat_map(|log| &log.silent_backups));
+    if !silent.is_empty() {
+        println!(
+            "\nThese nodes have not answered, and your word would stand in for theirs: {}.\n\
+             If they are still starting, wait for them.",
+            Vec::from_iter(silent.into_iter().cloned()).join(", ")
+        );
+    }
     ask_operator(flags)?;
     let logs = waiting.iter().map(|log| log.log).collect();
     match admin.ask(&AdminRequest::ConfirmDisks(logs), TIMEOUT)? {
@@ -61,7 +70,7 @@ fn confirm_store(admin: &Admin, flags: &Flags) -> anyhow::Result<bool> {
         return Ok(false);
     };
     println!(
-        "No coordinator has taken over, because these nodes are silent: {}.\n\n\
+        "No coordinator has taken over, because these nodes are silent or have lost their disks: {}.\n\n\
          Go on if no disk of the store has been set back. If one has, only those nodes might know\n\
          it, and saved writes may be lost unnoticed.",
         unheard.join(", ")

@@ -9,6 +9,8 @@ use crate::world::network::{OPERATOR, id_of};
 use crate::world::store::Store;
 use crate::world::{Id, World};
 use scatterback_coordinator::ConfirmDisks;
+use scatterback_format::replica::{Block, IDENTITY_FILE, Identity};
+use scatterback_protocol::COPIES;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog, Status};
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::message::ToCoordinator;
@@ -143,6 +145,9 @@ impl<'a> Operator<'a> {
                 return;
             };
             tracing::info!("not healthy yet: {complaint}");
+            if status.is_none() && self.world.setup.confirm_disks == ConfirmDisks::InDoubt {
+                self.confirm_store();
+            }
             let incomplete = status.map(|status| status.incomplete).unwrap_or_default();
             if self.world.setup.confirm_disks == ConfirmDisks::InDoubt && !may_have_lost {
                 self.confirm_disks(&incomplete);
@@ -162,6 +167,18 @@ impl<'a> Operator<'a> {
             if self.world.now > deadline {
                 Promise::Recovery.fail(complaint);
             }
+        }
+    }
+
+    /// Only if three nodes cannot vouch for the store, however long a coordinator waits.
+    fn confirm_store(&mut self) {
+        let knows_nothing = |&node: &Id| {
+            let place = &self.world.processes[node];
+            let identity = place.disk.files().find(|it| **it.0 == *IDENTITY_FILE);
+            place.is_gone() || identity.is_none_or(|it| Identity::read_from(it.1).is_err())
+        };
+        if self.world.nodes().filter(knows_nothing).count() >= COPIES {
+            self.tell(AdminRequest::ConfirmDisks(Vec::new()));
         }
     }
 

@@ -27,7 +27,7 @@ pub(crate) fn describe_store(store: &StoreStatus) -> Vec<String> {
     }
     if !store.unheard.is_empty() {
         lines.push(format!(
-            "NOT VOUCHED FOR: {} silent nodes might know that it has lost writes, such as {}",
+            "NOT VOUCHED FOR: {} silent or emptied nodes might have known that it has lost writes, such as {}",
             store.unheard.len(),
             store.unheard[..store.unheard.len().min(3)].join(", ")
         ));

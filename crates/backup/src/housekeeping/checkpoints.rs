@@ -122,7 +122,10 @@ impl Checkpoints {
 
     pub fn end(&mut self, is_folder_synced: bool) {
         self.running.clear();
-        self.ended = self.begun;
+        // A synced file is of no use without its name, so whoever waits needs a later checkpoint.
+        if is_folder_synced {
+            self.ended = self.begun;
+        }
         self.has_new_files |= !is_folder_synced;
     }
 }
@@ -186,13 +189,16 @@ mod tests {
     fn a_file_is_pending_until_its_checkpoint_ends_and_a_failed_folder_sync_is_repeated() {
         let catalog = catalog_of(&[head(1)]);
         let mut checkpoints = Checkpoints::new(Disk, Timing::default());
-        checkpoints.request(head(1));
+        let demanded = checkpoints.demand(head(1));
         checkpoints.request_folder_sync();
         assert!(checkpoints.begin(at(0), &catalog, |_| false).syncs_folder);
         assert!(checkpoints.is_pending(head(1)));
         checkpoints.end(false);
         assert!(!checkpoints.is_pending(head(1)));
+        assert!(!checkpoints.has_ended(demanded));
         assert!(checkpoints.begin(at(0), &catalog, |_| false).syncs_folder);
+        checkpoints.end(true);
+        assert!(checkpoints.has_ended(demanded));
     }
 
     #[test]

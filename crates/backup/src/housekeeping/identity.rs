@@ -53,6 +53,9 @@ impl IdentityFile {
     pub fn demand(&mut self, counter: u64) {
         self.remember_counter(counter);
         self.is_demanded |= counter > self.held_counter;
+        if !self.exists {
+            self.hurry();
+        }
     }
 
     pub fn has_demand(&self) -> bool {
@@ -143,6 +146,19 @@ mod tests {
         assert_eq!(creates(&mut file, 20), None);
         file.save_failed();
         assert_eq!(creates(&mut file, 20), Some(true));
+    }
+
+    #[test]
+    fn a_failed_save_is_repeated_at_once_if_a_master_waits() {
+        let (mut file, pause) = (IdentityFile::default(), Duration::from_secs(6));
+        file.set_cluster(ClusterId(1));
+        assert!(file.save(at(0), pause).is_some());
+        file.save_failed();
+        assert!(file.save(at(1), pause).is_none());
+        file.demand(5);
+        assert!(file.save(at(2), pause).is_some());
+        file.save_succeeded();
+        assert_eq!(file.held_counter(), 5);
     }
 
     #[test]

@@ -93,7 +93,12 @@ fn unclosed_head(
             is_whole,
         })
     };
-    let noted = setting.note.filter(|note| note.cluster == header.cluster);
+    // A process that did not see the note has offered more, and an end may be recorded with that.
+    let offered = watermark
+        .filter(|it| it.is_final)
+        .map(|it| it.segment.length);
+    let noted = (setting.note)
+        .filter(|note| note.cluster == header.cluster && offered <= Some(note.confirmed.length));
     let marked = watermark.filter(|it| it.is_whole).map(|it| it.segment);
     let confirmed = marked.or(noted.map(|note| note.confirmed));
     let is_blank = matches!(closing, Unread::Blank);
@@ -251,6 +256,33 @@ mod tests {
         assert_eq!(state(CLUSTER, b"abcd"), None);
         assert_eq!(state(CLUSTER, b"xy"), None);
         assert_eq!(state(ClusterId(99), b"ab"), Some((0, false)));
+    }
+
+    /// As when a cluster is killed, started with the last release, and upgraded again.
+    #[test]
+    fn a_note_takes_back_nothing_that_a_later_process_has_offered() {
+        let watermark = Watermark {
+            segment: segment(RECORDS),
+            is_final: true,
+            is_whole: false,
+            may_be_short: false,
+        };
+        let mut file = file(&head_header(head(1), None), None, None);
+        let found = |file: &[u8]| {
+            let note = Some(HeadNote {
+                cluster: CLUSTER,
+                log: head(1).log,
+                confirmed: segment(b"ab"),
+            });
+            match identify(head(1), file, true, Setting { note, ..SETTING }) {
+                Contents::Holds(_, _, ReplicaState::Open(it)) => it.is_whole,
+                other => panic!("{other:?}"),
+            }
+        };
+        assert!(found(&file));
+        let mark = watermark.to_bytes();
+        file[Watermark::PLACE][..mark.len()].copy_from_slice(&mark);
+        assert!(!found(&file), "the replica is cut back to its note");
     }
 
     #[test]

@@ -164,15 +164,16 @@ pub fn best_guess(
 }
 
 /// The first of these segments that is a head whose last records were lost with the power. A guess
-/// had better end there than go on without all of that head (rule: synced-before-freed).
+/// had better end there than go on without all of that head, even if none of its records is left:
+/// later digests may lack the entries that those replaced (rule: synced-before-freed).
 pub fn cut_short(replica_map: &ReplicaMap, segments: &[SegmentInfo]) -> Option<SegmentId> {
     let lost_its_end = |replica: &Replica| match &replica.state {
         ReplicaState::Open(head) => head.custody == Custody::Rebooted,
-        state => *state == ReplicaState::Copy && replica.has_digest,
+        state => *state == ReplicaState::Copy && replica.has_digest && replica.segment.length > 0,
     };
     let is_cut_short = |segment: &&SegmentInfo| {
         let replicas = replica_map.replicas_of(segment.id).map(|(_, it)| it);
-        let short = replicas.filter(|it| it.segment.length > 0 && lost_its_end(it));
+        let short = replicas.filter(|it| lost_its_end(it));
         replica_map.holders(**segment).next().is_none() && short.count() >= 2
     };
     segments.iter().filter(is_cut_short).map(|it| it.id).min()

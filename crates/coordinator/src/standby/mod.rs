@@ -91,6 +91,11 @@ impl Standby {
         self.known
     }
 
+    /// The node of this name asks to join with a disk that belongs to no cluster.
+    pub fn note_emptied(&mut self, name: &str) {
+        self.store_check.note_emptied(name);
+    }
+
     pub fn handle(&mut self, from: Addr, message: ToCoordinator, turn: &mut Turn) {
         match &message {
             ToCoordinator::Pong { incarnation, .. } if incarnation.is_some() => {

@@ -19,6 +19,8 @@ pub struct StoreCheck {
     running: BTreeSet<Addr>,
     /// The names of those that have asked to join, perhaps from new addresses.
     joining: BTreeSet<String>,
+    /// The names of those that have lost their disks, and so remember no state of the store.
+    emptied: BTreeSet<String>,
     /// An operator has vouched for the store.
     is_confirmed: bool,
 }
@@ -37,17 +39,21 @@ impl StoreCheck {
         self.joining.insert(name.into());
     }
 
+    pub fn note_emptied(&mut self, name: &str) {
+        self.emptied.insert(name.into());
+    }
+
     pub fn confirm(&mut self) {
         self.is_confirmed = true;
     }
 
-    /// The silent nodes, if they alone could know of a later state of the store under which a write
-    /// was saved. Three machines have each such state on their disks.
+    /// The silent and emptied nodes, if they alone could have known of a later state of the store
+    /// under which a write was saved. Three machines have each such state on their disks.
     pub fn lacking(&self, map: &ClusterMap, config: &Config) -> Vec<String> {
         let profiles = || map.up().map(|member| &member.profile);
         let is_heard =
             |it: &Profile| self.has_heard(it.peer_addr) || self.joining.contains(&it.name);
-        let silent = || profiles().filter(|it| !is_heard(it));
+        let silent = || profiles().filter(|it| !is_heard(it) || self.emptied.contains(&it.name));
         let machines: BTreeSet<_> = silent().map(|it| &it.machine).collect();
         let running = profiles().filter(|it| self.running.contains(&it.peer_addr));
         let is_enough = machines.len() < COPIES

@@ -186,10 +186,19 @@ impl Chain {
         self.head().is_some_and(|head| head.id() != id) && !self.fence.is_closing(id)
     }
 
-    /// Every recovery will use the present head's digest, or a later one.
+    /// Every recovery will use the present head's digest, or a later one, and no store that has
+    /// forgotten whose entries it lists would go unnoticed (rule: store-never-goes-back).
     pub fn has_saved_its_digest(&self) -> bool {
-        self.head()
-            .is_some_and(|head| head.id() == self.last_lasting)
+        self.head().is_some_and(|head| {
+            head.id() == self.last_lasting && head.digest_counter_awaited().is_none()
+        })
+    }
+
+    /// A revision lacks the entries that recent writes have replaced. If the power takes those
+    /// writes, recovery must find the head that had them, and end there (rule: synced-before-freed).
+    fn may_publish(&self) -> bool {
+        let would_be_found = |head: &Head| !head.may_lose_records() || head.synced_digests() >= 2;
+        self.unsynced.is_empty() && self.head().is_none_or(would_be_found)
     }
 
     pub fn set_supervised_until(&mut self, until: Time) {
@@ -310,7 +319,7 @@ impl Chain {
             if head.takes_writes() {
                 self.last_writable = Some(head.saved());
                 self.unsynced.retain(|&(_, until)| now < until);
-                if head.has_synced_digest() && self.unsynced.is_empty()
+                if head.synced_digests() > 0 && self.unsynced.is_empty()
                     || Mutant::FreeBeforeSynced.is_on()
                 {
                     self.last_lasting = head.id();
@@ -506,7 +515,7 @@ impl Chain {
             return false;
         }
         let is_eligible = |backup| parts.placement.is_still_eligible(backup);
-        parts.segments.has_ready_revision(parts.log)
+        parts.segments.has_ready_revision(parts.log) && self.may_publish()
             || !head.backups().all(is_eligible)
             || self.could_be_in_more_racks(head, parts.placement, turn)
     }
@@ -547,6 +556,7 @@ impl Chain {
         parts: &mut Parts,
         turn: &mut Turn,
     ) {
+        let may_publish = self.may_publish();
         self.end_head(parts, turn);
         (self.stage, self.changed) = (Stage::Opening { after_trouble }, turn.now);
         if backups.is_empty() {
@@ -554,11 +564,14 @@ impl Chain {
         }
         self.changes += 1;
         let id = parts.segments.new_id();
-        if backups.len() == COPIES {
+        if backups.len() == COPIES && may_publish {
             parts.segments.publish_revisions(id, parts.log);
         }
         let digest = encode(&parts.segments.digest(parts.log.slot_sizes()));
         let mut head = Head::new((self.log, id), backups, digest, self.timing, turn.now);
+        if parts.segments.has_published() {
+            head.set_digest_counter(self.counter);
+        }
         head.send_renewal(turn.now, turn.out);
         if !head.takes_writes() {
             Mark::ReadOnlyHead.hit();

@@ -35,6 +35,8 @@ pub struct Head {
     in_flight: VecDeque<(Appended, SegmentInfo, u64)>,
     /// The store's counter that further records rely on (rule: store-never-goes-back).
     counter: u64,
+    /// The same for the revisions in its digest.
+    digest_counter: u64,
     /// Some backup confirms before it syncs.
     may_be_unsynced: bool,
     /// The open and the appends that some backup does not hold yet, in order.
@@ -140,6 +142,7 @@ impl Head {
             saved: empty,
             in_flight: VecDeque::new(),
             counter: 0,
+            digest_counter: 0,
             may_be_unsynced: false,
             unconfirmed: [Unconfirmed::new(0, now)].into(),
             renewed: now,
@@ -169,9 +172,19 @@ impl Head {
         self.links.len() == COPIES || Mutant::WriteWithFewBackups.is_on()
     }
 
-    /// Whether a loss of power everywhere would leave its digest.
-    pub fn has_synced_digest(&self) -> bool {
-        self.links.iter().any(|link| link.has_synced_digest)
+    /// How many copies of its digest a loss of power everywhere would leave.
+    pub fn synced_digests(&self) -> usize {
+        self.links.iter().filter(|it| it.has_synced_digest).count()
+    }
+
+    /// Has its backups put this counter on their disks even if no record comes.
+    pub fn set_digest_counter(&mut self, counter: u64) {
+        self.digest_counter = counter;
+    }
+
+    /// The counter for which the revisions in its digest wait.
+    pub fn digest_counter_awaited(&self) -> Option<u64> {
+        self.if_lacking(self.digest_counter)
     }
 
     /// Whether a loss of power everywhere could take some of its saved records.
@@ -198,6 +211,10 @@ impl Head {
     /// The counter for which some record waits.
     fn counter_awaited(&self) -> Option<u64> {
         let &(.., counter) = self.in_flight.back()?;
+        self.if_lacking(counter)
+    }
+
+    fn if_lacking(&self, counter: u64) -> Option<u64> {
         let is_lacking = self.links.iter().any(|link| link.counter < counter);
         is_lacking.then_some(counter)
     }
@@ -459,7 +476,7 @@ impl Head {
                     ticket: now.0,
                     records: Bytes::new(),
                     is_partial: false,
-                    counter: self.counter_awaited(),
+                    counter: self.counter_awaited().max(self.digest_counter_awaited()),
                 })
             };
             out.send(link.backup.addr, message);

@@ -300,6 +300,10 @@ impl Segments {
         }
     }
 
+    pub fn has_published(&self) -> bool {
+        !self.published.is_empty()
+    }
+
     pub fn take_published(&mut self) -> Vec<RevisionId> {
         std::mem::take(&mut self.published)
     }

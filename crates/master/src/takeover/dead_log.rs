@@ -37,6 +37,8 @@ pub struct DeadLog {
     /// The slots, in order, each with the slot epoch that it had in this log.
     slots: Vec<(SlotRange, AssignmentId)>,
     manifest_checksum: u32,
+    /// The highest sequence number in the first manifest, above which writes are numbered.
+    highest_seq: Seq,
     /// Newest first, by highest sequence number (rule: newest-segment-first). Ids would not do,
     /// since the cleaner puts old entries into new segments.
     segments: Vec<Segment>,
@@ -129,6 +131,7 @@ impl DeadLog {
             ticket,
             slots,
             manifest_checksum: 0,
+            highest_seq: (infos.iter().map(|it| it.highest_seq).max()).unwrap_or_default(),
             segments: infos.iter().map(segment).collect(),
             positions: infos.iter().map(|info| info.id).zip(0..).collect(),
             first_unreplayed: 0,
@@ -197,6 +200,33 @@ impl DeadLog {
 
     pub fn bytes_expected(&self) -> usize {
         self.chunks.bytes_expected()
+    }
+
+    /// Once an operator has given up a recorded end, another digest is used, which may have the same
+    /// entries in other segments. Returns whether there were such, so that positions have changed.
+    pub fn take_up_new_segments(&mut self, manifest: &Manifest, now: Time, timing: Timing) -> bool {
+        // A higher entry could replace a write (rule: writes-outrank-sources).
+        let segments = manifest.segments.iter();
+        let mut readable = segments.filter(|it| it.info.highest_seq <= self.highest_seq);
+        if readable.all(|it| self.stage_of(it.info).is_some()) {
+            return false;
+        }
+        let mut manifest = manifest.clone();
+        (manifest.segments).retain(|it| it.info.highest_seq <= self.highest_seq);
+        let (name, slots) = ((self.log, self.ticket), std::mem::take(&mut self.slots));
+        let old = std::mem::replace(self, DeadLog::new(name, slots, &manifest, now, timing));
+        self.highest_seq = old.highest_seq;
+        for position in 0..self.segments.len() {
+            if let Some(Stage::Replayed) = old.stage_of(self.segments[position].info) {
+                self.set_stage(position, Stage::Replayed);
+            }
+        }
+        true
+    }
+
+    fn stage_of(&self, info: SegmentInfo) -> Option<&Stage> {
+        let segment = &self.segments[*self.positions.get(&info.id)?];
+        (segment.info == info).then_some(&segment.stage)
     }
 
     /// A later manifest has other holders, and lacks the segments that an operator has given up.

@@ -1,11 +1,12 @@
 //! A short or wrong log must not pass for the whole, and a whole one should need no operator.
 
 use crate::losses::{is_whole_or_unavailable, stays_unavailable};
+use crate::on_demand::{ask, expect, show};
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
 use scatterback_coordinator::ConfirmDisks;
 use scatterback_format::replica::{Block, Key, Watermark};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Consent, IncompleteLog};
-use scatterback_protocol::disk::{DiskLane, DiskOp, Durability};
+use scatterback_protocol::disk::{DiskLane, DiskOp, Durability, FileName};
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, decode};
 use scatterback_protocol::segment::Digest;
 use scatterback_protocol::{LogId, SegmentId};
@@ -13,6 +14,7 @@ use scatterback_sim::clients::{Command, KeyKind, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::disk::{Disk, DiskTrouble};
 use scatterback_sim::world::network::{Fate, Packet};
+use scatterback_sim::world::store::Store;
 use scatterback_sim::{Promise, Setup, World};
 
 /// As a real cluster is set up by default.
@@ -361,6 +363,129 @@ fn lose_only_recent_writes(world: &mut World, subject: Subject, unsynced: &[Id])
 }
 
 #[test]
+fn a_power_cut_without_syncs_leaves_the_old_value_of_a_key_whose_new_one_it_takes() {
+    for are_syncs_slow in [false, true] {
+        let setup = |seed| Setup {
+            slots_used: 1,
+            ..in_memory(seed)
+        };
+        play_with(setup, |world| {
+            let subject = world.subject();
+            let (earlier, _) = overwrite_until_cleaned(world, subject, are_syncs_slow);
+            for &backup in &earlier {
+                world.trouble_disk(backup, DiskTrouble::Stuck(DiskLane::Background), SECOND * 2);
+            }
+            world.run_for(SECOND / 20);
+            lose_only_recent_writes(world, subject, &earlier);
+            expect_every_old_key(world, subject);
+        });
+    }
+}
+
+/// The second manifest has the segments that the cleaner's in the first had replaced.
+#[test]
+fn a_new_owner_reads_the_segments_of_a_second_end() {
+    let setup = |seed| Setup {
+        slots_used: 1,
+        masters: 1,
+        ..Setup::plain(seed, 12)
+    };
+    play_with(setup, |world| {
+        let subject = world.subject();
+        let (_, head) = overwrite_until_cleaned(world, subject, false);
+        world.obstruct(Fate::Lost, FOREVER, |packet| {
+            matches!(packet.message, Message::Backup(ToBackup::Free { .. }))
+        });
+        world.hinder_replays(1, Fate::Lost);
+        world.set(subject.key);
+        world.kill(subject.master);
+        world.run_for(SECOND * 2);
+
+        for key in world.keys(|_| true) {
+            world.forfeit(key);
+        }
+        let is_lost = |name: &FileName| {
+            Key::from_file_name(name).is_some_and(|it| it.log == subject.log && it.segment >= head)
+        };
+        for node in world.nodes() {
+            let disk = &mut world.processes[node].disk;
+            let names = Vec::from_iter(disk.files().map(|it| it.0.clone()).filter(is_lost));
+            names.iter().for_each(|name| disk.truncate(name, 0));
+        }
+        world.run_for(SECOND * 10);
+        world.coordinators().for_each(|id| world.kill(id));
+        world.coordinators().for_each(|id| world.start(id));
+        world.run_for(SECOND * 5);
+        let [lost] = &incomplete(world)[..] else {
+            panic!("one log lacks its end");
+        };
+        assert!(lost.end_proven);
+        let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true)));
+        assert_eq!(world.operator().ask(&request), Some(AdminReply::Done));
+        world.run_for(SECOND * 2);
+        world.heal_network();
+        world.run_for(SECOND * 5);
+        expect_every_old_key(world, subject);
+    });
+}
+
+const OLD_KEYS: usize = 400;
+
+/// Writes many keys, lets them be synced, and overwrites them until a digest lacks a segment that
+/// the cleaner has replaced. Returns the backups of the head before, and the head with that digest.
+fn overwrite_until_cleaned(
+    world: &mut World,
+    subject: Subject,
+    are_syncs_slow: bool,
+) -> (Vec<Id>, SegmentId) {
+    let write = |indexes: &[usize]| {
+        let pair = |index| format!(" @old{index} {}", "v".repeat(200));
+        format!("MSET{}", String::from_iter(indexes.iter().map(pair)))
+    };
+    (0..OLD_KEYS).for_each(|index| expect(world, subject.master, &write(&[index]), "OK"));
+    world.run_for(SECOND * 6);
+    let (mut head, mut backups, mut listed) = (SegmentId(0), Vec::new(), Vec::new());
+    // Every tenth key stays as it is, so that the cleaner has entries to keep.
+    for _ in 0..OLD_KEYS {
+        let indexes = [(); 12].map(|()| world.rng.usize(..OLD_KEYS * 9 / 10) * 10 / 9);
+        let request = world.workload.text(0, &write(&indexes));
+        world.begin_at(subject.master, request);
+        let is_open = |it: &Packet| {
+            it.from == subject.master && matches!(it.message, Message::Backup(ToBackup::Open(_)))
+        };
+        while let Some(packet) = world.run_until_sent(SECOND * 3 / 5, is_open) {
+            let Message::Backup(ToBackup::Open(open)) = packet.message else {
+                unreachable!()
+            };
+            if open.segment > head {
+                let digest: Digest = decode(&open.digest).expect("it is sound");
+                if listed.iter().any(|it| !digest.segments.contains(it)) {
+                    return (backups, open.segment);
+                }
+                (head, backups, listed) = (open.segment, Vec::new(), digest.segments);
+            }
+            backups.push(packet.to);
+            if are_syncs_slow {
+                let trouble = DiskTrouble::Stuck(DiskLane::Background);
+                world.trouble_disk(packet.to, trouble, SECOND / 2);
+            }
+        }
+    }
+    panic!("the cleaner has not run");
+}
+
+fn expect_every_old_key(world: &mut World, subject: Subject) {
+    let slot = world.workload.keys[subject.key].slot;
+    for index in 0..OLD_KEYS {
+        let owner = world.observer.owner(slot).expect("it stays in the map");
+        let found = show(ask(world, owner, &format!("EXISTS @old{index}")).as_ref());
+        if found != "1" {
+            Promise::RightAnswers.fail(format!("EXISTS of old key {index} got {found}"));
+        }
+    }
+}
+
+#[test]
 fn no_write_is_saved_before_disks_remember_the_stores_state() {
     play(6, store_goes_back_just_after_a_write);
 }
@@ -372,6 +497,133 @@ pub fn store_goes_back_just_after_a_write(world: &mut World) {
     world.set(subject.key);
     world.cut_all_power();
     world.operator().demand_refusal_of(old);
+}
+
+#[test]
+fn no_source_is_dropped_before_disks_remember_the_stores_state() {
+    play(6, |world| {
+        let subject = world.subject();
+        let old = world.store.clone();
+        world.kill(subject.master);
+        world.await_sent(|it| matches!(it.message, Message::Backup(ToBackup::Retired { .. })));
+        world.run_for(SECOND / 20);
+        world.cut_all_power();
+        world.operator().demand_refusal_of(old);
+    });
+}
+
+/// Returns an old store, and the only nodes that have heard of a later one: a master, and the
+/// backups of a write that relies on it.
+fn write_under_a_commit_that_few_know(world: &mut World) -> (Store, [Id; 4]) {
+    let first = world.subject();
+    let old = world.store.clone();
+    let only_coordinator = world.active_coordinator();
+    for standby in world.coordinators().filter(|&id| id != only_coordinator) {
+        world.kill(standby);
+    }
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        let is_close = matches!(packet.message, Message::Backup(ToBackup::Close { .. }));
+        is_close || packet.from == only_coordinator && packet.to != first.master
+    });
+    while world.store.counter == old.counter {
+        world.set(first.key);
+    }
+    let subject = world.subject();
+    let [one, two, three] = subject.backups;
+    (old, [subject.master, one, two, three])
+}
+
+#[test]
+fn a_node_that_has_lost_its_disk_does_not_vouch_for_the_store() {
+    play_with(by_default, |world| {
+        let subject = world.subject();
+        world.cut_all_power();
+        world.wipe(subject.backups[0]);
+        start_all_but(world, &subject.backups[1..]);
+        let counter = world.store.counter;
+        world.run_for(SECOND * 20);
+        if world.store.counter != counter {
+            Promise::Stability.fail("a coordinator has taken over");
+        }
+    });
+}
+
+/// To wait for them would let a failed rack stop every recovery after a restart of the coordinators.
+#[test]
+#[should_panic(expected = "a coordinator accepts an old store")]
+fn known_bug_an_old_store_is_trusted_while_all_who_know_better_are_cut_off() {
+    let setup = |seed| Setup {
+        masters: 1,
+        nodes: 12,
+        machines: 12,
+        ..by_default(seed)
+    };
+    play_with(setup, |world| {
+        let (old, knowing) = write_under_a_commit_that_few_know(world);
+        let isolate = |world: &mut World| world.isolate(&knowing, FOREVER);
+        world.operator().demand_refusal_while(old, isolate);
+    });
+}
+
+/// Members stay in the map for good, so to wait for the dead would hold up every restart.
+#[test]
+#[should_panic(expected = "a coordinator accepts an old store")]
+fn known_bug_an_old_store_is_trusted_although_a_node_that_it_lists_as_dead_knows_better() {
+    play_with(by_default, |world| {
+        let returning = Vec::from_iter(world.nodes().take(4));
+        for &node in &returning {
+            world.kill(node);
+            world.run_for(SECOND * 5);
+        }
+        let old = world.store.clone();
+        // These stand for disks that have yet to save the later counter.
+        let old_disks = Vec::from_iter(world.nodes().skip(4).map(|id| (id, world.copy_disk(id))));
+        world.end_faults();
+        world.run_for(SECOND);
+        world.cut_all_power();
+        for (node, disk) in old_disks {
+            world.replace_disk(node, disk);
+        }
+        let isolate = |world: &mut World| world.isolate(&returning, FOREVER);
+        world.operator().demand_refusal_while(old, isolate);
+    });
+}
+
+/// Only writes and copies wait for the store's counter to reach the disks.
+#[test]
+#[should_panic(expected = "a value that was read is gone")]
+fn known_bug_an_old_store_takes_back_an_unacknowledged_write_that_was_read() {
+    play_with(by_default, |world| {
+        let subject = world.subject();
+        let (old, [_, lacking @ ..]) = (world.store.clone(), subject.backups);
+        world.forfeit(subject.key);
+        world.obstruct(Fate::Lost, FOREVER, move |packet| match packet.message {
+            Message::Backup(ToBackup::Append(_)) if packet.from == subject.master => {
+                lacking.contains(&packet.to)
+            }
+            Message::Coordinator(ToCoordinator::Inventory(_)) => lacking.contains(&packet.from),
+            _ => false,
+        });
+        let request = world.new_value(subject.key);
+        world.begin_at(subject.master, request);
+        world.run_for(SECOND / 500);
+        world.kill(subject.master);
+        let read = |world: &mut World| {
+            let client = world.begin(&[world.workload.read(subject.key)]);
+            world.finish(client, SECOND * 20)
+        };
+        let first = read(world);
+        world.everyone().for_each(|id| world.kill(id));
+        let present = std::mem::replace(&mut world.store, old);
+        let counter = world.store.counter;
+        world.end_faults();
+        if !world.run_until(SECOND * 10, |world| world.store.counter != counter) {
+            world.store = present;
+        }
+        if read(world) != first {
+            Promise::RightAnswers.fail("a value that was read is gone");
+        }
+    });
 }
 
 #[test]
