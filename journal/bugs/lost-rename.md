@@ -11,3 +11,5 @@
 **Test.** `of_two_keys_that_share_their_pages_after_a_lost_rename_the_newer_keeps_them` and `the_sweeper_spares_a_collection_whose_rename_was_lost_and_whose_old_key_is_reused` in the tests of the client port.
 
 **Cost.** That of [the check](torn-collections.md).
+
+**Attacked.** By reading only: two and three keys with one id, judged in every order, and the sweeper between two steps of the check. In each case the newest sound key keeps the pages.

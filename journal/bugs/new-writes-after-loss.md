@@ -11,3 +11,5 @@
 **Test.** `a_collection_that_survives_a_loss_behaves_like_a_fresh_copy_of_it` in the tests of the client port.
 
 **Cost.** That of [the check](torn-collections.md).
+
+**Attacked.** Together with [the check](torn-collections.md), which is its fix.

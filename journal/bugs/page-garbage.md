@@ -11,3 +11,5 @@
 **Test.** `the_sweeper_keeps_its_credit_while_the_log_is_backlogged` in the tests of the client port.
 
 **Cost.** Such writers share the log's bandwidth with the deletions of their old pages.
+
+**Attacked.** By reading only. The credit is dropped once there is no candidate, a turn's work stays bounded, and a slot that takes no writes cannot make the sweeper spin. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `a_torn_collection_is_removed_and_named_and_the_others_stay` in the simulator, which shows that the key is gone, and `a_torn_collection_is_not_served_while_the_replay_is_unfinished`.
 
 **Cost.** That of [the check](torn-collections.md).
+
+**Attacked.** Together with [the check](torn-collections.md), which is its fix.

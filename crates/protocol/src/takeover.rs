@@ -179,6 +179,9 @@ pub struct TakeoverReport {
     /// The first few large collections that it has removed, because an accepted loss tore them.
     #[cbor(n(5), default)]
     pub removed: Vec<String>,
+    /// Whether it has heard that this source has a gap. The last release does not say.
+    #[n(6)]
+    pub knows_gap: Option<bool>,
 }
 
 /// So many removed collections are named in a report. The new owners' own logs name them all.

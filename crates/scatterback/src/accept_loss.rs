@@ -12,6 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(2);
+const OWNERS_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
@@ -76,7 +77,24 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         println!("\n{}\n", describe_incomplete(&left).join("\n"));
         println!("So its keys are not all served yet. To give that up too, run this again.");
     }
-    Ok(())
+    await_owners(&mut admin, log)
+}
+
+/// An owner that has not heard of the loss takes writes to collections that may yet be removed.
+fn await_owners(admin: &mut Admin, log: LogId) -> anyhow::Result<()> {
+    let began = Instant::now();
+    loop {
+        let recoveries = admin.status(TIMEOUT)?.recoveries;
+        if !(recoveries.iter()).any(|it| it.log == log && it.unaware_of_loss > 0) {
+            return Ok(());
+        }
+        ensure!(
+            began.elapsed() < OWNERS_TIMEOUT,
+            "the loss is accepted, but some new owner has not heard of it. Until it has, what \
+             clients write to its large collections may be lost too"
+        );
+        std::thread::sleep(POLL_INTERVAL);
+    }
 }
 
 /// Only once a log has an end does it show which of its older segments are missing.

@@ -251,6 +251,7 @@ fn resume(earlier: &RecoveryReport, later: RecoveryReport) -> RecoveryReport {
         segments: earlier.segments.max(later.segments),
         backups_read: earlier.backups_read.max(later.backups_read),
         recovery_masters: earlier.recovery_masters.max(later.recovery_masters),
+        unaware_of_loss: later.unaware_of_loss,
         ..earlier.clone()
     };
     whole.note_removed(&later.removed);

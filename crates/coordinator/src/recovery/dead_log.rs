@@ -55,6 +55,8 @@ pub struct Recovery {
     restarted: Restarted,
     /// When an owner last reported, the log was incomplete.
     is_stuck: bool,
+    /// The recorded end says that an operator has given up part of the log.
+    has_gap: bool,
     report: RecoveryReport,
 }
 
@@ -95,6 +97,7 @@ impl Recovery {
                 ConfirmDisks::Never => Restarted::Believed,
             },
             is_stuck: false,
+            has_gap: record.end.as_ref().is_some_and(End::has_gap),
             report: RecoveryReport {
                 log,
                 node,
@@ -134,8 +137,10 @@ impl Recovery {
         self.recovery_masters.slots_of(assignment)
     }
 
+    /// Whether its owner may stand in for this log. It may not for one with a gap, since the next
+    /// owner would serve without hearing of that (rule: no-torn-collections).
     pub fn has_replayed(&self, assignment: AssignmentId) -> bool {
-        self.recovery_masters.has_replayed(assignment)
+        !self.has_gap && self.recovery_masters.has_replayed(assignment)
     }
 
     /// Says how much longer a new owner may put off copying, if that differs from its own plan. It
@@ -207,9 +212,9 @@ impl Recovery {
     ) {
         self.report.note_removed(&report.removed);
         let located = self.locator.as_ref().and_then(Locator::located);
-        let lacks_manifest = self
-            .recovery_masters
-            .heard(report, located.map(|it| it.checksum));
+        let lacks_manifest =
+            self.recovery_masters
+                .heard(report, located.map(|it| it.checksum), self.has_gap);
         let (progress, took) = (self.recovery_masters.progress(), turn.now - self.declared);
         if progress >= Some(Progress::Answering) {
             self.report.answering.get_or_insert(took);
@@ -251,6 +256,7 @@ impl Recovery {
             self.replica_map.ask_again(turn);
         }
         let record = &view.state.logs[&self.log];
+        self.has_gap |= record.end.as_ref().is_some_and(End::has_gap);
         if record.process == Process::Exited && self.exited.is_none() {
             (self.exited, self.has_news) = (Some(turn.now), true);
             self.recovery_masters.tell_all_again();
@@ -362,13 +368,18 @@ impl Recovery {
     }
 
     pub fn report(&self) -> RecoveryReport {
-        self.report.clone()
+        let mut report = self.report.clone();
+        if self.has_gap {
+            report.unaware_of_loss = self.recovery_masters.unaware_count();
+        }
+        report
     }
 
     /// The log has been retired.
     pub fn conclude(self, now: Time) -> RecoveryReport {
         let report = RecoveryReport {
             copied: Some(now - self.declared),
+            unaware_of_loss: 0,
             ..self.report()
         };
         let ms = |phase: Option<Duration>| phase.map(|time| time.as_millis() as u64);

@@ -28,6 +28,8 @@ struct Heard {
     owner: Addr,
     slots: SlotRange,
     progress: Progress,
+    /// If the log has a gap, this owner has yet to say that it knows.
+    is_unaware: bool,
 }
 
 impl RecoveryMasters {
@@ -61,6 +63,10 @@ impl RecoveryMasters {
             .is_some_and(|it| it.progress == Progress::Replayed)
     }
 
+    pub fn unaware_count(&self) -> usize {
+        self.assignments.values().filter(|it| it.is_unaware).count()
+    }
+
     pub fn damaged(&self) -> impl Iterator<Item = SegmentId> {
         self.damaged.iter().copied()
     }
@@ -82,6 +88,7 @@ impl RecoveryMasters {
                     owner,
                     slots: assignment.slots,
                     progress: Progress::Waiting,
+                    is_unaware: true,
                 }
             });
             *self.tally.entry(heard.progress).or_default() += 1;
@@ -92,7 +99,7 @@ impl RecoveryMasters {
 
     /// `manifest` is the checksum of the newest. Returns whether the report is a live owner's that
     /// has no manifest at all.
-    pub fn heard(&mut self, report: TakeoverReport, manifest: Option<u32>) -> bool {
+    pub fn heard(&mut self, report: TakeoverReport, manifest: Option<u32>, has_gap: bool) -> bool {
         let Some(heard) = self.assignments.get_mut(&report.assignment) else {
             return false;
         };
@@ -106,7 +113,9 @@ impl RecoveryMasters {
         *self.tally.entry(heard.progress).or_default() += 1;
         self.damaged.extend(report.damaged);
         let is_needy = heard.progress != Progress::Replayed;
-        if is_needy && report.manifest != manifest {
+        heard.is_unaware = report.knows_gap == Some(false);
+        // An owner that has replayed all must hear of a gap too (rule: no-torn-collections).
+        if is_needy && report.manifest != manifest || has_gap && heard.is_unaware {
             self.untold.insert(heard.owner);
         }
         is_needy && report.manifest.is_none()

@@ -80,6 +80,13 @@ pub struct End {
     pub is_guess: bool,
 }
 
+impl End {
+    /// Whether an operator has given up some part of the log.
+    pub fn has_gap(&self) -> bool {
+        self.is_guess || !self.given_up.is_empty()
+    }
+}
+
 #[derive(Clone, Debug, Encode, Decode)]
 pub enum Change {
     #[n(0)]

@@ -11,7 +11,7 @@ use scatterback_protocol::message::{Purpose, ToBackup, ToCoordinator, ToMaster, 
 use scatterback_protocol::takeover::{Manifest, ReadPart};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
-use scatterback_sim::{Promise, World};
+use scatterback_sim::{Promise, Setup, World};
 
 #[test]
 fn a_torn_collection_is_removed_and_named_and_the_others_stay() {
@@ -115,25 +115,59 @@ fn a_torn_collection_is_removed_although_its_new_owner_hands_the_slot_on() {
 #[test]
 fn a_collection_takes_no_write_while_its_owner_has_the_only_copy_of_a_lost_segment() {
     play_with(races::setup, |world| {
-        let (subject, lost) = write_collections(world);
-        let slot = world.workload.keys[subject.key].slot;
-        world.lose_reads(move |read| {
-            matches!(&read.part, ReadPart::Entries(all) if !all.iter().any(|it| it.contains(slot)))
-        });
-        world.obstruct(Fate::Lost, FOREVER, |packet| {
-            matches!(&packet.message, Backup(ToBackup::Copy(it)) if it.purpose == Purpose::Replayed)
-        });
-        world.kill(subject.master);
-        let owner = world.await_recovery_master(subject);
-        world.run_for(SECOND);
-        destroy_segment(world, subject.log, lost);
-        await_missing(world, lost);
+        let (subject, owner) = lose_segment_after_its_replay(world);
         accept_loss(world, subject);
         expect(world, owner, "LLEN @torn", "61");
         expect(world, owner, "RPUSH @torn doomed", "no reply");
         world.kill(owner);
         world.heal_network();
         expect_only_sound_collections(world, subject);
+    });
+}
+
+#[test]
+fn an_owner_that_has_replayed_is_told_of_the_gap_until_it_has_heard() {
+    play_with(races::setup, |world| {
+        let (subject, owner) = lose_segment_after_its_replay(world);
+        world.obstruct(Fate::Lost, SECOND * 2, move |packet| {
+            packet.to == owner && matches!(packet.message, Master(ToMaster::Manifest { .. }))
+        });
+        accept_loss(world, subject);
+        world.run_for(SECOND);
+        assert_eq!(unaware_of_loss(world), 1);
+        world.run_for(SECOND * 2);
+        assert_eq!(unaware_of_loss(world), 0);
+        expect(world, owner, "RPUSH @torn doomed", "no reply");
+        world.kill(owner);
+        world.heal_network();
+        expect_only_sound_collections(world, subject);
+    });
+}
+
+/// The node that gets them would not read the dead log, and so could serve before it has heard of
+/// the gap.
+#[test]
+fn slots_with_a_gap_do_not_fail_back_although_their_owner_had_replayed_them_before() {
+    let setup = |seed| Setup {
+        rebalance: true,
+        repair_timeouts: 43,
+        ..races::setup(seed)
+    };
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        let (subject, owner) = lose_segment_after_its_replay(world);
+        world.obstruct(Fate::Lost, FOREVER, move |packet| {
+            packet.to == owner && matches!(packet.message, Master(ToMaster::Manifest { .. }))
+        });
+        accept_loss(world, subject);
+        world.start(subject.master);
+        let slot = world.workload.keys[subject.key].slot;
+        let skips_the_gap = |world: &World| {
+            let sources = world.observer.map.assignment_of(slot).map(|it| &it.sources);
+            sources.is_some_and(|all| all.iter().any(|it| it.is_complete))
+        };
+        assert!(!world.run_until(SECOND * 10, |world| skips_the_gap(world)));
+        world.heal_network();
     });
 }
 
@@ -197,6 +231,24 @@ fn tear_collection(world: &mut World) -> (Subject, Id) {
     (subject, owner)
 }
 
+/// The subject's new owner has read the segment and made no copies. The other new owners lack it.
+fn lose_segment_after_its_replay(world: &mut World) -> (Subject, Id) {
+    let (subject, lost) = write_collections(world);
+    let slot = world.workload.keys[subject.key].slot;
+    world.lose_reads(move |read| {
+        matches!(&read.part, ReadPart::Entries(all) if !all.iter().any(|it| it.contains(slot)))
+    });
+    world.obstruct(Fate::Lost, FOREVER, |packet| {
+        matches!(&packet.message, Backup(ToBackup::Copy(it)) if it.purpose == Purpose::Replayed)
+    });
+    world.kill(subject.master);
+    let owner = world.await_recovery_master(subject);
+    world.run_for(SECOND);
+    destroy_segment(world, subject.log, lost);
+    await_missing(world, lost);
+    (subject, owner)
+}
+
 /// Returns the segment that has some of the additions to the list.
 fn write_collections(world: &mut World) -> (Subject, SegmentId) {
     let subject @ Subject { master, .. } = world.subject();
@@ -217,6 +269,12 @@ fn write_collections(world: &mut World) -> (Subject, SegmentId) {
     push(world, 41..60);
     write_in_own_segment(world, subject, "SET @string 1; RPUSH @torn newest");
     (subject, segment_with(world, subject.log, "victims-value"))
+}
+
+/// `accept-loss` ends only once this is 0.
+fn unaware_of_loss(world: &mut World) -> usize {
+    let status = world.operator().status().expect("a coordinator answers");
+    status.recoveries.iter().map(|it| it.unaware_of_loss).sum()
 }
 
 fn acceptance(world: &mut World, subject: Subject) -> AdminRequest {
