@@ -11,3 +11,5 @@
 **Tests.** `a_flush_whose_slots_change_does_not_say_ok` in the tests of the client port, and `walks.rs` in the simulator's scripts for the moves that are put off.
 
 **Cost, and what remains.** As for [scans](scan-outrun.md). A move that cannot wait, and that falls between the flushes of its two masters, leaves that slot's keys.
+
+**Attacked.** By reading, the cursor of a flush had the same short stamp as [that of a scan](scan-outrun.md). It has the new one now.

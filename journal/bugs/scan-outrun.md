@@ -21,4 +21,9 @@ for any change of the node's slots, even one that would have hidden nothing. A n
 whether the client began a minute ago or now, and the second is not asked again. To refuse every `SCAN 0` after a move would never let a scan begin. The same holds for a move that was decided in the milliseconds before the coordinator heard of the scan.
 `known_bug_a_drain_between_the_visits_to_two_masters_hides_keys_from_a_scan` shows it. The proxy's `SCAN` follows the slots, and has no such limit.
 
-The stamp has seven bits, so that a cursor fits a double. A cursor from before a node's restart therefore passes for a good one once in 127 times.
+A cursor must fit a double, so its stamp has only the lowest 14 bits of the map's version. If the map changes 16,384 times between two steps of one scan, a cursor of other slots can pass.
+`known_bug_a_cursor_passes_again_after_16384_changes_of_the_map` shows it.
+
+**Attacked.** The first stamp counted changes in seven bits. It took a cursor after exactly 127 changes, one in 127 from before a restart, and any that an earlier release had given out.
+`a_scan_ends_with_an_error_after_many_changes_of_slots` and `a_cursor_of_an_earlier_process_or_release_is_refused` failed with it. A stamp is now the map's version at the last step, and it must not be older than the node's present slots.
+The index stops a scan only at multiples of 256, which frees the bits for that without repeating a key. The cost is that a cursor which the client has made up gets the error too.

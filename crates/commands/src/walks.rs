@@ -6,17 +6,21 @@
 
 use crate::host::Host;
 use crate::outcome::{NO_MAP, Outcome};
-use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::{AssignmentId, LogId, SlotRange, Time};
 
 /// A cursor has a slot and a place in it in its lower bits, and a stamp above those.
 const STAMP_SHIFT: u32 = 46;
-/// Stamps go from 1 to this, so that a cursor fits the double in which JavaScript may keep it.
-const STAMP_MAX: u64 = 127;
+/// A stamp is this plus the remainder of the map's version. So a cursor, less the bits that are zero
+/// in every place, fits the double in which JavaScript may keep it.
+const VERSIONS: u64 = 1 << 14;
 
-/// Tells the sets of slots that this node has had apart.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Stamp(u64);
+/// Tells whether a cursor is from the time in which this node has had its present slots.
+#[derive(Clone, Copy)]
+pub struct Stamp {
+    version: u64,
+    /// For so many versions of the map before that one, the slots were the same.
+    age: u64,
+}
 
 #[derive(Default)]
 pub struct Walks {
@@ -26,7 +30,8 @@ pub struct Walks {
     of: Option<(LogId, u64)>,
     /// The slots that it had then, with their slot epochs, which are new for each stay.
     slots: Vec<(SlotRange, AssignmentId)>,
-    changes: u64,
+    /// The map's version when a step first found them so.
+    since: u64,
 }
 
 impl Walks {
@@ -35,7 +40,8 @@ impl Walks {
         self.last_step = Some(now);
         let (map, myself) = host.map().zip(host.myself()).ok_or(NO_MAP)?;
         let of = Some((myself.log, map.version));
-        if std::mem::replace(&mut self.of, of) != of {
+        let before = std::mem::replace(&mut self.of, of);
+        if before != of {
             let mut slots: Vec<(SlotRange, AssignmentId)> = Vec::new();
             for it in map.assignments().filter(|it| it.log == myself.log) {
                 match slots.last_mut() {
@@ -49,26 +55,29 @@ impl Walks {
                     _ => slots.push((it.slots, it.epoch)),
                 }
             }
-            self.changes += u64::from(slots != self.slots);
+            if slots != self.slots || before.is_none_or(|(log, _)| log != myself.log) {
+                self.since = map.version;
+            }
             self.slots = slots;
         }
-        // A process that has restarted counts afresh, so each log begins at another stamp.
-        let first = u64::from(checksum(&myself.log.0.to_le_bytes()));
-        Ok(Stamp(1 + (first + self.changes) % STAMP_MAX))
+        Ok(Stamp {
+            version: map.version,
+            age: map.version.saturating_sub(self.since),
+        })
     }
 }
 
 impl Stamp {
     pub fn put_on(self, cursor: u64) -> u64 {
-        self.0 << STAMP_SHIFT | cursor
+        (VERSIONS + self.version % VERSIONS) << STAMP_SHIFT | cursor
     }
 
-    /// The cursor without its stamp, or None if that is another than this one. The first cursor has
-    /// no stamp, and nor has one within `INSLOTS` or one that the client has made up.
+    /// The cursor without its stamp, or None unless it was given out for the present slots. Only
+    /// the first cursor needs no stamp.
     pub fn take_off(self, cursor: u64) -> Option<u64> {
-        match cursor >> STAMP_SHIFT {
-            stamp @ 1..=STAMP_MAX => (stamp == self.0).then(|| cursor ^ self.put_on(0)),
-            _ => Some(cursor),
-        }
+        let stamp = cursor >> STAMP_SHIFT;
+        let age = self.version.wrapping_sub(stamp) % VERSIONS;
+        (cursor == 0 || stamp / VERSIONS == 1 && age <= self.age)
+            .then_some(cursor % (1 << STAMP_SHIFT))
     }
 }

@@ -48,5 +48,5 @@ pub use memory::{AppendError, Usage};
 pub use observers::{CaptureStep, OrphanCandidate, OrphanCandidates, ReceiptCursor};
 pub use replay::{ReplayError, ReplayNeeds, Unsettled};
 pub use scatterback_format::entry::{Entry, Kind, Write, entries, whole_records};
-pub use store::{BufferId, SlotState, hidden_tag};
+pub use store::{BufferId, PLACE_STEP, SlotState, hidden_tag};
 pub use tail::{Appended, Superseded};

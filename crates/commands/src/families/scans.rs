@@ -1,5 +1,6 @@
 //! Commands on all keys of this node. A cursor has a place in a slot in its lower 32 bits, that
-//! slot above those, and then a [`Stamp`].
+//! slot above those, and then a [`Stamp`]. A stamped cursor of `SCAN` leaves out the bits of the
+//! place that are always zero.
 
 use super::cluster::my_slots;
 use crate::arguments::{Args, Keyword, excerpt, integer};
@@ -9,7 +10,7 @@ use crate::request::Request;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, check_work};
 use crate::walks::Stamp;
 use scatterback_keyspace::collection::Type;
-use scatterback_log::Kind;
+use scatterback_log::{Kind, PLACE_STEP};
 use scatterback_protocol::{Slot, SlotRange};
 
 /// `COUNT` is a hint, and no more than this is taken.
@@ -102,13 +103,13 @@ pub fn scan(request: &mut Request) -> Outcome {
     let cursor = Scan::cursor(request.args[1])?;
     let scan = Scan::parse(&request.args[2..], Subject::Keys)?;
     let stamp = begin_step(request)?;
-    let cursor = stamp.take_off(cursor).ok_or(SCAN_OUTRUN)?;
-    let (found, next) = walk(request, cursor, scan.count, Some(&scan))?;
+    let step = u64::from(PLACE_STEP);
+    let cursor = stamp.map_or(Some(cursor), |it| it.take_off(cursor.checked_mul(step)?));
+    let (found, next) = walk(request, cursor.ok_or(SCAN_OUTRUN)?, scan.count, Some(&scan))?;
+    let next = next.map(|next| stamp.map_or(next, |it| it.put_on(next) / step));
     let keys = select(request, found, &scan)?;
     request.reply.array(2);
-    request
-        .reply
-        .bulk(next.map_or(0, |it| stamp.put_on(it)).to_string());
+    request.reply.bulk(next.unwrap_or(0).to_string());
     request.reply.bulks(&keys);
     Ok(())
 }
@@ -170,7 +171,9 @@ pub fn flushall(request: &mut Request) -> Outcome {
         ));
     }
     let stamp = begin_step(request)?;
-    let Some(cursor) = stamp.take_off(request.session.flush_cursor.unwrap_or(0)) else {
+    let stamped = |cursor| stamp.map_or(cursor, |it| it.put_on(cursor));
+    let cursor = request.session.flush_cursor.unwrap_or(0);
+    let Some(cursor) = stamp.map_or(Some(cursor), |it| it.take_off(cursor)) else {
         request.session.flush_cursor = None;
         request.tally.shown = request.host.log().last_seq();
         return Err(FLUSH_OUTRUN);
@@ -181,9 +184,9 @@ pub fn flushall(request: &mut Request) -> Outcome {
             call.keys.delete(key);
             Ok(())
         })?;
-        request.session.flush_cursor = Some(stamp.put_on(cursor));
+        request.session.flush_cursor = Some(stamped(cursor));
     }
-    request.session.flush_cursor = next.map(|it| stamp.put_on(it));
+    request.session.flush_cursor = next.map(stamped);
     if next.is_some() {
         return Err(Stop::Unfinished);
     }
@@ -276,10 +279,14 @@ fn known_type(name: &[u8]) -> Outcome<Keyword> {
 }
 
 /// Within `INSLOTS` the client follows the slots itself, so moves do it no harm.
-fn begin_step(request: &mut Request) -> Outcome<Stamp> {
+fn begin_step(request: &mut Request) -> Outcome<Option<Stamp>> {
     match request.scope {
-        Some(_) => Ok(Stamp::default()),
-        None => request.shared.walks.step(request.host, request.clock.now),
+        Some(_) => Ok(None),
+        None => request
+            .shared
+            .walks
+            .step(request.host, request.clock.now)
+            .map(Some),
     }
 }
 

@@ -1,6 +1,7 @@
 //! What the node says about itself and the cluster.
 
 use crate::rig::{Rig, assignment, member};
+use scatterback_protocol::LogId;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::map::{MapChange, Member};
 
@@ -173,6 +174,71 @@ fn a_scan_ends_with_an_error_if_slots_leave_arrive_or_leave_and_return() {
         let step = begin_scan(&mut rig);
         assert!(rig.ask(&step).starts_with("*2"));
     }
+}
+
+/// Whether the node takes a cursor from before this many changes, each of which it has noticed.
+fn takes_cursor_after_changes(changes: u64) -> bool {
+    let mut rig = Rig::new();
+    change(&mut rig, [MapChange::Member(member(2))]);
+    let step = begin_scan(&mut rig);
+    for done in 0..changes {
+        change(&mut rig, [assignment(2 - done as u32 % 2, 9000, 9999)]);
+        rig.ask("SCAN 0 COUNT 1");
+    }
+    rig.ask(&step).starts_with("*2")
+}
+
+#[test]
+fn a_scan_ends_with_an_error_after_many_changes_of_slots() {
+    for changes in [127, 128, 256] {
+        assert!(!takes_cursor_after_changes(changes), "{changes}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a cursor of other slots was taken")]
+fn known_bug_a_cursor_passes_again_after_16384_changes_of_the_map() {
+    let is_taken = takes_cursor_after_changes(16_384);
+    assert!(!is_taken, "a cursor of other slots was taken");
+}
+
+#[test]
+fn a_cursor_of_an_earlier_process_or_release_is_refused() {
+    let mut rig = Rig::new();
+    let step = begin_scan(&mut rig);
+    for log in 2..1000 {
+        let restarted = Member {
+            log: LogId(log),
+            ..member(1)
+        };
+        let MapChange::Assignment(mut slots) = assignment(1, 0, 16_383) else {
+            unreachable!()
+        };
+        slots.log = restarted.log;
+        rig.host.myself = restarted.clone();
+        let slots = MapChange::Assignment(slots);
+        change(&mut rig, [MapChange::Member(restarted), slots]);
+        assert!(rig.ask(&step).starts_with("-ERR this node's"), "{log}");
+    }
+    let unstamped = format!("SCAN {}", 9000u64 << 32);
+    assert!(rig.ask(&unstamped).starts_with("-ERR this node's"));
+}
+
+#[test]
+fn a_scan_of_a_large_slot_gives_each_key_once() {
+    let mut rig = Rig::new();
+    for batch in 0..100 {
+        let pairs = (0..500).map(|key| format!(" {{t}}{batch}-{key} 1"));
+        rig.ask(&format!("MSET{}", String::from_iter(pairs)));
+    }
+    let (mut cursor, mut count) = ("0".to_owned(), 0);
+    while count == 0 || cursor != "0" {
+        let reply = rig.ask(&format!("SCAN {cursor} COUNT 5"));
+        cursor = reply.split(' ').nth(2).unwrap().to_owned();
+        count += reply.matches("{t}").count();
+        assert!(count <= 50_000);
+    }
+    assert_eq!(count, 50_000);
 }
 
 #[test]

@@ -34,7 +34,7 @@ pub struct Scripted {
     pub requests: u64,
     /// How often it has been asked about a slot.
     pub accesses: std::cell::Cell<usize>,
-    myself: Member,
+    pub myself: Member,
     disk_rate: u64,
 }
 

@@ -16,7 +16,7 @@ pub use buffer::BufferId;
 pub(crate) use buffer::{Buffer, Stage};
 pub(crate) use buffers::{Buffers, Handle, Location};
 pub(crate) use index::{ENTRY_BYTES_AVERAGE, Found, Index, KeyHash, Tally};
-pub use index::{SlotState, hidden_tag};
+pub use index::{PLACE_STEP, SlotState, hidden_tag};
 
 use crate::Config;
 use crate::memory::Footprint;
