@@ -105,3 +105,6 @@ Its long lists are as they were.
 `proxy-stop` and `upgrade` are new.
 
 The script `proxy/long_pop` checked its set-up with one `TIME`, as `proxy/future_watermark` did. [Its copy](../testing/reproductions/proxy/long_pop.py) has the same correction, and still fails on 3f21284.
+## The key that `restore` cannot write (not yet reviewed)
+
+`a_key_that_cannot_be_written_keeps_no_other_out` used a large set with a repeated member, which now loads. It uses a large hash instead, whose marker's name is taken by a key of another type. Its assertions are the same.

@@ -14,3 +14,5 @@ Sending without `ONCE` was rejected, because an attempt that was given up could 
 **The cost.** The first keys of each slot load with less parallelism. On a busy machine, 300,000 keys of 10 bytes took 4.6 to 5.8 s where they had taken 3.2 s, and 100,000 of 1 kB took a quarter longer.
 That compares a development build with the old release build, so it may overstate the cost.
 Each run still leaves receipts of about a fortieth of its data, and one for each slot, for ten minutes.
+
+**Attacked.** By reading only. A slot with waiting keys always has one in flight, so none is left unsent at the end of a file. Nothing was found.

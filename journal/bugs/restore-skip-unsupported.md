@@ -11,3 +11,5 @@
 **The tests.** `a_file_is_read_past_what_is_not_supported` in `scatterback-rdb`, and `whatever_passes_the_check_is_loaded` on real processes.
 
 **The cost.** None.
+
+**Attacked.** By reading only, and without files from real modules. For what the check still passed, see [the values that stopped a restore](restore-own-values.md).

@@ -12,3 +12,5 @@ A later attempt deletes what the marker names. Random names alone would leave an
 **The tests.** `two_collections_whose_names_have_the_same_checksum_keep_their_own_values` and `restores_that_overlap_leave_no_collection_cut_short`, on real processes.
 
 **The cost.** None in requests, since the marker's takes the place of the one that began the collection.
+
+**Attacked.** By reading only: a deletion of the staging key before each of the steps, a marker that another run deletes or replaces, and a snapshot that holds staging keys. None gives a wrong key.

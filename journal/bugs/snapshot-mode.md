@@ -11,3 +11,5 @@
 **The test.** `a_partial_cut_or_damaged_snapshot_is_refused_before_anything_is_changed` checks the modes.
 
 **The cost.** Whoever copies or loads a snapshot must be its owner. Machines that share a folder must write as one user, or the folder must be made beforehand.
+
+**Attacked.** By reading only. The mode is set when a file is made, so an unfinished part that an earlier release has left keeps its mode when it is taken again.

@@ -622,7 +622,10 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         only_leaf: Option<&'log [u8]>,
     ) -> Outcome {
         match only_leaf {
-            Some(items) if !self.is_paged() || items.len() <= whole_bytes_max(keys) / 2 => {
+            Some(items)
+                if !self.is_paged()
+                    || items.len() <= whole_bytes_max(keys.value_bytes_max()) / 2 =>
+            {
                 self.set_whole(keys, items)
             }
             _ => {
@@ -636,7 +639,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     fn set_whole(&mut self, keys: &mut View<'a, 'log>, items: &'log [u8]) -> Outcome {
         self.shape = Shape::Whole(items);
         // Pages would gain nothing for a single item, unless it leaves no room for the metadata.
-        if items.len() > whole_bytes_max(keys)
+        if items.len() > whole_bytes_max(keys.value_bytes_max())
             && (Item::walk(items).nth(1).is_some()
                 || items.len() + self.metadata.len() >= keys.value_bytes_max())
         {
@@ -681,6 +684,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     }
 }
 
-fn whole_bytes_max(keys: &View) -> usize {
-    WHOLE_BYTES_MAX.min(keys.value_bytes_max() / 8)
+/// Several items that take more than this are stored in pages.
+pub fn whole_bytes_max(value_bytes_max: usize) -> usize {
+    WHOLE_BYTES_MAX.min(value_bytes_max / 8)
 }

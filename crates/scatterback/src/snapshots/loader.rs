@@ -10,12 +10,14 @@
 use super::quoted;
 use anyhow::{Context, anyhow, bail, ensure};
 use scatterback_client::{Client, Command, Error, Reply, Slot};
+use scatterback_keyspace::collection::whole_bytes_max;
 use scatterback_keyspace::sorted_set::Score;
 use scatterback_rdb::file::KeyRecord;
 use scatterback_rdb::{self as rdb, Dialect, StreamEntry, StreamId, Value};
 use sha2::{Digest, Sha256};
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::SystemTime;
+use std::time::Instant;
 
 /// A request takes at most this much of a collection, unless one element is larger. That keeps a
 /// node from its other clients for about a millisecond.
@@ -27,6 +29,8 @@ const STAGING_LIFE_MS: i64 = 24 * 3600 * 1000;
 pub struct Loader {
     client: Client,
     replaces: bool,
+    /// The cluster's time in milliseconds, and when it was read. This machine's may be wrong.
+    time: (u64, Instant),
 }
 
 pub enum Loaded {
@@ -39,8 +43,13 @@ pub enum Loaded {
 }
 
 impl Loader {
-    pub fn new(client: Client, replaces: bool) -> Loader {
-        Loader { client, replaces }
+    pub fn new(client: Client, replaces: bool, now_ms: u64) -> Loader {
+        let time = (now_ms, Instant::now());
+        Loader {
+            client,
+            replaces,
+            time,
+        }
     }
 
     pub async fn load(&self, record: KeyRecord<'_>) -> anyhow::Result<Loaded> {
@@ -48,7 +57,7 @@ impl Loader {
         let value = record
             .value
             .map_err(|what| anyhow!("{what} are not supported"))?;
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        let now_ms = self.time.0 + self.time.1.elapsed().as_millis() as u64;
         if expires_at_ms.is_some_and(|at_ms| at_ms <= now_ms) {
             return Ok(Loaded::Expired);
         }
@@ -188,8 +197,9 @@ impl Loader {
             .call(Command::read(length_command(value), staging))
             .await?;
         ensure!(
-            found == Reply::Integer(length(value) as i64),
-            "its staging key has the wrong length: another restore has taken it over, or the file names an element twice"
+            found == Reply::Integer(length(value) as i64)
+                || found == Reply::Integer(length_without_repeats(value) as i64),
+            "its staging key has the wrong length: another restore has taken it over"
         );
         Ok(())
     }
@@ -202,6 +212,28 @@ pub fn largest_element(value: &Value) -> usize {
     sizes.max().unwrap_or(0) + usize::from(!matches!(value, Value::String(_)))
 }
 
+/// Whether the last record that loads this key would fit a segment, which is four times as large as
+/// a value, or else has room for any key.
+pub fn has_room_for_key(key: &[u8], value: &Value, value_bytes_max: usize) -> bool {
+    /// For the entry's header and the receipt.
+    const STRING_SPARE_BYTES: usize = 128;
+    /// Also for the deletions of the staging key and its marker.
+    const COLLECTION_SPARE_BYTES: usize = 512;
+    let bytes: usize = (0..length(value)).map(|at| element_bytes(value, at)).sum();
+    let is_paged = bytes > whole_bytes_max(value_bytes_max)
+        && (length(value) > 1 || bytes + COLLECTION_SPARE_BYTES > value_bytes_max);
+    match value {
+        Value::String(_) => key.len() + bytes + STRING_SPARE_BYTES <= 4 * value_bytes_max,
+        // The key of a collection with pages is also the value of their anchor.
+        _ if is_paged => with_length(key.len()) <= value_bytes_max,
+        _ => key.len() + bytes + COLLECTION_SPARE_BYTES <= 4 * value_bytes_max,
+    }
+}
+
+fn with_length(bytes: usize) -> usize {
+    bytes + (bytes | 1).ilog2() as usize / 7 + 1
+}
+
 fn length(value: &Value) -> usize {
     match value {
         Value::String(_) => 1,
@@ -209,6 +241,15 @@ fn length(value: &Value) -> usize {
         Value::SortedSet(members) => members.len(),
         Value::Hash(fields) => fields.len(),
         Value::Stream(stream) => stream.entries.len(),
+    }
+}
+
+fn length_without_repeats(value: &Value) -> usize {
+    match value {
+        Value::Set(members) => BTreeSet::from_iter(members).len(),
+        Value::SortedSet(members) => BTreeSet::from_iter(members.iter().map(|it| &it.0)).len(),
+        Value::Hash(fields) => BTreeSet::from_iter(fields.iter().map(|it| &it.0)).len(),
+        _ => length(value),
     }
 }
 
@@ -225,7 +266,6 @@ fn length_command(value: &Value) -> &'static str {
 
 /// An element counts as a node stores it: with the lengths of its two parts, in LEB128.
 fn element_bytes(value: &Value, at: usize) -> usize {
-    let with_length = |bytes: usize| bytes + (bytes | 1).ilog2() as usize / 7 + 1;
     let item = |name: usize, value: usize| with_length(name) + with_length(value);
     match value {
         Value::String(bytes) => bytes.len(),
@@ -285,7 +325,8 @@ fn format_id((ms, seq): StreamId) -> String {
 
 /// Whether a request was refused, without effect, for its size.
 fn is_too_much(error: &Error) -> bool {
-    matches!(error, Error::Server(why) if why.contains("too much") || why.contains("too large"))
+    let reasons = ["too much", "too large", "ran for too long"];
+    matches!(error, Error::Server(why) if reasons.iter().any(|it| why.contains(it)))
 }
 
 /// Otherwise it is about the cluster or the user, and would meet the next keys too.
@@ -304,5 +345,21 @@ fn ensure_no_error(replies: &[Reply]) -> anyhow::Result<()> {
     {
         Some(Reply::Error(why)) => bail!("{why}"),
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use scatterback_keyspace::outcome::{Stop, TOO_MUCH, TOO_SLOW};
+
+    #[test]
+    fn a_batch_is_halved_if_it_meets_the_limit_on_work_or_that_on_processor_time() {
+        for stop in [TOO_MUCH, TOO_SLOW] {
+            let Stop::Refused(why) = stop else {
+                unreachable!()
+            };
+            assert!(is_too_much(&Error::Server(why.into())));
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! `scatterback restore`. It reads its files twice: first to check all of them, and then to load.
 
 use super::lanes::Lanes;
-use super::loader::{Loaded, Loader, largest_element};
+use super::loader::{Loaded, Loader, has_room_for_key, largest_element};
 use super::manifest::{Source, format_checksum};
 use super::{ClusterFlags, progress_bar, quoted};
 use anyhow::{Context, bail, ensure};
@@ -96,7 +96,8 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     }
 
     let progress = progress_bar(bytes, template)?.with_message("loading");
-    let loader = Loader::new(client, flags.replace);
+    let now_ms = runtime.block_on(cluster_time_ms(&client))?;
+    let loader = Loader::new(client, flags.replace, now_ms);
     for (_, file) in &files {
         runtime
             .block_on(load(file, &selector, &loader, &mut counts, &progress))
@@ -141,6 +142,20 @@ async fn value_bytes_max(client: &Client) -> anyhow::Result<usize> {
         }
     }
     bail!("the cluster does not answer: {failure}")
+}
+
+async fn cluster_time_ms(client: &Client) -> anyhow::Result<u64> {
+    let ask = |node| client.call_node(node, Command::keyless("TIME"));
+    let mut asked = FuturesUnordered::from_iter(client.nodes().into_iter().map(ask));
+    while let Some(reply) = asked.next().await {
+        if let Ok(Reply::Array(parts)) = reply
+            && let [seconds, micros] = &parts[..]
+            && let Some((seconds, micros)) = seconds.as_integer().zip(micros.as_integer())
+        {
+            return Ok(seconds as u64 * 1000 + micros as u64 / 1000);
+        }
+    }
+    bail!("no node says what time it is")
 }
 
 fn check(
@@ -238,6 +253,7 @@ impl Selector<'_> {
         {
             return Choice::Unwanted;
         }
+        let has_room = |value| has_room_for_key(&record.key, value, self.value_bytes_max);
         let why = match record.value.as_ref().map(largest_element) {
             Err(what) => format!("{what} are not supported"),
             Ok(_) if record.database != 0 => format!("it is in database {}", record.database),
@@ -246,8 +262,7 @@ impl Selector<'_> {
                 let most = ByteSize(self.value_bytes_max as u64);
                 format!("it has a string or an element of {bytes} bytes, and the limit is {most}")
             }
-            // A segment is four times as large as a value, or else has room for any key.
-            Ok(bytes) if record.key.len() + bytes > 4 * self.value_bytes_max => {
+            Ok(_) if !record.value.as_ref().is_ok_and(has_room) => {
                 "the key is too long for the cluster's segments".into()
             }
             Ok(_) if record.value.as_ref().is_ok_and(has_too_many_fields) => {

@@ -6,12 +6,15 @@ use crate::traffic::connect;
 use redis::cluster::ClusterClient;
 use redis::{Cmd, FromRedisValue, cmd};
 use scatterback::local::{Cluster, Settings};
+use scatterback_client::Slot;
 use scatterback_rdb::file::{FileWriter, write_key};
 use scatterback_rdb::{Blob, Stream, StreamEntry, Value, checksum};
+use sha2::{Digest, Sha256};
 use std::fs::File;
 use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tempfile::TempDir;
 
 struct Target {
@@ -86,10 +89,69 @@ fn whatever_passes_the_check_is_loaded() {
 }
 
 #[test]
+fn a_large_collection_may_name_an_element_twice_as_a_small_one_may() {
+    let names = || (0..1500).map(|it| (blob((it % 700).to_string()), it));
+    let values = [
+        Value::Set(names().map(|(name, _)| name).collect()),
+        Value::SortedSet(names().map(|(name, it)| (name, f64::from(it))).collect()),
+        Value::Hash(Vec::from_iter(
+            names().map(|(name, it)| (name, blob(it.to_string()))),
+        )),
+    ];
+    let target = Target::with(["s", "z", "h"].map(String::from).into_iter().zip(values));
+    succeed(&mut target.restore(&[]));
+    assert_eq!(target.ask::<usize>(cmd("SCARD").arg("s")), 700);
+    assert_eq!(target.ask::<usize>(cmd("ZSCORE").arg("z").arg(0)), 1400);
+    assert_eq!(target.ask::<usize>(cmd("HGET").arg("h").arg(0)), 1400);
+}
+
+#[test]
+fn a_long_key_that_passes_the_check_fits_a_small_segment() {
+    const SEGMENT: usize = 32 << 10;
+    let list = |count, bytes| Value::List(vec![blob("v".repeat(bytes)); count]);
+    let mut keys = Vec::new();
+    for spare in [1, 2, 3, 30, 100, 140, 300, 600, 1000, 1600, 3000] {
+        for limit in [SEGMENT / 4, SEGMENT] {
+            let values = [text(10), list(1, 900), list(9, 100), list(20, 100)];
+            let values = values.into_iter().chain([hash("v"), list(512, 0)]);
+            for (letter, value) in "abcdef".chars().zip(values) {
+                keys.push((letter.to_string().repeat(limit - spare), value));
+            }
+        }
+    }
+    let settings = Settings {
+        segment_bytes: SEGMENT as u64,
+        ..Settings::default()
+    };
+    let keys = keys.into_iter().map(|(key, value)| (key, None, value));
+    let target = Target::start(keys, settings);
+    let (code, said) = run(&mut target.restore(&["--skip-unsupported"]));
+    assert!(code == 0 && said.contains("Restored 76 keys"), "{said}");
+}
+
+#[test]
+fn the_clusters_clock_says_what_has_expired_and_not_that_of_the_machine_that_restores() {
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let keys = [("over", now_ms - 1000), ("soon", now_ms + 230_000)];
+    let keys = keys.map(|(key, at_ms)| (key.into(), Some(at_ms), text(1)));
+    let target = Target::start(keys, Settings::default());
+    target.ask::<()>(cmd("SET").arg("over").arg("newer"));
+    for seconds in [240, -240] {
+        let clock = shifted_clock(target.dir.path(), seconds);
+        succeed(target.restore(&["--replace"]).env("LD_PRELOAD", clock));
+        let get = |key| target.ask::<Option<String>>(cmd("GET").arg(key));
+        assert_eq!(get("soon").as_deref(), Some("v"), "{seconds}");
+        assert_eq!(get("over").as_deref(), Some("newer"), "{seconds}");
+    }
+}
+
+#[test]
 fn a_key_that_cannot_be_written_keeps_no_other_out() {
-    let repeats = Value::Set(vec![blob("same".into()); 600]);
     let others = (0..3000).map(|key| (key.to_string(), text(10)));
-    let target = Target::with([("bad".into(), repeats)].into_iter().chain(others));
+    let target = Target::with([("bad".into(), hash("v"))].into_iter().chain(others));
+    let name = hex::encode(Sha256::digest("bad"));
+    let marker = format!("{}-restoring-{name}", Slot::of(b"bad").some_key());
+    target.ask::<()>(cmd("SADD").arg(marker).arg("in the way"));
     let (code, said) = run(&mut target.restore(&[]));
     let is_told = said.contains("cannot write \"bad\"") && said.contains("Restored 3000 keys");
     assert!(code == 1 && is_told, "{said}");
@@ -98,10 +160,19 @@ fn a_key_that_cannot_be_written_keeps_no_other_out() {
 impl Target {
     /// An empty cluster, and a file with these keys.
     fn with(keys: impl IntoIterator<Item = (String, Value<'static>)>) -> Target {
+        let keys = keys.into_iter().map(|(key, value)| (key, None, value));
+        Target::start(keys, Settings::default())
+    }
+
+    /// Each key comes with its time of expiry.
+    fn start(
+        keys: impl IntoIterator<Item = (String, Option<u64>, Value<'static>)>,
+        settings: Settings,
+    ) -> Target {
         let (ports, dir) = (Ports::claim(), TempDir::new().unwrap());
         let mut records = Vec::new();
-        for (key, value) in keys {
-            write_key(&mut records, key.as_bytes(), None, &value);
+        for (key, expires_at_ms, value) in keys {
+            write_key(&mut records, key.as_bytes(), expires_at_ms, &value);
         }
         let mut file = FileWriter::new(File::create(dir.path().join("dump.rdb")).unwrap()).unwrap();
         file.write_all(&records).unwrap();
@@ -112,7 +183,7 @@ impl Target {
             base_port: ports.first,
             rebalance: false,
             failure_timeout: Duration::from_secs(5),
-            ..Settings::default()
+            ..settings
         };
         let cluster =
             Cluster::start(PROGRAM.as_ref(), &dir.path().join("cluster"), &settings).unwrap();
@@ -157,6 +228,25 @@ impl Target {
         };
         self.cluster.client_addrs().into_iter().map(at_node).sum()
     }
+}
+
+/// Builds a library that moves the wall clock of a program that preloads it.
+fn shifted_clock(dir: &Path, seconds: i32) -> PathBuf {
+    const SOURCE: &str = "
+        #include <sys/syscall.h>
+        #include <time.h>
+        #include <unistd.h>
+        int clock_gettime(clockid_t clock, struct timespec *time) {
+            int result = syscall(SYS_clock_gettime, clock, time);
+            if (clock == CLOCK_REALTIME) time->tv_sec += SHIFT;
+            return result;
+        }";
+    let (source, library) = (dir.join("clock.c"), dir.join("clock.so"));
+    std::fs::write(&source, SOURCE).unwrap();
+    let mut compile = Command::new("cc");
+    compile.args(["-shared", "-fPIC", &format!("-DSHIFT={seconds}"), "-o"]);
+    succeed(compile.arg(&library).arg(source));
+    library
 }
 
 fn blob(text: String) -> Blob<'static> {
