@@ -108,3 +108,7 @@ The script `proxy/long_pop` checked its set-up with one `TIME`, as `proxy/future
 ## The key that `restore` cannot write (not yet reviewed)
 
 `a_key_that_cannot_be_written_keeps_no_other_out` used a large set with a repeated member, which now loads. It uses a large hash instead, whose marker's name is taken by a key of another type. Its assertions are the same.
+## The drill's choice of the outage
+
+Not yet reviewed. `drill report` now takes the stretch of waits that is nearest to the declaration of the death, and no longer the longest that began up to 200 ms after it ([why](bugs/drill-wrong-stretch.md)).
+That can give a lower freeze or a higher one. The longest stretch and the longest wait are reported as before, and the existing tests of the measure are unchanged.

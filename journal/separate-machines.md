@@ -39,7 +39,7 @@ There are six classes, and each but the first and the last has keys of its own:
 | overwrite | 10% | writes an existing key, chosen with the same skew |
 
 The drill records every request that waits for 50 ms or more. For a failed master's slots, it takes the unbroken stretch of
-such waits around the declaration of the death. Requests pile up during that stretch until the slots are served again. A class's
+such waits during which the death was declared, or the nearest one within 200 ms. (The runs below were measured by [an earlier rule](bugs/drill-wrong-stretch.md).) Requests pile up during that stretch until the slots are served again. A class's
 **freeze** runs from the start of the stretch until the *last* request of that class in the pile has been answered
 ([`freeze.rs`](../testing/bench/src/drill/freeze.rs)). The start of the stretch stands for the moment of the fault,
 because a machine that loses its power cannot note the time. For seven kills we compared the two, and the stretch began 4 to
@@ -105,7 +105,7 @@ These results are worse than the rest:
   thread waiting over 100 ms for it. The median node was only 44% busy.
 - **Once, other keys waited 2.2 s.** Their node had restarted 45 s before. It was taking over a dead master's slots while
   slots were also moving to it from a living node, and its core was never idle. The host withheld over a quarter of that core's time.
-- **The drill sometimes measured the replay in place of the outage.** It allows 200 ms for the error of clocks, and takes the longest
+- **The drill sometimes measured the replay in place of the outage.** It allowed 200 ms for the error of clocks, and took the longest
   stretch that had begun by then. After 11 of the 36 single deaths, that was a stretch which began 137 to 199 ms *after* the declaration. This
   gave nine figures that are too high, among them every kill over 300 ms, and two that are too low, by 92 and 35 ms. The table is as the drill printed it. The requests that were
   waiting at the moment of the declaration had all been answered 115 to 255 ms after the first of them was due if the node was killed, and after 413 to 591 ms

@@ -1,8 +1,9 @@
 //! The freeze of one master's slots, from the requests for them that were slow.
 //!
 //! - A *stretch* is a time during which some slow request was always waiting. The *outage* is the
-//!   longest stretch that had begun when the master was declared dead, or the longest of all if it
-//!   never was. The outage begins when its first request was due. That stands for the moment of the
+//!   stretch during which the master was declared dead, or the nearest one within the clocks' error.
+//!   Failing that it is the longest before the declaration, or of all if there was none.
+//!   The outage begins when its first request was due. That stands for the moment of the
 //!   fault, which nobody knows as well: a machine that loses its power writes no note of it.
 //! - Requests pile up until the slots are served again. So the *backlog* is the outage's requests
 //!   that were due by the last moment at which the most were waiting.
@@ -12,7 +13,7 @@
 
 use super::record::{Class, UnixMs, Wait};
 
-/// How far a coordinator's clock may be behind that of a record.
+/// How far a coordinator's clock may be from that of a record.
 const CLOCK_ERROR_MS: u64 = 200;
 
 #[derive(Debug, PartialEq)]
@@ -25,8 +26,14 @@ pub struct Freeze {
 /// The waits must be in the order in which they were due. Without any, there was no freeze.
 pub fn measure(waits: &[Wait], declared_dead: Option<UnixMs>) -> Option<Freeze> {
     let latest = declared_dead.map_or(UnixMs::MAX, |time| time + CLOCK_ERROR_MS);
-    let candidates = stretches(waits).take_while(|(_, waits)| waits[0].due <= latest);
-    let (_, outage) = candidates.max_by_key(|(length, _)| *length)?;
+    let candidates = || stretches(waits).take_while(|(_, waits)| waits[0].due <= latest);
+    let distance = |&(length, waits): &(u64, &[Wait])| {
+        let began = waits[0].due;
+        declared_dead.map_or(u64::MAX, |at| at.abs_diff(at.clamp(began, began + length)))
+    };
+    let nearest = candidates().min_by_key(distance);
+    let (_, outage) = (nearest.filter(|it| distance(it) <= CLOCK_ERROR_MS))
+        .or_else(|| candidates().max_by_key(|(length, _)| *length))?;
     let (began, peak) = (outage[0].due, peak(outage));
     let freeze = |class| {
         let backlog = outage.iter().filter(|it| it.due <= peak);
@@ -122,5 +129,14 @@ mod tests {
         ];
         assert_eq!(freeze(&waits), Some((1000, [Some(400), Some(2100), None])));
         assert_eq!(freeze(&[]), None);
+    }
+
+    #[test]
+    fn a_longer_stretch_just_after_the_outage_is_not_taken_for_it() {
+        // The death is declared during the outage, just before it, and just after it.
+        for (due, answered) in [(1300, 1420), (1360, 1480), (1220, 1340)] {
+            let waits = [(Recent, due, answered), (Cold, 1500, 2300)];
+            assert_eq!(freeze(&waits), Some((due, [Some(120), None, None])));
+        }
     }
 }
