@@ -130,6 +130,8 @@ impl Recovery {
             .answers()
             .filter(|answer| answer.holds_any())
             .map(|answer| answer.addr)
+            // One that has not answered may hold some too, and its inventories are rare.
+            .chain(self.replica_map.unanswered())
     }
 
     /// The slots of a live assignment that has this log as a source.

@@ -86,6 +86,10 @@ impl ReplicaMap {
         self.answers.get(&node)
     }
 
+    pub fn unanswered(&self) -> impl Iterator<Item = Addr> {
+        self.unanswered.values().map(|&(addr, _)| addr)
+    }
+
     pub fn unanswered_count(&self) -> usize {
         self.unanswered.len()
     }
