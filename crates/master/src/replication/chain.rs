@@ -597,7 +597,7 @@ impl Chain {
                 parts.log.mark_saved(head.saved().highest_seq);
             }
             let segments = &mut *parts.segments;
-            segments.add_ended_head(head.saved(), start, head.backups(), turn.map);
+            segments.add_ended_head(head.saved(), start, head.backups(), parts.log, turn.map);
         }
         if head.may_lose_records() {
             // Its backups sync it even if every close is lost.

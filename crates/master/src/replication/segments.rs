@@ -17,6 +17,10 @@ use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
 use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Seq, Slot};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+/// A buffer that has been cut into so many segments is written anew as one. Each ended head keeps a
+/// digest on three disks, and a line in every later digest (rule: garbage-is-bounded).
+const SEGMENTS_PER_BUFFER_MAX: usize = 32;
+
 pub struct Segments {
     log: LogId,
     all: BTreeMap<SegmentId, Segment>,
@@ -147,6 +151,7 @@ impl Segments {
         info: SegmentInfo,
         (buffer, start): (BufferId, usize),
         backups: impl Iterator<Item = BackupId>,
+        log: &mut Log,
         map: &ClusterMap,
     ) {
         let holder = |backup| Holder {
@@ -161,6 +166,9 @@ impl Segments {
             holders: backups.map(holder).collect(),
         };
         self.all.insert(info.id, segment);
+        if self.all.values().filter(|it| it.buffer == buffer).count() >= SEGMENTS_PER_BUFFER_MAX {
+            log.rewrite(buffer);
+        }
         self.lose_holders(info.id, News::BackupDied, |it| !it.backup.is_alive(map));
         self.lose_holders(info.id, News::LacksCopies, |it| {
             !it.backup.keeps_replicas(map)
@@ -399,5 +407,52 @@ impl Segment {
     pub fn check_bytes(&self, log: &Log) {
         let end = self.start + self.info.length as usize;
         log.checked_bytes(self.buffer, self.start..end);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use scatterback_log::{Config, SlotState, Write};
+    use scatterback_protocol::{AssignmentId, SlotRange};
+
+    #[test]
+    fn short_heads_are_merged_although_they_hold_no_garbage() {
+        let mut log = Log::new(Config {
+            memory_bytes: 64 << 20,
+            segment_bytes: 1 << 20,
+            hash_seed: [1, 2],
+        });
+        log.adopt(SlotRange::ALL, AssignmentId(1), SlotState::Owned);
+        let mut segments = Segments::new(LogId(1));
+        for number in 0..500u64 {
+            let write = Write {
+                kind: scatterback_log::Kind::String,
+                expires_at_ms: None,
+                key: &number.to_le_bytes(),
+                value: b"value",
+            };
+            log.append(Slot::at(0), &[write]).unwrap();
+            let appended = log.take_appended(usize::MAX).unwrap();
+            log.mark_saved(appended.last_seq);
+            let info = SegmentInfo {
+                id: segments.new_id(),
+                length: appended.range.len() as u32,
+                checksum: 0,
+                highest_seq: appended.last_seq,
+            };
+            let (start, map) = (
+                (appended.buffer, appended.range.start),
+                ClusterMap::default(),
+            );
+            segments.add_ended_head(info, start, std::iter::empty(), &mut log, &map);
+            while log.maintain(number, true) {}
+            while let Some(revision) = log.take_revision() {
+                (segments.all).retain(|_, it| !revision.removed.contains(&it.buffer));
+                log.revision_done(revision.id);
+            }
+            assert!(segments.count() <= SEGMENTS_PER_BUFFER_MAX);
+        }
+        assert_eq!(log.key_count(Slot::at(0)), 500);
     }
 }

@@ -1,0 +1,15 @@
+# Changes of head filled the disks as the square of their number
+
+**State:** fixed.
+
+**How it showed.** In `master/short_heads_pile_up`, 2,500 changes of head with 0.33 MiB of data took 125 MiB of disk for good.
+
+**Cause.** Each ended head is a segment whose files keep a digest of all the others. The cleaner counts only the garbage among entries, and these had none.
+
+**Fix.** A buffer that has been cut into 32 segments is merged, which writes it anew as one.
+
+**Test.** `short_heads_are_merged_although_they_hold_no_garbage`.
+
+**Cost.** At most one buffer is copied for every 32 changes of head.
+
+**What is left.** The number of segments is now bounded by the size of the data, but a buffer can stay at 31. A large master that changed heads that often in every buffer, and made no garbage, would still have long digests.
