@@ -108,6 +108,11 @@ impl Master {
         &mut self.log
     }
 
+    /// Ends the master. The caller frees its log's memory a little in each turn.
+    pub fn into_remains(self) -> scatterback_log::Remains {
+        self.log.into_remains()
+    }
+
     /// None if the slot is not this master's.
     #[inline]
     pub fn service(&self, slot: Slot, now: Time) -> Option<Service<'_>> {

@@ -33,6 +33,9 @@ pub(crate) struct Backlog {
     is_last_resort: bool,
     garbage: usize,
     garbage_allowed: usize,
+    /// What the disk may hold of one slot's dead tombstones. A slot can have two dead logs as its
+    /// sources, so this is half of what a replay may borrow for them.
+    dead_tombstones_allowed: usize,
 }
 
 impl Backlog {
@@ -85,6 +88,10 @@ impl Merger {
             is_last_resort,
             garbage,
             garbage_allowed: allowed.min(self.garbage_max_for_tombstones.unwrap_or(usize::MAX)),
+            dead_tombstones_allowed: match Mutant::NoDiskCleaning.is_on() {
+                true => usize::MAX,
+                false => memory.limits.loan_bytes_max() / 2,
+            },
         }
     }
 
@@ -95,7 +102,8 @@ impl Merger {
     }
 
     /// In order of urgency, the victims are buffers whose replicas are lost, small ones if there
-    /// are too many to keep track of, and those with the most garbage for their age.
+    /// are too many to keep track of, those with dead tombstones if a slot has too many, and those
+    /// with the most garbage for their age.
     pub fn choose_victims(
         &mut self,
         candidates: &Candidates,
@@ -106,6 +114,12 @@ impl Merger {
             let buffer = candidates.buffers().get(id);
             buffer.is_some_and(|buffer| buffer.stage() != Stage::Victim)
         });
+        let most_dead_tombstones = || {
+            let (group, bytes) = candidates.buffers().dead_tombstones().largest()?;
+            let average_share = bytes as f64 / disk_log.planned_bytes() as f64;
+            (bytes > backlog.dead_tombstones_allowed && !backlog.is_last_resort)
+                .then(|| candidates.most_dead_tombstones(group, average_share))?
+        };
         let most_garbage = || {
             let average_share = match backlog.is_last_resort {
                 true => 0.0,
@@ -115,6 +129,7 @@ impl Merger {
         };
         (candidates.among(&self.rewrites))
             .or_else(|| candidates.too_many_small())
+            .or_else(most_dead_tombstones)
             .or_else(most_garbage)
             .unwrap_or_default()
     }
@@ -144,8 +159,15 @@ impl Merger {
             return false;
         }
         let grace = store.buffers().segment_bytes();
-        let behind = backlog.excess().saturating_sub(grace);
-        let behind_max = backlog.garbage_allowed / 8 + 1;
+        let lag = |excess: usize, allowed: usize| (excess.saturating_sub(grace), allowed / 8 + 1);
+        let largest = store.buffers().dead_tombstones().largest();
+        let allowed = backlog.dead_tombstones_allowed;
+        let excess = largest.map_or(0, |(_, bytes)| bytes.saturating_sub(allowed));
+        let (behind, behind_max) = std::cmp::max_by(
+            lag(excess, allowed),
+            lag(backlog.excess(), backlog.garbage_allowed),
+            |one, other| (one.0 as u128 * other.1 as u128).cmp(&(other.0 as u128 * one.1 as u128)),
+        );
         let mut turn = Turn::new(behind, behind_max);
         if let Some(job) = self.job.take_if(|job| job.advance(store, &mut turn)) {
             job.finish(store.buffers_mut(), disk_log);
@@ -163,6 +185,22 @@ impl Merger {
 mod tests {
     use super::*;
     use crate::fixture::Fixture;
+
+    /// The bound is the same for a slot of any size, and leaves the usual garbage to a master whose
+    /// deletes are spread over its slots.
+    #[test]
+    fn a_large_master_bounds_a_slots_dead_tombstones_by_half_the_loan() {
+        let it = Fixture::with(crate::Config {
+            memory_bytes: 64 << 30,
+            segment_bytes: 8 << 20,
+            hash_seed: [1, 2],
+        });
+        let mut memory = it.memory();
+        memory.store.entry_bytes = 60 << 30;
+        let backlog = Merger::default().backlog(&memory, &it.disk_log, false);
+        assert_eq!(backlog.dead_tombstones_allowed, 256 << 20);
+        assert!(backlog.garbage_allowed > 11 << 30);
+    }
 
     #[test]
     fn the_tightest_of_three_bounds_limits_the_garbage_on_disk() {

@@ -1,7 +1,7 @@
 //! Chooses the buffers to clean. Nothing here changes any state.
 
 use crate::memory::Memory;
-use crate::store::{Buffer, BufferId, Buffers, Handle, Stage};
+use crate::store::{Buffer, BufferId, Buffers, Handle, SlotGroup, Stage};
 use crate::tail::Tail;
 use std::collections::BTreeSet;
 
@@ -61,6 +61,21 @@ impl<'a> Candidates<'a> {
             let is_worthwhile = garbage as f64 > average_share / 4.0 * it.disk_bytes() as f64;
             is_worthwhile.then(|| self.score(garbage, it, it.written_at()))
         })
+    }
+
+    /// The best buffers to merge for the dead tombstones of these slots. Each needs a quarter of the
+    /// `average_share` of those to be worth the work.
+    pub fn most_dead_tombstones(
+        &self,
+        group: SlotGroup,
+        average_share: f64,
+    ) -> Option<Vec<Handle>> {
+        let found = self.best(|it| {
+            let bytes = it.dead_tombstones().bytes(group);
+            let is_worthwhile = bytes as f64 > average_share / 4.0 * it.disk_bytes() as f64;
+            is_worthwhile.then(|| self.score(bytes, it, it.written_at()))
+        });
+        (!found.is_empty()).then_some(found)
     }
 
     /// As many of these buffers as one merge takes, unless none of them may be cleaned yet.

@@ -4,6 +4,7 @@ use crate::cleaner::{Candidates, Compactor, Merger};
 use crate::disk_log::{DiskLog, Revision, RevisionId};
 use crate::memory::{AppendError, Backpressure, Budget, Memory, Purpose, Record, Usage};
 use crate::observers::{CaptureStep, Observers, OrphanCandidates, ReceiptCursor};
+use crate::remains::Remains;
 use crate::replay::{Replay, ReplayError, ReplayNeeds, Shedder, Target, Unsettled};
 use crate::store::{BufferId, ENTRY_BYTES_AVERAGE, SlotState, Store, damage};
 use crate::sweeper::Sweeper;
@@ -13,6 +14,7 @@ use scatterback_probes::{Mark, Mutant, Stopwatch};
 use scatterback_protocol::pages::{PageOrder, Pages};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
+use std::borrow::Cow;
 use std::ops::Range;
 
 /// What is fixed for the life of a [`Log`].
@@ -76,6 +78,15 @@ impl Log {
             sweeper: Sweeper::default(),
             keys_expired: 0,
             gaps: Vec::new(),
+        }
+    }
+
+    /// Ends the log, without freeing its memory yet.
+    pub fn into_remains(mut self) -> Remains {
+        self.drop_slots(SlotRange::ALL);
+        Remains {
+            store: self.store,
+            orphans: self.observers.orphans,
         }
     }
 
@@ -274,7 +285,7 @@ impl Log {
             return outcome;
         }
         let replaced_bytes = self.store.replaced_bytes(slot, writes);
-        let growth = (self.budget.check_size(writes)?).saturating_sub(replaced_bytes);
+        let growth = (self.check_size(slot, writes)?.0).saturating_sub(replaced_bytes);
         if !self.budget.overdraft_covers(self.store.footprint(), growth) {
             return outcome;
         }
@@ -293,7 +304,7 @@ impl Log {
     ) -> Result<Seq, AppendError> {
         let (memory, state) = (self.memory(), self.store.index().state(slot));
         let state = state.expect("only adopted slots are written to");
-        if (self.budget).has_room_for(self.budget.check_size(writes)?, &memory, state) {
+        if (self.budget).has_room_for(self.check_size(slot, writes)?.0, &memory, state) {
             self.budget.renew_receipt_allowance();
             return self.append_removal(slot, writes);
         }
@@ -350,6 +361,38 @@ impl Log {
         self.budget.limits().segment_bytes
     }
 
+    /// Returns the size of the record, and its writes in the order in which to append them.
+    ///
+    /// A log with larger segments may have left entries here that are beyond this one's limits. So
+    /// one write may exceed those, if its key already has a value that is as long. It goes last,
+    /// because every entry must begin within a segment's length of the start of its buffer.
+    #[inline]
+    fn check_size<'a, 'w>(
+        &self,
+        slot: Slot,
+        writes: &'a [Write<'w>],
+    ) -> Result<(usize, Cow<'a, [Write<'w>]>), AppendError> {
+        if let Ok(bytes) = self.budget.check_size(writes) {
+            return Ok((bytes, Cow::Borrowed(writes)));
+        }
+        let largest = (0..writes.len()).max_by_key(|&at| writes[at].encoded_bytes());
+        let mut others = writes.to_vec();
+        let large = others.remove(largest.expect("an empty record is not too large"));
+        let old = self.get(slot, large.key);
+        let is_inherited = old.is_some_and(|old| old.value.len() >= large.value.len());
+        let before = self.budget.check_size(&others)?;
+        let is_beyond_limits = self.budget.check_size(&[large]).is_err()
+            || large.encoded_bytes() > self.record_bytes_max() / 2;
+        if !(is_inherited && is_beyond_limits)
+            || before == self.record_bytes_max()
+            || others.iter().any(|it| it.key == large.key)
+        {
+            return Err(AppendError::TooLarge);
+        }
+        others.push(large);
+        Ok((before + large.encoded_bytes(), Cow::Owned(others)))
+    }
+
     fn append_record(
         &mut self,
         slot: Slot,
@@ -367,8 +410,10 @@ impl Log {
             self.forbidden.get(next).is_none_or(|it| !it.contains(slot)),
             "a write is numbered above every source of its slot"
         );
+        let (bytes, writes) = self.check_size(slot, writes)?;
+        let writes = &*writes;
         let record = Record {
-            bytes: self.budget.check_size(writes)?,
+            bytes,
             purpose: purpose.unless_deletion(writes),
             slot_state,
         };
@@ -424,7 +469,7 @@ impl Log {
 
     /// Whether some write to these slots is not saved yet.
     pub fn has_unsaved(&self, slots: SlotRange) -> bool {
-        (self.tail.unsaved()).has_write_to(self.store.buffers(), slots)
+        self.tail.unsaved().has_write_to(slots)
     }
 
     /// The size of all records that are not saved yet, whether they were taken or not.
@@ -707,13 +752,19 @@ impl Log {
             if self.replay.take_deferred_finish() {
                 self.finish_replay();
             }
+            let (buffers, pinned) = (self.store.buffers_mut(), self.sweeper.visiting());
+            if (self.replay).free_discarded(buffers, &mut self.disk_log, pinned) {
+                self.sweeper.check_tombstones_again();
+                return true;
+            }
+            let is_forgetting = self.observers.orphans.free_forgotten();
             let is_shedding = self.shedder.advance(&mut self.store);
             let write_waits = self.backpressure.take_write_waits();
             let compacted = self.compaction_turn(wall_ms, write_waits);
             let merged = self.merge_turn(wall_ms, write_waits && !compacted);
             let wall_ms = wall_ms + u64::from(Mutant::ExpireEarly.is_on()) * 86_400_000;
             let swept = self.sweep_turn(wall_ms, may_append, write_waits);
-            swept || compacted || merged || is_shedding
+            swept || compacted || merged || is_shedding || is_forgetting
         })
     }
 

@@ -92,3 +92,26 @@ fn a_replayed_entry_does_not_win_over_a_damaged_one() {
         _ = log.replay(&newer, usize::MAX);
     });
 }
+
+/// A move asks this for each pull, so its cost must not grow with the unsaved records.
+#[test]
+fn the_unsaved_records_are_not_read_to_tell_which_slots_they_are_in() {
+    let only = |index| SlotRange {
+        first: Slot::at(index),
+        last: Slot::at(index),
+    };
+    for bit in 0..VICTIM.encoded_bytes() * 8 {
+        let mut log = Log::new(crate::fixture::SMALL);
+        log.adopt(SlotRange::ALL, AssignmentId(1), SlotState::Owned);
+        assert!(!log.has_unsaved(SlotRange::ALL));
+        let first = log.append(slot(), &[VICTIM]).unwrap();
+        log.take_appended(usize::MAX);
+        log.append(Slot::at(7), &[VICTIM]).unwrap();
+        let buffer = log.store.buffers().find(FIRST_BUFFER).unwrap();
+        log.store.buffers_mut()[buffer].flip(bit);
+        let unsaved = |log: &Log| [5, 6, 7].map(|index| log.has_unsaved(only(index)));
+        assert_eq!(unsaved(&log), [true, false, true]);
+        log.mark_saved(first);
+        assert_eq!(unsaved(&log), [false, false, true]);
+    }
+}

@@ -129,8 +129,11 @@ impl Limits {
     pub fn loan_for(&self, needed_bytes: usize, tombstone_bytes: usize) -> Option<usize> {
         let own = self.with_loan(0);
         let loan = needed_bytes.saturating_sub(own.replay_bytes_max());
-        let most = (own.memory_bytes / LOAN_PARTS).min(LOAN_BYTES_MAX);
-        (loan <= tombstone_bytes.min(most)).then_some(loan)
+        (loan <= tombstone_bytes.min(self.loan_bytes_max())).then_some(loan)
+    }
+
+    pub fn loan_bytes_max(&self) -> usize {
+        ((self.memory_bytes - self.loan_bytes) / LOAN_PARTS).min(LOAN_BYTES_MAX)
     }
 
     /// A recovery may go beyond the capacity, but must leave the cleaner some room.

@@ -11,7 +11,10 @@
 use crate::store::{KeyHash, Observer};
 use scatterback_format::entry::{Encoded, Entry, Kind};
 use scatterback_protocol::Slot;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, btree_set};
+
+/// So many candidates of dropped slots are freed in one turn.
+const FREED_PER_TURN: usize = 4096;
 
 /// A paged collection that may have lost its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,38 +36,47 @@ enum Reason {
 
 /// The queue of collections to check, the most urgent first.
 #[derive(Default)]
-pub struct OrphanCandidates(BTreeSet<OrphanCandidate>);
+pub struct OrphanCandidates {
+    /// The collections' ids. No set is empty.
+    queues: BTreeMap<(Reason, Slot), BTreeSet<u64>>,
+    /// The sets of dropped slots. After a recovery they hold all of those slots' large collections.
+    forgotten: Vec<btree_set::IntoIter<u64>>,
+}
 
 impl OrphanCandidates {
     /// Whether there is nothing to check.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.queues.is_empty()
     }
 
     /// The most urgent candidate. It stays in the queue until it is dismissed.
     pub fn first(&self) -> Option<OrphanCandidate> {
-        self.0.first().copied()
+        first_of(self.queues.first_key_value()?, 0)
     }
 
     /// The next candidate, passing over the others in this one's slot.
     pub fn after_slot_of(&self, candidate: OrphanCandidate) -> Option<OrphanCandidate> {
         use std::ops::Bound::{Excluded, Unbounded};
-        let last = OrphanCandidate {
-            collection: u64::MAX,
-            ..candidate
-        };
-        self.0.range((Excluded(last), Unbounded)).next().copied()
+        let after = (Excluded((candidate.reason, candidate.slot)), Unbounded);
+        first_of(self.queues.range(after).next()?, 0)
     }
 
     /// The collection is alive, or all its pages are deleted. Returns the next candidate.
     pub fn dismiss(&mut self, candidate: OrphanCandidate) -> Option<OrphanCandidate> {
         for reason in [Reason::RootReplaced, Reason::AnchorIsNew] {
-            self.0.remove(&OrphanCandidate {
-                reason,
-                ..candidate
-            });
+            let place = (reason, candidate.slot);
+            if let Some(queue) = self.queues.get_mut(&place)
+                && queue.remove(&candidate.collection)
+                && queue.is_empty()
+            {
+                self.queues.remove(&place);
+            }
         }
-        self.0.range(candidate..).next().copied()
+        let queue = self
+            .queues
+            .get_key_value(&(candidate.reason, candidate.slot));
+        let next = queue.and_then(|queue| first_of(queue, candidate.collection));
+        next.or_else(|| self.after_slot_of(candidate))
     }
 
     /// Notes that `new` has taken the place of `old`.
@@ -74,11 +86,8 @@ impl OrphanCandidates {
             id.filter(|_| entry.kind == Kind::Root)
         };
         let mut candidate = |reason, id| {
-            self.0.insert(OrphanCandidate {
-                reason,
-                slot: new.slot,
-                collection: u64::from_le_bytes(id),
-            });
+            let queue = self.queues.entry((reason, new.slot)).or_default();
+            queue.insert(u64::from_le_bytes(id));
         };
         if let Some(id) = old.and_then(root_of).filter(|&id| Some(id) != root_of(new)) {
             candidate(Reason::RootReplaced, id);
@@ -93,14 +102,28 @@ impl OrphanCandidates {
 
     pub(super) fn forget_slot(&mut self, slot: Slot) {
         for reason in [Reason::RootReplaced, Reason::AnchorIsNew] {
-            let [first, last] = [0, u64::MAX].map(|collection| OrphanCandidate {
-                reason,
-                slot,
-                collection,
-            });
-            self.0.extract_if(first..=last, |_| true).for_each(drop);
+            let queue = self.queues.remove(&(reason, slot));
+            self.forgotten.extend(queue.map(BTreeSet::into_iter));
         }
     }
+
+    /// Frees one turn's share of the dropped slots' candidates, and returns whether more are left.
+    pub(crate) fn free_forgotten(&mut self) -> bool {
+        (self.forgotten).pop_if(|queue| queue.nth(FREED_PER_TURN).is_none());
+        !self.forgotten.is_empty()
+    }
+}
+
+/// The first candidate of one queue whose id is not below `least`.
+fn first_of(
+    (&(reason, slot), queue): (&(Reason, Slot), &BTreeSet<u64>),
+    least: u64,
+) -> Option<OrphanCandidate> {
+    Some(OrphanCandidate {
+        reason,
+        slot,
+        collection: *queue.range(least..).next()?,
+    })
 }
 
 impl Observer for OrphanCandidates {
@@ -137,5 +160,21 @@ mod tests {
         let next = orphans.dismiss(urgent).unwrap();
         assert_eq!((urgent.collection, next.collection), (2, 1));
         assert_eq!(orphans.dismiss(next), None);
+    }
+
+    #[test]
+    fn a_dropped_slots_candidates_are_gone_at_once_and_freed_over_several_turns() {
+        let mut it = Fixture::new();
+        for id in 0..3 * FREED_PER_TURN as u64 {
+            it.write(Write {
+                kind: Kind::Anchor,
+                ..string(&id.to_le_bytes(), b"key")
+            });
+        }
+        let orphans = &mut it.observers.orphans;
+        orphans.forget_slot(crate::fixture::SLOT);
+        assert_eq!(orphans.first(), None);
+        let turns = [(); 3].map(|()| orphans.free_forgotten());
+        assert_eq!(turns, [true, true, false]);
     }
 }

@@ -13,7 +13,7 @@ use crate::memory::{Backpressure, Budget};
 use crate::observers::Observers;
 use crate::store::damage::Verify;
 use crate::store::{Buffer, Buffers, Handle, KeyHash, Store};
-use crate::turn::BATCH_ENTRIES;
+use crate::turn::{BATCH_ENTRIES, FREED_BYTES_PER_TURN};
 use scatterback_format::entry::{Corrupt, Encoded, Entry, Kind};
 use scatterback_probes::Mutant;
 use scatterback_protocol::{AssignmentId, Seq, Slot};
@@ -72,6 +72,8 @@ pub(crate) struct Arrivals {
 pub(crate) struct Replay {
     /// The side buffers that no revision has offered yet. The last one is open.
     buffers: Vec<Handle>,
+    /// Side buffers without live entries, which wait for [`Self::free_discarded`].
+    discarded: Vec<Handle>,
     /// The revisions that have offered replayed buffers, and may not be done yet.
     revisions: Vec<RevisionId>,
     settled: Settled,
@@ -90,6 +92,7 @@ impl Replay {
     pub fn new(memory_bytes: usize) -> Replay {
         Replay {
             buffers: Vec::new(),
+            discarded: Vec::new(),
             revisions: Vec::new(),
             settled: Settled::new(memory_bytes),
             arrivals: Arrivals::default(),
@@ -199,14 +202,14 @@ impl Replay {
         std::mem::take(&mut self.is_finish_deferred)
     }
 
-    /// Offers the side buffers as revisions. One without live entries is freed instead, unless it
-    /// is `pinned`.
+    /// Offers the side buffers as revisions. One without live entries is discarded instead,
+    /// unless it is `pinned`.
     pub fn offer(&mut self, buffers: &mut Buffers, disk_log: &mut DiskLog, pinned: Option<Handle>) {
         let mut sides = std::mem::take(&mut self.buffers);
         sides.retain(|&handle| {
             let is_kept = buffers[handle].live_entries() > 0 || pinned == Some(handle);
             if !is_kept {
-                disk_log.discard_replayed(buffers, handle);
+                self.discarded.push(handle);
             }
             is_kept
         });
@@ -217,6 +220,23 @@ impl Replay {
             let id = disk_log.offer_replayed(buffers, added.to_vec());
             self.revisions.push(id);
         }
+    }
+
+    /// Frees one turn's share of the discarded buffers, and returns whether there were any.
+    pub fn free_discarded(
+        &mut self,
+        buffers: &mut Buffers,
+        disk_log: &mut DiskLog,
+        pinned: Option<Handle>,
+    ) -> bool {
+        let mut freed = 0;
+        while freed < FREED_BYTES_PER_TURN
+            && let Some(place) = self.discarded.iter().rposition(|&it| Some(it) != pinned)
+        {
+            freed += buffers.segment_bytes();
+            disk_log.discard_replayed(buffers, self.discarded.swap_remove(place));
+        }
+        freed > 0
     }
 
     fn replay_batches(
@@ -424,6 +444,7 @@ mod tests {
         let pending = replay.finish(it.store.buffers_mut(), &mut it.disk_log, None);
         let revision = it.disk_log.take_revision().unwrap();
         assert_eq!((pending, revision.added), (vec![revision.id], vec![]));
+        assert!(replay.free_discarded(it.store.buffers_mut(), &mut it.disk_log, None));
         assert_eq!(it.disk_log.planned_bytes(), it.disk_log.bytes());
     }
 }

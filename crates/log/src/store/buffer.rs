@@ -7,6 +7,7 @@
 //! ```
 
 use super::damage::{self, Verify};
+use super::dead_tombstones::DeadTombstones;
 use super::region::{Region, prefetch};
 use scatterback_format::entry::{Encoded, Kind};
 use scatterback_protocol::{Seq, checksum};
@@ -43,6 +44,8 @@ pub struct Buffer {
     live_bytes: usize,
     live_entries: usize,
     live_tombstones: usize,
+    /// [`super::Buffers`] keeps this, together with the sum for all buffers.
+    pub(super) dead_tombstones: DeadTombstones,
     highest_seq: Seq,
     first_expiry_ms: u64,
     dead_keys: Vec<u32>,
@@ -65,6 +68,7 @@ impl Buffer {
             live_bytes: 0,
             live_entries: 0,
             live_tombstones: 0,
+            dead_tombstones: DeadTombstones::default(),
             highest_seq: Seq(0),
             first_expiry_ms: u64::MAX,
             dead_keys: Vec::new(),
@@ -110,6 +114,11 @@ impl Buffer {
 
     pub fn has_live_tombstones(&self) -> bool {
         self.live_tombstones > 0
+    }
+
+    /// Those that its replicas hold, until a merge takes it.
+    pub fn dead_tombstones(&self) -> &DeadTombstones {
+        &self.dead_tombstones
     }
 
     pub fn memory_garbage(&self) -> usize {

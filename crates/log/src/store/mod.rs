@@ -7,6 +7,7 @@
 mod buffer;
 mod buffers;
 pub(crate) mod damage;
+mod dead_tombstones;
 mod index;
 mod page_pool;
 mod region;
@@ -15,6 +16,7 @@ mod table;
 pub use buffer::BufferId;
 pub(crate) use buffer::{Buffer, Stage};
 pub(crate) use buffers::{Buffers, Handle, Location};
+pub(crate) use dead_tombstones::SlotGroup;
 pub(crate) use index::{ENTRY_BYTES_AVERAGE, Found, Index, KeyHash, Tally};
 pub use index::{PLACE_STEP, SlotState, hidden_tag};
 
@@ -117,6 +119,12 @@ impl Store {
             turn.look_up(1);
         }
         had_dropped
+    }
+
+    /// Frees one buffer or one table of a store that has no slots, and will never be used again.
+    /// Returns about how much memory that was, or `None` if nothing is left.
+    pub fn dismantle(&mut self) -> Option<usize> {
+        (self.buffers.dismantle()).or_else(|| Some(self.dropped.pop()?.memory_bytes()))
     }
 
     /// Prepares the index for a replay that will bring the slot to about so many entries.

@@ -71,12 +71,15 @@ impl Tail {
             store.link(hash, old, location, observer);
         }
         store.buffers_mut().advance_clock(bytes);
-        self.unsaved.push(Run {
-            buffer: head,
-            range: start..start + bytes,
-            first_seq,
-            last_seq: self.last_seq,
-        });
+        self.unsaved.push(
+            slot,
+            Run {
+                buffer: head,
+                range: start..start + bytes,
+                first_seq,
+                last_seq: self.last_seq,
+            },
+        );
     }
 
     /// The next append opens another head, and the cleaner may choose this one once it is saved.

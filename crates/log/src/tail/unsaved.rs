@@ -1,8 +1,8 @@
 //! The queue of records on their way to the backups.
 
 use crate::store::{Buffer, BufferId, Buffers, Handle, Location};
-use scatterback_format::entry::entries;
-use scatterback_protocol::{Seq, SlotRange};
+use scatterback_protocol::slot::SLOT_COUNT;
+use scatterback_protocol::{Seq, Slot, SlotRange};
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -23,6 +23,8 @@ pub(crate) struct Unsaved {
     taken: VecDeque<Run>,
     waiting: VecDeque<Run>,
     bytes: usize,
+    /// The number of the last write to each slot. It is empty until there has been a write.
+    last_seqs: Vec<Seq>,
 }
 
 /// Neighbouring records in one buffer.
@@ -51,17 +53,17 @@ impl Unsaved {
         runs.any(|run| run.buffer == buffer && run.range.contains(&offset))
     }
 
-    pub fn has_write_to(&self, buffers: &Buffers, slots: SlotRange) -> bool {
-        self.taken.iter().chain(&self.waiting).any(|run| {
-            let bytes = buffers[run.buffer].replica_bytes();
-            let bytes = bytes.expect("a buffer is not cleaned until it is saved");
-            entries(&bytes[run.range.clone()])
-                .any(|entry| entry.is_ok_and(|entry| slots.contains(entry.slot)))
-        })
+    /// This reads no records, because a move asks it in every turn while the backups are behind.
+    pub fn has_write_to(&self, slots: SlotRange) -> bool {
+        let last_seqs = self.last_seqs.get(slots.first.index()..=slots.last.index());
+        let last = last_seqs.unwrap_or_default().iter().max();
+        last.is_some_and(|&seq| !self.is_saved(seq))
     }
 
     #[inline]
-    pub(super) fn push(&mut self, new: Run) {
+    pub(super) fn push(&mut self, slot: Slot, new: Run) {
+        self.last_seqs.resize(SLOT_COUNT, Seq(0));
+        self.last_seqs[slot.index()] = new.last_seq;
         self.bytes += new.range.len();
         match self.waiting.back_mut() {
             Some(run) if run.buffer == new.buffer => {

@@ -1,0 +1,17 @@
+# A node that gave slots back uncopied stalled in proportion to their size
+
+**State:** fixed.
+
+**How it showed.** In `master/failback_stalls_heir`, a healthy recovery master stopped for 55 to 145 ms for each GB that went home, and could be declared dead.
+
+**Cause.** It freed all the replayed buffers in one turn. Two other turns grew with the data in the same way: a node that was declared dead freed its whole log
+at once, although it is still a backup, and a dropped slot's list of large collections to check was taken apart entry by entry.
+
+**Fix.** All three are set aside at once, and freed a little in each turn: 4 MiB or one buffer, or 4,096 collections.
+
+**Tests.** `slots_that_go_home_uncopied_are_freed_a_little_in_each_turn`, `a_log_that_has_ended_is_freed_a_little_in_each_turn` and
+`a_dropped_slots_candidates_are_gone_at_once_and_freed_over_several_turns`. The last two test the log's new methods. No test shows that the node calls them.
+
+**Cost.** The memory comes back over some turns, during which the cleaner and the sweeper wait. A node that joins again holds what is left of its old log beside the new one.
+
+**Not done.** Freeing a buffer in smaller steps is unsafe, because a read of a saved value may still lead into it.

@@ -1,0 +1,13 @@
+# After `segment-size` was lowered, large keys could not be deleted or given an expiry
+
+**State:** fixed.
+
+**How it showed.** It was seen once, and has no script. A key longer than a segment could not be deleted, and a value over a quarter of a segment could not be given an expiry.
+
+**Cause.** A replay takes entries of any size, but every write was held to the present limits, even a tombstone. The sweeper's tombstones were refused too.
+
+**Fix.** One write of a record may exceed the limits, if its key already has a value that is at least as long. It gets a buffer to itself, with the rest of its record in front of it.
+
+**Test.** `keys_from_a_log_with_larger_segments_can_be_given_an_expiry_and_deleted`.
+
+**Cost.** None for other writes, and no format changed. `RENAME` of such a value, and a request that writes several such keys, still get the error that names the limits.
