@@ -289,4 +289,34 @@ mod tests {
         assert_ne!(after_deaths(&[1, 2, 3]), []);
         assert_eq!(after_deaths(&[1, 2, 3, 4]), []);
     }
+
+    #[test]
+    #[should_panic(expected = "the slots have no living owner")]
+    fn known_bug_slots_that_every_survivor_has_handed_on_get_no_owner() {
+        let (mut store, mut driver) = (testing::store(6), Driver::new());
+        let source = |number| scatterback_protocol::map::Source {
+            log: LogId(number),
+            epoch: AssignmentId(number as _),
+            is_complete: false,
+        };
+        // Node 1 has died, and its slots have gone through all the others to node 6.
+        let slots = store.draft().map.assignments().next().unwrap().slots;
+        testing::kill(&mut store, 1);
+        let epoch = store.next_epoch();
+        store.propose_assignment(slots, NodeId(6), epoch, (1..=5).map(source).collect());
+        testing::kill(&mut store, 6);
+        testing::commit(&mut store);
+        let inputs = Inputs {
+            detector: &driver.detector(&store, healthy),
+            recoveries: &Recoveries::default(),
+            membership: &Membership::default(),
+        };
+        let mut assigner = Assigner::default();
+        assigner.follow_map(store.draft(), &driver.turn());
+        driver.now = driver.now + driver.config.timing.failure_timeout;
+        assigner.assign_orphans(true, &mut store, inputs, &mut driver.turn());
+        let map = &store.draft().map;
+        let owner = map.owner(map.assignment_of(slots.first).unwrap());
+        assert!(owner.is_some(), "the slots have no living owner");
+    }
 }
