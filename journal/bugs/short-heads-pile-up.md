@@ -13,3 +13,5 @@
 **Cost.** At most one buffer is copied for every 32 changes of head.
 
 **What is left.** The number of segments is now bounded by the size of the data, but a buffer can stay at 31. A large master that changed heads that often in every buffer, and made no garbage, would still have long digests.
+
+**Not shown.** The script has not been run to its end with the fix. On a busy machine it made too few writes to judge, with the fix and without.
