@@ -13,3 +13,6 @@
 **Cost.** Through the proxy, such a script takes one more round trip, and gets `-INDOUBT` if its reply is lost. A client that uses `ONCE` itself must declare a key for it.
 
 **What would not do.** Answering `TIME` with `sent-ms` would give scripts the client's clock for the server's.
+
+**Attacked.** Counters in scripts with and without declared keys, some of which publish first, never skipped or repeated a number while connections were cut and two nodes were killed. But an upgrade restarts the proxies last, and through a proxy of 3f21284 every script that calls `TIME` before an undeclared key was refused.
+Nodes now refuse it only from feature level 4 on, so until that level is raised such a script can still run twice. The test is `an_older_proxys_script_may_read_the_time_before_its_first_key_until_the_level_is_raised`.

@@ -3,6 +3,7 @@
 use crate::rig::{Rig, START_MS, catching, encode};
 use scatterback_commands::{Access, Config, PasswordHash, Role, User, Writes};
 use scatterback_probes::Mutant;
+use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::Seq;
 
 /// The words before and after the script are separated by spaces.
@@ -207,6 +208,27 @@ fn a_scripts_own_error_never_passes_for_a_refusal() {
 }
 
 #[test]
+fn an_older_proxys_script_may_read_the_time_before_its_first_key_until_the_level_is_raised() {
+    let refusal = format!("-{}", scatterback_commands::UNREPEATABLE);
+    for (level, expected) in [
+        (FeatureLevel::RACKS, ":1"),
+        (FeatureLevel::SAFEGUARDS, &refusal),
+    ] {
+        let mut rig = Rig::new();
+        rig.host.map.as_mut().unwrap().feature_level = level;
+        let script = "redis.call('TIME') return redis.call('INCR', 'k')";
+        send(
+            &mut rig,
+            &format!("ONCE c 1 0 {START_MS} EVAL"),
+            script,
+            "0",
+        );
+        rig.save();
+        assert_eq!(rig.read(0), expected);
+    }
+}
+
+#[test]
 fn a_script_without_declared_keys_runs_once_whatever_its_first_key_depends_on() {
     for (varying, runs) in [
         ("redis.call('TIME')[1]", 0),
@@ -215,6 +237,7 @@ fn a_script_without_declared_keys_runs_once_whatever_its_first_key_depends_on() 
         ("math.random(1e9)", 1),
     ] {
         let mut rig = Rig::new();
+        rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::SAFEGUARDS;
         let script = format!("return redis.call('INCR', 'k' .. {varying})");
         let mut replies = Vec::new();
         for _ in 0..2 {
