@@ -112,3 +112,8 @@ The script `proxy/long_pop` checked its set-up with one `TIME`, as `proxy/future
 
 Not yet reviewed. `drill report` now takes the stretch of waits that is nearest to the declaration of the death, and no longer the longest that began up to 200 ms after it ([why](bugs/drill-wrong-stretch.md)).
 That can give a lower freeze or a higher one. The longest stretch and the longest wait are reported as before, and the existing tests of the measure are unchanged.
+
+## The tests of moves between slots (not yet reviewed)
+
+A move's push is now [a script that also leaves a mark](bugs/stranded-job.md). So in the proxy's `doubts.rs`, four tests know that step by `EVAL` where they knew it by `RPUSH`, and one of them counts one more `DEL`, for the mark. Their faults and timeouts are the same.
+The expected failure for a forgotten receipt has become a test that passes. `a_script_without_declared_keys_runs_once_whatever_its_first_key_depends_on` now sets feature level 4, [from which on its refusal applies](bugs/script-twice.md).

@@ -11,3 +11,5 @@
 **The tests.** The two tests named `a_subscriber_is_closed_if_...` in `crates/proxy/tests/safeguards`.
 
 **The cost.** Subscribers must reconnect when the proxy's connection to a living node breaks. A renewal waits for the verdict on the node, even if the channel's slot has moved elsewhere.
+
+**Attacked.** Only by reading, which found nothing.

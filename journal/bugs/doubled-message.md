@@ -12,3 +12,5 @@ Our first stamp left out the cluster's id, so a proxy that outlived its cluster 
 **The tests.** `a_message_is_passed_on_once_although_two_nodes_deliver_it` in `crates/proxy/tests/safeguards`, and the simulator's `a_message_has_the_same_stamp_on_every_node`.
 
 **The cost.** A field in `Deliver` that the last release ignores, 27 bytes for each message to a proxy, and about 40 bytes for each subscription and node that has published to it. Messages that pass through a node of the last release have no stamp.
+
+**Attacked.** The stamps were read. In 17 short runs on real nodes, four of them with a node killed, a subscriber heard no message twice or out of order, but each run had only some dozens of messages.

@@ -13,3 +13,5 @@
 **Cost.** `ONCE` has a new form, and an error after a lost reply takes one more round trip. An older node refuses that form, so during an upgrade such an error becomes `-INDOUBT` even if it was the saved reply.
 
 **What would not do.** Sending `EXISTS` under the write's name, as is done for transactions, cannot tell its own reply from a saved number, nor a saved error from one without a receipt.
+
+**Attacked.** `SETTLE` was read, and run through errors after cut connections on real nodes, where it always gave the right error. Nodes of 3f21284 refuse it, and the client gets `-INDOUBT`. That [stranded the elements of moves](stranded-job.md), which is fixed. No password was changed in these runs.

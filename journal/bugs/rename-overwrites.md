@@ -13,3 +13,5 @@
 **Cost.** Two more round trips for each further copy. A key that others keep writing under both names can now end in `-INDOUBT` with both keys there.
 
 **What would not do.** Merely skipping the second copy when the old value is unchanged lets two renamings in opposite directions delete both keys. Comparing the bytes of `DUMP` takes the copy of a large hash or set for changed, since its items come in another order.
+
+**Attacked.** Pairs of clients renamed two keys onto each other over 600 times on real nodes, while connections were cut and two nodes were killed. Never were both keys gone. About one in six of those renamings ended in `-INDOUBT`, with the old key kept.

@@ -11,3 +11,5 @@
 **Test.** `a_scripts_own_error_never_passes_for_a_refusal`, in [scripts.rs](../../crates/commands/tests/port/scripts.rs).
 
 **Cost.** One more difference from Valkey.
+
+**Attacked.** A script that counts and then returns an error beginning with `OOM` ran exactly once each time, over 400 times, while connections were cut and two nodes were killed. On nodes of 3f21284 the bug remains, whatever the proxy.

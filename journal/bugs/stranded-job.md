@@ -12,4 +12,13 @@
 
 **Cost.** An unfinished move keeps its element in the proxy's memory, and its client counts toward the limit of clients until it ends.
 
-**What remains.** The element stays in its `-moving-` key if the proxy dies, as the manual has always said. It also stays if a step is in doubt for over ten minutes, and the node has by then dropped the receipts of that time. Nothing can then tell whether the element was pushed, and pushing it again could double it. So the proxy logs the key. `known_bug_a_move_whose_receipt_is_forgotten_leaves_its_element_in_transit` shows that.
+**Second fix.** The element was still stranded if the node had forgotten a step's receipt, if the user lost the right to write during the move, or if a node of the last release refused the push after a lost reply. The push is now a script that also leaves a mark, named like the `-moving-` key
+but ending in `-arrived`. The mark is deleted last. When no receipt settles the push, the proxy looks for the mark under the same sender's next number, which also keeps a lost attempt from running later. A forgotten first step is settled by looking at the `-moving-` key, and the other steps may be repeated.
+That costs a fourth write for each move. The tests are `a_move_whose_receipt_is_forgotten_goes_on_from_what_the_keys_hold`, `an_element_is_put_back_although_an_old_node_cannot_settle_its_push` and `a_move_is_finished_once_its_user_may_write_again`.
+
+**What remains.** The element stays in its `-moving-` key if the proxy dies, as the manual has always said, or is stopped before it can finish. In that second case the proxy logs the key. No order of steps avoids this, since two slots cannot be written at once: pushing first would double the element instead.
+Another proxy could finish the move only if it could find such keys, and knew that the first proxy was gone for good. Proxies know nothing of each other. `known_bug_a_proxy_that_dies_during_a_move_leaves_its_element_in_transit` shows it.
+
+**What an operator can do.** Find the keys with `SCAN 0 MATCH *-moving-*`, and take those that stay. If another key has the same 32 digits and ends in `-arrived`, the element is at its destination, so delete both. Otherwise move the element back to its source, which is in the same slot.
+
+**Attacked.** Five clients moved 50 elements on real nodes, while some 400 connections were cut before or after the node had the request, and two nodes were killed. On new nodes nothing was stranded. On nodes of 3f21284, 25 elements were, because those nodes do not know `SETTLE`. After the second fix none was. The forgotten receipt and the lost role were tried only against scripted nodes.

@@ -80,6 +80,17 @@ impl Ticket {
         self
     }
 
+    /// Makes it the name of a new write by the same sender. Once that has run, no attempt under the
+    /// old name can.
+    pub fn renew(&mut self) {
+        let mut slots = self.senders.lock();
+        let senders = slots.entry(self.slot).or_default();
+        senders.last_seq += 1;
+        self.seq = senders.last_seq;
+        self.sent_ms = now_ms().max(senders.sent_ms_min).max(self.sent_ms);
+        self.is_settling = false;
+    }
+
     /// If this refusal says that the write's time is too early, gives it and later writes to the
     /// slot the time that the refusal names, and returns true. Every attempt so far must be known
     /// to have had no effect, or the write could run twice.

@@ -50,6 +50,9 @@ pub struct Caller {
     /// The request is deep in a pipeline. A node runs a link's requests in order, so it goes apart
     /// from those of clients that send only a few at a time.
     pub is_deep: bool,
+    /// The reply waits for the subscribers' nodes, of which one may have failed. Writes that publish
+    /// nothing must not wait behind it.
+    pub may_publish: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -166,7 +169,12 @@ impl Cluster {
 
     pub fn link(&self, node: Node, caller: Caller, lane: Lane) -> Rc<Link> {
         let is_deep = caller.is_deep && matches!(lane, Lane::Reads | Lane::Writes);
-        let caller = Caller { is_deep, ..caller };
+        let may_publish = caller.may_publish && lane == Lane::Writes;
+        let caller = Caller {
+            is_deep,
+            may_publish,
+            ..caller
+        };
         let open = || match lane {
             Lane::Logins => Rc::new(self.open_own(node)),
             _ => Rc::new(Link::open(self.dial(node, caller))),
@@ -182,6 +190,7 @@ impl Cluster {
     pub fn take_private(&self, node: Node, caller: Caller) -> PrivateLink {
         let caller = Caller {
             is_deep: false,
+            may_publish: false,
             ..caller
         };
         let mut spares = self.spares.borrow_mut();

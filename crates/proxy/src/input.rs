@@ -35,6 +35,15 @@ impl Input {
         }
     }
 
+    /// Drops all that the client sends from now on, and returns when it has hung up.
+    pub async fn discard(mut self) {
+        self.charge.set(0);
+        self.ahead = Vec::new();
+        while read_more(&mut self.reader, &mut self.ahead).await.is_ok() {
+            self.ahead.clear();
+        }
+    }
+
     /// Returns when the client has hung up, or its connection is to end. Only reading all that it
     /// sends shows the first.
     pub async fn await_end(&mut self, client: &Client) {

@@ -4,6 +4,7 @@ use crate::Proxy;
 use crate::session::{self, UNAUTHENTICATED_TIMEOUT};
 use scatterback_client::routing::Stream;
 use std::io;
+use std::os::fd::{AsRawFd, RawFd};
 use std::rc::Rc;
 use std::time::Duration;
 use tokio::io::AsyncWriteExt;
@@ -41,12 +42,14 @@ impl Listener {
                     .client_tls
                     .as_ref()
                     .map(|tls| tls.config().into());
-                admit(proxy.clone(), socket, addr.to_string(), tls);
+                let tcp = Some(socket.as_raw_fd());
+                admit(proxy.clone(), socket, addr.to_string(), tls, tcp);
             }
             Listener::Unix(listener) => admit(
                 proxy.clone(),
                 listener.accept().await?.0,
                 "unix".into(),
+                None,
                 None,
             ),
         }
@@ -59,6 +62,7 @@ fn admit(
     mut socket: impl Stream + 'static,
     addr: String,
     tls: Option<TlsAcceptor>,
+    tcp: Option<RawFd>,
 ) {
     if proxy.clients.count() >= proxy.config.clients_max {
         // A new socket has room for this, so the write does not wait.
@@ -72,10 +76,10 @@ fn admit(
     let client = proxy.clients.add(addr);
     spawn_local(async move {
         let Some(tls) = tls else {
-            return session::serve(proxy, client, socket).await;
+            return session::serve(proxy, client, socket, tcp).await;
         };
         if let Ok(Ok(stream)) = timeout(UNAUTHENTICATED_TIMEOUT, tls.accept(socket)).await {
-            session::serve(proxy, client, stream).await;
+            session::serve(proxy, client, stream, tcp).await;
         }
     });
 }

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 /// An attempt gets at least this long, even if its request has used up its time in a queue.
 const ATTEMPT_MIN: Duration = Duration::from_millis(500);
 
-/// How long a request that must be finished waits after a node has refused its login.
+/// How long a request that must be finished waits after a node has refused its user.
 const LOGIN_PAUSE: Duration = Duration::from_secs(1);
 
 /// Who asks, and since when they have waited.
@@ -233,7 +233,17 @@ impl<'c> Attempts<'c> {
         let unknown = || Error::Unknown(why.to_string());
         let ticket = self.retries.ticket.as_mut().ok_or_else(unknown)?;
         ticket.is_settling = true;
-        let answer = self.until_answered(request).await?;
+        let mut answer = self.until_answered(request).await?;
+        // A request that must be finished waits until its user may write again.
+        while let Some(overdue) = self
+            .overdue
+            .as_ref()
+            .filter(|_| answer.starts_with(b"-NOPERM"))
+        {
+            overdue.set();
+            tokio::time::sleep(LOGIN_PAUSE).await;
+            answer = self.until_answered(request).await?;
+        }
         let saved = frames::items(&answer).ok_or_else(unknown)?.next();
         Ok(saved.map_or(reply, <[u8]>::to_vec))
     }

@@ -19,6 +19,8 @@ use crate::pipeline::Pipeline;
 use crate::replies::{self, OK, mistake};
 use crate::request::{Kind, Origin, Request};
 use crate::{Proxy, any_node};
+use futures_util::FutureExt;
+use futures_util::future::FusedFuture;
 use scatterback_client::routing::Stream;
 use scatterback_client::{Command, Error};
 use scatterback_commands::{Command as Entry, Role};
@@ -26,12 +28,14 @@ use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
+use scatterback_runtime::unacknowledged_bytes;
 use smallvec::SmallVec;
+use std::os::fd::RawFd;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 use tokio::io::AsyncWriteExt;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// Until it has authenticated, a client is allowed what a node would allow it.
 const UNAUTHENTICATED_BYTES_MAX: usize = 4 << 10;
@@ -39,6 +43,8 @@ const UNAUTHENTICATED_REQUESTS_MAX: u8 = 16;
 pub const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(10);
 /// For TLS's farewell.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a connection that has ended is checked for replies that have not arrived.
+const LINGER_POLL: Duration = Duration::from_millis(20);
 
 /// The reply, or None if the pipeline gives it later.
 type Dispatched = Result<Option<Vec<u8>>, Error>;
@@ -63,11 +69,18 @@ struct Transaction {
     charge: Charge,
 }
 
-/// Returns when the connection has ended. Commands that have begun are still carried out.
-pub async fn serve(proxy: Rc<Proxy>, client: Rc<Client>, stream: impl Stream + 'static) {
+/// Returns when the connection has ended. Commands that have begun are still carried out. `tcp` is
+/// the socket beneath the stream, unless that is a Unix socket.
+pub async fn serve(
+    proxy: Rc<Proxy>,
+    client: Rc<Client>,
+    stream: impl Stream + 'static,
+    tcp: Option<RawFd>,
+) {
+    let linger_max = proxy.cluster.timeout;
     let (reader, mut writer) = tokio::io::split(stream);
     let pipeline = Pipeline::new(proxy.cluster.clone(), &client);
-    let session = Session {
+    let mut session = Session {
         input: Input::new(reader, &client),
         identity: Identity::new(&proxy.cluster, &client),
         transaction: None,
@@ -81,21 +94,47 @@ pub async fn serve(proxy: Rc<Proxy>, client: Rc<Client>, stream: impl Stream + '
     };
     let converse = async {
         session.read_requests().await;
-        pipeline.output.until(Output::is_all_sent).await;
+        // A client may read no reply until it has written all of its pipeline.
+        let mut hang_up = Box::pin(session.into_input().discard().fuse());
+        let all_sent = || pipeline.output.until(Output::is_all_sent);
+        tokio::select! {
+            biased;
+            () = all_sent() => {}
+            () = &mut hang_up => all_sent().await,
+        }
+        Some(hang_up).filter(|it| !it.is_terminated() && !client.killed.is_set())
     };
-    tokio::select! {
+    let hang_up = tokio::select! {
         biased;
-        () = converse => {}
-        _ = pipeline.output.write_to(&mut writer) => {}
-        () = client.killed.wait() => {}
-    }
+        hang_up = converse => hang_up,
+        _ = pipeline.output.write_to(&mut writer) => None,
+        () = client.killed.wait() => None,
+    };
     client.kill();
     pipeline.output.discard();
     let _ = timeout(CLOSE_TIMEOUT, writer.shutdown()).await;
+    // A closed socket answers further requests with a reset, and drops the replies that it has not
+    // yet sent.
+    if let (Some(hang_up), Some(socket)) = (hang_up, tcp) {
+        let all_arrived = async {
+            while unacknowledged_bytes(socket) > 0 {
+                sleep(LINGER_POLL).await;
+            }
+        };
+        tokio::select! {
+            () = hang_up => {}
+            _ = timeout(linger_max, all_arrived) => {}
+        }
+    }
 }
 
 impl Session {
-    async fn read_requests(mut self) {
+    /// Ends its subscriptions and its watch.
+    fn into_input(self) -> Input {
+        self.input
+    }
+
+    async fn read_requests(&mut self) {
         let (mut buffer, mut parser) = (Vec::new(), Parser::default());
         let mut charge = Charge::new(&self.client, 0);
         while self.read(&mut buffer).await {
@@ -324,10 +363,11 @@ impl Session {
         entry: &'static Entry,
         name: &str,
         args: Args<'_>,
-        origin: Origin,
+        mut origin: Origin,
     ) -> Dispatched {
         let (cluster, splits_writes) =
             (self.proxy.cluster.clone(), self.proxy.config.splits_writes);
+        origin.caller.may_publish = may_publish(args);
         match Slots::of(entry, args) {
             Slots::None => return self.run_alone(entry, name, args, origin).await,
             Slots::One(slot) => {
@@ -337,7 +377,7 @@ impl Session {
                         .run(&cluster, origin, self.input.await_end(&self.client))
                         .await;
                 }
-                if may_publish(args) {
+                if origin.caller.may_publish {
                     self.await_turn().await;
                 }
                 let command = Command::from_words(args);
@@ -579,9 +619,15 @@ impl Session {
         self.run_plan(plan, watch, origin).await
     }
 
-    async fn run_plan(&mut self, plan: Plan, watch: Option<Watch>, origin: Origin) -> Dispatched {
+    async fn run_plan(
+        &mut self,
+        plan: Plan,
+        watch: Option<Watch>,
+        mut origin: Origin,
+    ) -> Dispatched {
         let (slots, bytes) = (plan.slots(), plan.bytes());
-        if plan.may_publish() {
+        origin.caller.may_publish = plan.may_publish();
+        if origin.caller.may_publish {
             self.await_turn().await;
         }
         let run = plan.run(

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
+use tokio::sync::oneshot;
 
 /// In a script: close the connection without an answer.
 const HANG_UP: &str = "";
@@ -20,6 +21,8 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// For the tests in which it should never pass.
 const LONG_TIMEOUT: Duration = Duration::from_secs(60);
 const JOB: &str = "$3\r\njob";
+/// The step of a move that pushes its element.
+const PUSH: &str = "ONCE EVAL";
 
 #[test]
 fn after_a_lost_answer_only_a_receipt_settles_a_write() {
@@ -141,7 +144,7 @@ fn a_move_is_finished_although_its_client_is_gone() {
     assert_eq!(rig.connect().ask(&kill, 1), ":1");
     assert_eq!(worker.0.read(&mut [0]).unwrap_or(0), 0);
     is_gone.store(true, SeqCst);
-    rig.await_request("ONCE RPUSH taken job");
+    rig.await_push();
     rig.await_request("ONCE DEL");
 }
 
@@ -164,7 +167,7 @@ fn a_move_that_is_in_doubt_at_its_timeout_is_finished_later() {
         });
         assert!(rig.connect().ask(command, 1).starts_with("-INDOUBT"));
         is_back.store(true, SeqCst);
-        rig.await_request("ONCE RPUSH taken job");
+        rig.await_push();
         rig.await_request("ONCE DEL");
     }
 }
@@ -176,7 +179,7 @@ fn a_move_is_finished_under_its_users_new_password() {
         match request {
             "CLIENT ROLE" => "+read-write",
             "AUTH game old" if has_changed => "-WRONGPASS",
-            "ONCE RPUSH taken job" if !has_changed => HANG_UP,
+            _ if is_push(request) && !has_changed => HANG_UP,
             _ if request.contains("LMOVE") => JOB,
             _ => "+OK",
         }
@@ -199,7 +202,7 @@ fn a_move_under_which_three_masters_die_strands_no_element() {
             taken,
             "DEL",
         ),
-        ("LMOVE jobs taken LEFT RIGHT", "ONCE RPUSH", "*0", "LMOVE"),
+        ("LMOVE jobs taken LEFT RIGHT", PUSH, "*0", "LMOVE"),
         ("LMOVE jobs taken LEFT RIGHT", "ONCE DEL", "*0", "DEL"),
     ] {
         let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| {
@@ -213,7 +216,7 @@ fn a_move_under_which_three_masters_die_strands_no_element() {
         });
         let reply = rig.connect().ask(command, 1);
         assert!(!reply.starts_with("-INDOUBT"), "{fatal} ended in {reply}");
-        assert_eq!(rig.count(fatal), 3 + usize::from(fatal == "ONCE DEL"));
+        assert_eq!(rig.count(fatal), 3 + 2 * usize::from(fatal == "ONCE DEL"));
         assert!(
             rig.seen()
                 .last()
@@ -224,14 +227,107 @@ fn a_move_under_which_three_masters_die_strands_no_element() {
 }
 
 #[test]
-#[should_panic(expected = "the element is left in transit")]
-fn known_bug_a_move_whose_receipt_is_forgotten_leaves_its_element_in_transit() {
-    let rig = Rig::new(LONG_TIMEOUT, |request, earlier| match earlier.len() {
-        _ if !request.contains("RPUSH") => JOB.into(),
-        1 => HANG_UP.into(),
-        _ => "-FORGOTTEN this request may have run before".into(),
+fn a_move_whose_receipt_is_forgotten_goes_on_from_what_the_keys_hold() {
+    let (plain, blocking) = (
+        "LMOVE jobs taken LEFT RIGHT",
+        "BLMOVE jobs taken LEFT RIGHT 1",
+    );
+    // The step, what the key that tells of it holds, and the steps that must follow.
+    for (command, step, found, later) in [
+        (plain, "ONCE LMOVE jobs", JOB, "LINDEX EVAL DEL DEL"),
+        (blocking, "ONCE BLMOVE", JOB, "LINDEX EVAL DEL DEL"),
+        (plain, "ONCE LMOVE jobs", "$-1", "LINDEX"),
+        (plain, PUSH, ":1", "EXISTS DEL DEL"),
+        (plain, PUSH, ":0", "EXISTS LMOVE"),
+        (plain, "ONCE DEL", "", "DEL DEL"),
+    ] {
+        let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| {
+            match earlier.iter().filter(|it| it.starts_with(step)).count() {
+                0 if request.starts_with(step) => HANG_UP,
+                1 if request.starts_with(step) => "-FORGOTTEN this request may have run before",
+                _ if request.contains("LINDEX") || request.contains("EXISTS") => found,
+                _ => JOB,
+            }
+            .into()
+        });
+        let (reply, seen) = (rig.connect().ask(command, 1), rig.seen());
+        let first = seen.iter().position(|it| it.starts_with(step)).unwrap();
+        let names = seen[first + 2..]
+            .iter()
+            .map(|it| it.trim_start_matches("ONCE "));
+        let names = Vec::from_iter(names.filter_map(|it| it.split(' ').next()));
+        assert_eq!(names.join(" "), later, "{step}");
+        let expected = if later.ends_with("DEL") {
+            "$3 job"
+        } else {
+            "-UNAVAILABLE"
+        };
+        assert!(reply.starts_with(expected), "{reply}");
+    }
+}
+
+#[test]
+fn an_element_is_put_back_although_an_old_node_cannot_settle_its_push() {
+    let rig = Rig::new(LONG_TIMEOUT, |request, earlier| {
+        match earlier.len() {
+            _ if request.starts_with("SETTLE") => {
+                "-ERR seq, acked and sent-ms must be whole numbers"
+            }
+            _ if request.contains("EXISTS") => ":0",
+            1 => HANG_UP,
+            2 => "-WRONGTYPE",
+            _ => JOB,
+        }
+        .into()
     });
     rig.connect().ask("LMOVE jobs taken LEFT RIGHT", 1);
+    assert!(rig.seen().last().unwrap().ends_with(" jobs LEFT LEFT"));
+    // The look acknowledges the push, so that no lost attempt at that can run after it.
+    let names = rig.node.names.lock().unwrap();
+    let (push, look) = (&names[1], &names[4]);
+    let [seq, acked] = [&push[1], &look[2]].map(|it| it.parse::<u64>().unwrap());
+    assert!(push[0] == look[0] && seq <= acked, "{names:?}");
+}
+
+#[test]
+fn a_move_is_finished_once_its_user_may_write_again() {
+    for refused_from in 1..4 {
+        let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| {
+            match earlier.len().checked_sub(refused_from) {
+                Some(0..3) => "-NOPERM",
+                _ if request.starts_with("SETTLE") => "*0",
+                _ => JOB,
+            }
+            .into()
+        });
+        rig.connect().ask("LMOVE jobs taken LEFT RIGHT", 1);
+        // The put-back or the deletion is made again.
+        let began = Instant::now();
+        while !rig.seen()[refused_from..]
+            .iter()
+            .skip(3)
+            .any(|it| it.starts_with("ONCE"))
+        {
+            assert!(began.elapsed() < LONG_TIMEOUT / 2, "{:?}", rig.seen());
+            sleep(Duration::from_millis(5));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the element is left in transit")]
+fn known_bug_a_proxy_that_dies_during_a_move_leaves_its_element_in_transit() {
+    let mut rig = Rig::new(LONG_TIMEOUT, |request, earlier| match request {
+        _ if earlier.iter().any(|it| it == "GET healed") => ":0".into(),
+        _ if request.starts_with(PUSH) => "-TRYAGAIN".into(),
+        _ => JOB.into(),
+    });
+    let mut worker = rig.connect();
+    worker.ask("LMOVE jobs taken LEFT RIGHT", 0);
+    rig.await_request(PUSH);
+    (rig.proxy, rig.proxy_life) = start_proxy(rig.node.addr, LONG_TIMEOUT, None);
+    assert_eq!(worker.0.read(&mut [0]).unwrap_or(0), 0);
+    rig.connect().ask("GET healed;LLEN jobs;LLEN taken", 3);
     let cleared = rig.count("ONCE DEL {") + rig.count("ONCE LMOVE {");
     assert!(cleared > 0, "the element is left in transit");
 }
@@ -281,6 +377,8 @@ fn a_second_copy_of_a_renamed_key_replaces_only_the_first() {
 
 struct Rig {
     proxy: SocketAddr,
+    /// The proxy dies when this is dropped.
+    proxy_life: oneshot::Sender<()>,
     node: Arc<Node>,
 }
 
@@ -293,6 +391,8 @@ struct Node {
     incarnation: AtomicUsize,
     script: Box<Script>,
     seen: Mutex<Vec<String>>,
+    /// The sender, `seq` and `acked` of each `ONCE`.
+    names: Mutex<Vec<Vec<String>>>,
 }
 
 struct Connection(TcpStream);
@@ -314,25 +414,26 @@ impl Rig {
     }
 
     fn start(timeout: Duration, login: Option<Login>, script: Box<Script>) -> Rig {
-        let [listener, proxy] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let node = Arc::new(Node {
             addr: listener.local_addr().unwrap(),
             incarnation: AtomicUsize::new(1),
             script,
             seen: Mutex::default(),
+            names: Mutex::default(),
         });
+        let (proxy, proxy_life) = start_proxy(node.addr, timeout, login);
         let rig = Rig {
-            proxy: proxy.local_addr().unwrap(),
+            proxy,
+            proxy_life,
             node: node.clone(),
         };
-        let addr = node.addr;
         spawn(move || {
             for stream in listener.incoming().flatten() {
                 let node = node.clone();
                 spawn(move || node.serve(stream));
             }
         });
-        spawn(move || run_proxy(proxy, addr, timeout, login));
         rig
     }
 
@@ -349,6 +450,11 @@ impl Rig {
             .iter()
             .filter(|it| it.starts_with(start))
             .count()
+    }
+
+    fn await_push(&self) {
+        self.await_request(PUSH);
+        assert!(self.seen().iter().any(|it| is_push(it)));
     }
 
     fn await_request(&self, start: &str) {
@@ -381,7 +487,10 @@ impl Node {
                 "ONCE" => "ONCE ",
                 _ => "",
             };
-            words.drain(..if wrapper.is_empty() { 0 } else { 5 });
+            if !wrapper.is_empty() {
+                self.names.lock().unwrap().push(words[1..4].to_vec());
+                words.drain(..5);
+            }
             let command = words.join(" ");
             replies += &match (&*command, &mut queued) {
                 _ if command.starts_with("CLUSTER NEXTMAP") => self.next_map(&words[2]),
@@ -450,7 +559,28 @@ impl Connection {
     }
 }
 
-fn run_proxy(listener: TcpListener, node: SocketAddr, timeout: Duration, login: Option<Login>) {
+fn is_push(request: &str) -> bool {
+    request.starts_with(PUSH) && request.contains(" 2 taken {") && request.ends_with(" RPUSH job")
+}
+
+fn start_proxy(
+    node: SocketAddr,
+    timeout: Duration,
+    login: Option<Login>,
+) -> (SocketAddr, oneshot::Sender<()>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (addr, (life, death)) = (listener.local_addr().unwrap(), oneshot::channel());
+    spawn(move || run_proxy(listener, death, node, timeout, login));
+    (addr, life)
+}
+
+fn run_proxy(
+    listener: TcpListener,
+    death: oneshot::Receiver<()>,
+    node: SocketAddr,
+    timeout: Duration,
+    login: Option<Login>,
+) {
     let config = Config {
         seeds: vec![node],
         splits_writes: true,
@@ -465,7 +595,10 @@ fn run_proxy(listener: TcpListener, node: SocketAddr, timeout: Duration, login: 
     tokio::task::LocalSet::new().block_on(&runtime.enable_all().build().unwrap(), async {
         let listeners = vec![Listener::Tcp(listener.try_into().unwrap())];
         let proxy = Proxy::new(config).unwrap();
-        proxy.run(listeners, std::future::pending()).await.unwrap()
+        tokio::select! {
+            ended = proxy.run(listeners, std::future::pending()) => ended.unwrap(),
+            _ = death => {}
+        }
     });
 }
 

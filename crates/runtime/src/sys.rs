@@ -118,3 +118,12 @@ pub fn write_back(file: &File, offset: u64, length: u64) -> io::Result<()> {
         _ => Err(io::Error::last_os_error()),
     }
 }
+
+/// How much of what was written to a TCP socket its peer has yet to acknowledge.
+#[expect(unsafe_code)]
+pub fn unacknowledged_bytes(socket: std::os::fd::RawFd) -> usize {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the call writes one `int`, or nothing if it fails.
+    unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut bytes) };
+    bytes as usize
+}

@@ -32,8 +32,9 @@ pub struct Plan {
     by_slot: HashMap<Slot, usize>,
     /// One for each of the client's commands.
     merges: Vec<Merge>,
-    /// Each `PUBLISH` and `SPUBLISH`, as its position in `merges` and its channel's slot.
-    messages: Vec<(usize, Slot)>,
+    /// Each `PUBLISH` and `SPUBLISH`, that has no script's part to go with: its position in `merges`,
+    /// its channel's slot, and whether it is sharded.
+    messages: Vec<(usize, Slot, bool)>,
     bytes: usize,
     /// Where a transaction without keys goes.
     any_slot: Slot,
@@ -46,6 +47,8 @@ struct Part {
     has_effect: bool,
     /// Then it runs after the other parts, since a message must not come before its writes.
     may_publish: bool,
+    /// Among those that may publish, the position in the transaction of its first message.
+    turn: usize,
 }
 
 /// A command of a part: the part's position, and its own.
@@ -112,7 +115,15 @@ impl Plan {
 
     /// Adds one of the client's commands. `has_effect` if repeating it could do harm.
     pub fn add(&mut self, entry: &Entry, args: Args, has_effect: bool) -> Result<(), Error> {
-        let merge = match (Slots::of(entry, args), entry.split) {
+        let (slots, publishes) = (Slots::of(entry, args), may_publish(args));
+        let is_script = args[0].eq_ignore_ascii_case(b"eval");
+        if publishes && is_script {
+            self.prepare_for_script(match slots {
+                Slots::One(slot) => Some(slot),
+                Slots::None | Slots::Several => None,
+            });
+        }
+        let merge = match (slots, entry.split) {
             (Slots::None, _) => Merge::Whole(self.place(None, args, has_effect)),
             (Slots::One(slot), _) => Merge::Whole(self.place(Some(slot), args, has_effect)),
             (Slots::Several, None | Some(Split::Rename | Split::PopFirst | Split::Move)) => {
@@ -121,16 +132,38 @@ impl Plan {
             (Slots::Several, Some(Split::AllOk)) if !self.splits_writes => return Err(needs_flag()),
             (Slots::Several, Some(split)) => self.split(entry, args, split)?,
         };
-        if let Merge::Whole((part, _)) = merge
-            && may_publish(args)
-        {
-            match args[0].eq_ignore_ascii_case(b"eval") {
-                true => self.parts[part].may_publish = true,
-                false => self.messages.push((self.merges.len(), Slot::of(args[1]))),
-            }
+        if publishes && !is_script {
+            let is_sharded = args[0].eq_ignore_ascii_case(b"spublish");
+            (self.messages).push((self.merges.len(), Slot::of(args[1]), is_sharded));
         }
         self.merges.push(merge);
         Ok(())
+    }
+
+    /// A script that may publish is about to be added. The earlier messages join its part, so that
+    /// its own cannot overtake them. Only the sharded ones of other slots cannot, nor need they.
+    fn prepare_for_script(&mut self, slot: Option<Slot>) {
+        let part = self.part_for(slot);
+        self.parts[part].may_publish = true;
+        self.parts[part].turn = self.parts[part].turn.min(self.merges.len());
+        for message @ (merge, _, is_sharded) in std::mem::take(&mut self.messages) {
+            match self.merges[merge] {
+                Merge::Whole((old, _)) if old == part => {}
+                _ if is_sharded => self.messages.push(message),
+                _ => self.move_message(merge, part),
+            }
+        }
+    }
+
+    /// Puts a message at the end of another part. A `PING` keeps its old place.
+    fn move_message(&mut self, merge: usize, to: usize) {
+        if let Merge::Whole((part, position)) = self.merges[merge] {
+            let old = &mut self.parts[part].commands[position];
+            let message = std::mem::replace(old, Command::keyless("PING"));
+            self.merges[merge] = Merge::Whole((to, self.parts[to].commands.len()));
+            self.parts[to].commands.push(message);
+            self.parts[to].has_effect = true;
+        }
     }
 
     /// Says whether a transaction may run, once all its commands are added.
@@ -148,15 +181,10 @@ impl Plan {
         Ok(())
     }
 
-    /// Gives the messages parts of their own, in their order. A `PING` keeps each one's old place.
+    /// Gives the messages parts of their own, in their order.
     fn move_messages_last(&mut self) {
         let first_new = self.parts.len();
-        for (merge, slot) in std::mem::take(&mut self.messages) {
-            let Merge::Whole((part, position)) = self.merges[merge] else {
-                continue;
-            };
-            let old = &mut self.parts[part].commands[position];
-            let message = std::mem::replace(old, Command::keyless("PING"));
+        for (merge, slot, _) in std::mem::take(&mut self.messages) {
             if self.parts[first_new..]
                 .last()
                 .is_none_or(|it| it.slot != Some(slot))
@@ -166,22 +194,21 @@ impl Plan {
                     commands: Vec::new(),
                     has_effect: true,
                     may_publish: true,
+                    turn: usize::MAX,
                 });
             }
-            let last = self.parts.len() - 1;
-            self.merges[merge] = Merge::Whole((last, self.parts[last].commands.len()));
-            self.parts[last].commands.push(message);
+            self.move_message(merge, self.parts.len() - 1);
         }
     }
 
     /// The parts that run next: all that cannot publish, and then the others one by one. None of
     /// those runs after a part has failed.
     fn next_parts(&self, results: &[Option<Result<Vec<u8>, Error>>]) -> Vec<usize> {
-        let mut open = (0..results.len()).filter(|&part| results[part].is_none());
+        let open = (0..results.len()).filter(|&part| results[part].is_none());
         let silent = open.clone().filter(|&part| !self.parts[part].may_publish);
         let mut next: Vec<_> = silent.collect();
         if next.is_empty() && results.iter().flatten().all(Result::is_ok) {
-            next.extend(open.next());
+            next.extend(open.min_by_key(|&part| self.parts[part].turn));
         }
         next
     }
@@ -196,7 +223,7 @@ impl Plan {
     ) -> Result<Vec<u8>, Error> {
         if self.parts.iter().any(|part| part.slot.is_none()) {
             self.any_slot = match self.messages.first() {
-                Some(&(_, channel_slot)) => channel_slot,
+                Some(&(_, channel_slot, _)) => channel_slot,
                 None => any_node::slot(&cluster, origin).await?,
             };
         }
@@ -340,6 +367,7 @@ impl Plan {
                 commands: Vec::new(),
                 has_effect: false,
                 may_publish: false,
+                turn: usize::MAX,
             });
         }
         if let Some(slot) = slot {

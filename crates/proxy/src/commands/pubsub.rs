@@ -400,7 +400,7 @@ impl Feed {
         Caller {
             user,
             resp3: true,
-            is_deep: false,
+            ..Caller::default()
         }
     }
 

@@ -4,3 +4,4 @@
 mod limits;
 mod messages;
 mod rig;
+mod stopping;

@@ -165,6 +165,51 @@ fn pipelined_transactions_and_scripts_publish_in_order() {
 }
 
 #[test]
+fn the_commands_and_scripts_of_a_split_transaction_publish_in_order() {
+    for (messages, replies) in [
+        ("PUBLISH news first;EVAL publish(second) 1 KEY0", 5),
+        ("EVAL publish(first) 1 KEY0;EVAL publish(second) 1 KEY2", 5),
+        (
+            "EVAL publish(first) 1 KEY0;PUBLISH news second;EVAL publish(third) 1 KEY0",
+            6,
+        ),
+        ("EVAL publish(first) 1 KEY0;PUBLISH news second", 5),
+    ] {
+        let rig = Rig::new(3, |_| None);
+        let commands = format!("MULTI;SET KEY2 1;{messages};EXEC");
+        let commands = commands.replace("KEY0", &rig.name_at(0));
+        let answers = rig
+            .connect()
+            .ask(&commands.replace("KEY2", &rig.name_at(2)), replies);
+        assert!(!answers.contains('-'), "{answers}");
+        let sent = String::from_iter(rig.seen("EXEC").into_iter().map(|it| it.command));
+        let places = ["first", "second", "third"].map(|word| sent.find(word));
+        assert!(places.iter().flatten().is_sorted(), "{sent}");
+    }
+}
+
+#[test]
+fn a_write_does_not_wait_behind_another_clients_message() {
+    for publish in [
+        "MULTI;SET a 1;PUBLISH news 1;EXEC",
+        "EVAL publish(news) 1 a",
+        "EVAL publish(news) 0",
+    ] {
+        // As if a subscriber's node had failed.
+        let rig = Rig::new(1, |it| it.command.contains("news").then(|| stay_silent()));
+        let mut publisher = rig.connect();
+        publisher.ask(publish, 0);
+        let message = rig.await_request("news", 0);
+        assert_eq!(rig.connect().ask("SET b 1", 1), "+OK");
+        assert!(
+            !rig.await_request("SET b", 0)
+                .shares_connection_with(&message)
+        );
+        assert_eq!(rig.stats().counters.retries.get(), 0, "{publish}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "a script's message has come before a write")]
 fn known_bug_scripts_in_two_slots_of_a_split_transaction_publish_before_its_writes() {
     let commands = "MULTI;EVAL publish(news) 1 KEY0;EVAL publish(slow) 1 KEY2;EXEC";

@@ -99,6 +99,11 @@ impl Rig {
         Connection(socket)
     }
 
+    /// As by SIGTERM.
+    pub fn stop(&mut self) {
+        self.stats = mpsc::unbounded_channel().0;
+    }
+
     pub fn stats(&self) -> Stats {
         let (question, answer) = oneshot::channel();
         self.stats.send(question).unwrap();
