@@ -113,6 +113,10 @@ The script `proxy/long_pop` checked its set-up with one `TIME`, as `proxy/future
 Not yet reviewed. `drill report` now takes the stretch of waits that is nearest to the declaration of the death, and no longer the longest that began up to 200 ms after it ([why](bugs/drill-wrong-stretch.md)).
 That can give a lower freeze or a higher one. The longest stretch and the longest wait are reported as before, and the existing tests of the measure are unchanged.
 
+## The proxy's scripted nodes
+
+Those in `outcomes.rs` and `doubts.rs` now also answer `CLIENT ORDERED`, `CLIENT FENCE` or `PING`, as real nodes do. Someone else has read that change, and found the tests as strict as before: no fault, limit or assertion differs.
+
 ## The tests of moves between slots (not yet reviewed)
 
 A move's push is now [a script that also leaves a mark](bugs/stranded-job.md). So in the proxy's `doubts.rs`, four tests know that step by `EVAL` where they knew it by `RPUSH`, and one of them counts one more `DEL`, for the mark. Their faults and timeouts are the same.
