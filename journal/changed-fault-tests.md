@@ -59,7 +59,7 @@ is unchanged and still runs. The mutant is now hunted with a second one, in whic
 Reviewed by reading, and as strict: no check of an answer was dropped, and the seeds' operator never confirms while a node that could return is silent. The test that starts this build on each release's archived disks now sets `confirm-disks off`, since those disks have no proof that they are whole. It checks the same answers.
 Scripted simulations and quiet seeds keep that setting too, as they always had. Half of the random seeds now use the new default, and their operator confirms a log once all nodes that are not gone for good have answered. Requests to accept a loss now carry what `status` showed.
 
-Not yet reviewed: an emptied node no longer vouches for the store. So the seeds' operator now vouches for it, but only while no coordinator is active and three nodes are gone for good or have no identity file.
+Not yet reviewed: an emptied node no longer vouches for the store. So the seeds' operator now vouches for it, but only while no coordinator answers, some node has no identity file, and three nodes are like it or gone for good.
 
 ## Changed for the cluster's time, and not yet reviewed
 

@@ -170,15 +170,17 @@ impl<'a> Operator<'a> {
         }
     }
 
-    /// Only if three nodes cannot vouch for the store, however long a coordinator waits.
+    /// Only if emptied nodes make up the three that cannot vouch for the store.
     fn confirm_store(&mut self) {
-        let knows_nothing = |&node: &Id| {
-            let place = &self.world.processes[node];
+        let places = || self.world.nodes().map(|node| &self.world.processes[node]);
+        let gone = places().filter(|place| place.is_gone()).count();
+        let emptied = places().filter(|place| !place.is_gone()).filter(|place| {
             let identity = place.disk.files().find(|it| **it.0 == *IDENTITY_FILE);
-            place.is_gone() || identity.is_none_or(|it| Identity::read_from(it.1).is_err())
-        };
-        if self.world.nodes().filter(knows_nothing).count() >= COPIES {
-            self.tell(AdminRequest::ConfirmDisks(Vec::new()));
+            identity.is_none_or(|it| Identity::read_from(it.1).is_err())
+        });
+        let emptied = emptied.count();
+        if emptied > 0 && gone + emptied >= COPIES {
+            self.ask(&AdminRequest::ConfirmDisks(Vec::new()));
         }
     }
 
