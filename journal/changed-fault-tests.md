@@ -121,3 +121,8 @@ Those in `outcomes.rs` and `doubts.rs` now also answer `CLIENT ORDERED`, `CLIENT
 
 A move's push is now [a script that also leaves a mark](bugs/stranded-job.md). So in the proxy's `doubts.rs`, four tests know that step by `EVAL` where they knew it by `RPUSH`, and one of them counts one more `DEL`, for the mark. Their faults and timeouts are the same.
 The expected failure for a forgotten receipt has become a test that passes. `a_script_without_declared_keys_runs_once_whatever_its_first_key_depends_on` now sets feature level 4, [from which on its refusal applies](bugs/script-twice.md).
+## The wider fuzzer of expensive requests
+
+Reviewed by reading, by someone who did not write it: as strict as before. Its limit, its seed and its obvious cases stay, and it gains cases. Two things were exchanged.
+One in ten of a search's random arguments is now a sharp one instead of a serial number, and the long value of a plain form goes into its last spelled argument, where it used to be left out of some types.
+It sends nothing behind a blocked request, so it did not find [the stall in the parser](bugs/closed-blocked-client.md), which has a test of its own.

@@ -14,3 +14,7 @@ Looking only at the socket's report of a close would not do, because the close d
 `nothing_is_popped_for_a_client_that_left_with_a_long_pipeline_behind_its_pop` on real processes.
 
 **The cost.** A client that sends so much behind a blocked request that it meets the limit on buffers is closed, where it used to be slowed down.
+
+**Attacked.** The fix let one client have a node declared dead. It sent 125 MB of one oversized request behind a `BLPOP`, and another connection sent 60 MB. When they were woken, the node parsed all of that in one turn
+of 692 ms, which was charged to nobody. The parser and the dry runs now look at 128 kB at a time, and each such step counts toward the turn.
+`what_has_piled_up_behind_a_blocked_request_is_parsed_over_many_turns` failed before.

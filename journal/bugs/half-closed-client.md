@@ -11,5 +11,10 @@ A request whose slot is not ready gets `-TRYAGAIN` at once, and a blocking comma
 
 **The tests.** The two that begin with `a_client_that_has_hung_up` in `scatterback-commands`, and `a_client_that_shuts_down_its_sending_side_gets_all_its_replies` on real processes.
 
-**The cost.** A plain close no longer cancels the requests that have arrived. A write that waits for the backups, or a `FLUSHALL`, goes on after its client has left, until a reply finds the connection closed.
-The proxy and the Rust client therefore reset the connections that they give up.
+**The cost.** A plain close no longer cancels the requests that have arrived: they run at once, or are refused. A client that half-closes can get `-TRYAGAIN` for its last writes during a backlog, and cannot finish a long `FLUSHALL`.
+The proxy and the Rust client reset the connections that they give up.
+
+**Attacked.** The first fix let a closed client's work go on for up to 30 s. On real processes, a `FLUSHALL` whose client had closed deleted a key that was written and acknowledged afterwards.
+In the port's tests, a write that was held for a backlog, or that waited behind its connection's unsaved writes, replaced the client's next write. Now nothing waits once the input has ended, but for 100 ms
+for `confirm-lease`, and a flush stops with an error. `a_flush_whose_client_has_left_deletes_no_later_write`, `a_write_that_was_held_when_its_client_left_...` and `nor_does_a_write_that_waited_...` failed before.
+`a_connection_that_is_given_up_is_reset` covers the reset. As before, a close behind more than 64 kB of requests is seen only when those have been read. The end of a TLS stream was only read.

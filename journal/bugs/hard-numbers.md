@@ -20,3 +20,7 @@ purpose, and on real processes by `a_request_is_refused_once_it_has_had_its_proc
 
 **Cost.** A request may have only about 1,000 numbers of over 19 digits with extreme exponents. The limit on time costs
 each request a reading of the coarse clock.
+
+**Attacked.** Scripts that loop over the parsing and printing of slow numbers were stopped within 25 ms on a real node. By reading, a request that meets the deadline has no effect, also in a transaction, in `ONCE` and while a script is compiled.
+One loop that charged nothing [was found in the parser](closed-blocked-client.md), and is fixed. That the limit cannot interrupt such a loop is shown by `known_bug_the_limit_cannot_interrupt_a_single_step`.
+On a machine with five runnable threads to a core, a script of 79 ms waited another 195 ms for a core, and its node was declared dead. The limit does not count such waiting, by design.

@@ -17,3 +17,6 @@ once. A function that does not use `...` gets `arg`.
 tests](../../crates/lua/tests/sandbox/main.rs). The differential test runs four new programs on Valkey too.
 
 **Cost.** None.
+
+**Attacked.** Two dozen scripts ran on a real node: `arg` in closures, methods and coroutines, `table.foreach` over cleared tables, nils in long replies, and endless loops over long numerals. None crashed it,
+and none took more than 90 ms of processor time in a build with assertions. Their answers were not compared with Valkey's.

@@ -25,3 +25,5 @@ also have over 240,000 tombstones.**
 **Tried.** The index does not tell a tombstone from a key, so each must be read, and one turn cannot read any number.
 Going on in later turns would end the refusals, but `KEYS` could then miss a key that is being renamed, and an error is
 better than that.
+
+**Attacked.** Only by reading. A scan whose budget for matching runs out is refused, and never returns fewer names. A slot without keys is passed over only after it has been admitted whole, so no scan or flush skips one that is being replayed.

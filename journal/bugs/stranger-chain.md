@@ -14,4 +14,6 @@ connected, where each byte used to renew it.
 **The tests.** `neither_end_searches_the_intermediates_that_the_other_shows` and `a_caller_gains_no_time_for_its_hello_by_sending_it_slowly`, in `scatterback-runtime`.
 
 **The cost.** Hand-made certificates for the peer ports or the store cannot have an intermediate authority. A process that is given one refuses to start, and names the file.
-The number of strangers' connections is still not limited, as docs/security.md says.
+
+**Attacked.** The handling of certificates was only read. On real processes, 22,000 idle connections to a peer port took all of a node's 20,000 files, and it accepted no more clients. A peer port now keeps at most 2,048
+connections of strangers and operators, and closes the oldest. `strangers_cannot_use_up_the_files_or_keep_a_peer_out` failed before. The cost is that a flood can push out a member that is slow to say hello, which then calls again.

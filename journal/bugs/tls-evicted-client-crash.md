@@ -13,3 +13,5 @@ The end of a sharded subscription could be written there too.
 **The test.** `a_client_that_is_dropped_for_its_memory_is_sent_nothing_more`, in `scatterback-commands`.
 
 **The cost.** None.
+
+**Attacked.** Only by reading what can write to a connection after it is cut off. Nothing was found.

@@ -11,3 +11,5 @@
 **The tests.** `nor_does_it_after_a_watch_of_two_slots_or_of_too_much` in `scatterback-commands`, and `a_watch_that_is_too_large_fails_the_transaction` in `scatterback-proxy`.
 
 **The cost.** None. A `WATCH` that names no key at all still has no effect, as in Valkey.
+
+**Attacked.** Only by reading. Nothing was found. As after any refused `WATCH`, the connection's next transaction fails even if it has nothing to do with that `WATCH`, unless `UNWATCH` comes first.

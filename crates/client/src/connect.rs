@@ -107,6 +107,17 @@ mod tests {
         staggered(attempt).await.ok()
     }
 
+    #[tokio::test]
+    async fn a_connection_that_is_given_up_is_reset() {
+        let node = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (addr, timeout) = (node.local_addr().unwrap(), Duration::from_secs(60));
+        let ours = dial(addr, None, None, timeout).await.unwrap();
+        let (mut theirs, _) = node.accept().unwrap();
+        drop(ours);
+        let end = io::Read::read(&mut theirs, &mut [0]).map_err(|error| error.kind());
+        assert_eq!(end, Err(io::ErrorKind::ConnectionReset));
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_lost_attempt_is_not_waited_for_and_a_slow_one_is_not_given_up() {
         assert_eq!(connected_after(250, 1).await, Some(301));

@@ -8,7 +8,7 @@ use crate::families::slowlog;
 use crate::families::transactions::{self, Transaction};
 use crate::hold::Situation;
 use crate::host::{Access, Conditions, Host};
-use crate::input::Input;
+use crate::input::{Input, WINDOW_BYTES};
 use crate::lookahead::{self, DRY_RUN_WORK};
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::output::Output;
@@ -37,8 +37,6 @@ pub struct Connection {
     gave_up_hold: bool,
     /// It is to be closed without waiting for its replies to be sent.
     aborted: bool,
-    /// The client sends nothing more, and nothing tells whether it is still there.
-    has_hung_up: bool,
 }
 
 /// What commands remember about their connection.
@@ -62,7 +60,7 @@ pub struct Session {
     pub is_ordered: bool,
     /// What it last gave to `CLIENT FENCE`.
     pub fence: Option<Box<Fence>>,
-    pub transaction: Option<Transaction>,
+    pub transaction: Option<Box<Transaction>>,
     pub watched: Watched,
     pub subscribed: Subscribed,
     /// Since when a subscription has been waiting for other nodes to know of it.
@@ -81,6 +79,9 @@ pub struct Session {
     pub arrived: Time,
     /// What the front request is blocked for.
     pub wait: Option<Box<Wait>>,
+    /// The client sends nothing more, and nothing tells whether it is still there. If it has gone, it
+    /// may be writing over another connection, so its requests run at once or not at all.
+    pub has_hung_up: bool,
     /// Nothing more is run, and the connection ends when its replies are sent.
     pub quitting: bool,
 }
@@ -150,10 +151,12 @@ impl Connection {
         if self.session.wait.is_none() {
             self.output.throttle(context.host.log().unsaved_bytes());
         }
-        if self.session.quitting || !self.output.has_room() {
+        let has_room = self.output.has_room() || self.session.has_hung_up && !self.output.is_full();
+        if self.session.quitting || !has_room {
             return Step::Idle;
         }
         self.output.reply.begin();
+        let is_partly_parsed = self.input.exceeds_window();
         let parsed = self.input.parse();
         if self.session.role.is_none()
             && !self.admit_unauthenticated(matches!(parsed, Ok(Parsed::Incomplete)))
@@ -165,8 +168,9 @@ impl Connection {
             return Step::Idle;
         }
         let (outcome, tally) = match parsed {
+            Ok(Parsed::Incomplete) if is_partly_parsed => return Step::Worked(WINDOW_BYTES),
             Ok(Parsed::Incomplete) => {
-                self.session.quitting = self.has_hung_up;
+                self.session.quitting = self.session.has_hung_up;
                 return Step::Idle;
             }
             Ok(Parsed::Request) => self.run(context),
@@ -194,7 +198,7 @@ impl Connection {
             self.output.reply.rewind(0);
         }
         // What it waited for could be popped for a client that has gone.
-        if self.has_hung_up
+        if self.session.has_hung_up
             && tally.may_block
             && matches!(outcome, Err(Stop::Blocked(_) | Stop::Held(..)))
         {
@@ -329,7 +333,7 @@ impl Connection {
 
     /// The requests that have arrived are still run, up to the first that blocks.
     pub fn end_input(&mut self) {
-        self.has_hung_up = true;
+        self.session.has_hung_up = true;
         if self.session.wait.is_some() {
             self.stop_waiting();
         }
@@ -347,7 +351,7 @@ impl Connection {
     /// A blocked client is read without end, since only that shows whether it is still there.
     pub fn wants_input(&self) -> bool {
         let has_room = self.input.has_room() || self.session.wait.is_some();
-        has_room && !self.session.quitting && !self.has_hung_up
+        has_room && !self.session.quitting && !self.session.has_hung_up
     }
 
     /// The memory that counts against [`Config::buffer_bytes_max`].
@@ -355,7 +359,7 @@ impl Connection {
         let queued = self
             .session
             .transaction
-            .as_ref()
+            .as_deref()
             .map_or(0, Transaction::footprint);
         self.input.footprint()
             + self.output.footprint()
@@ -468,7 +472,8 @@ impl Connection {
         let situation = Situation {
             cause,
             waiting: self.input.waiting(now),
-            prefers_refusal: self.session.no_hold || self.has_hung_up,
+            prefers_refusal: self.session.no_hold,
+            has_hung_up: self.session.has_hung_up,
             all_are_affected: self.input.all_are_affected(),
             follows_refusal: self.gave_up_hold,
         };

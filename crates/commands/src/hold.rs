@@ -22,6 +22,8 @@ pub struct Situation {
     pub waiting: Waiting,
     /// The client would rather retry than have a request held.
     pub prefers_refusal: bool,
+    /// The client may have given up, and a write that ran late could replace its next one.
+    pub has_hung_up: bool,
     /// Every request behind this one is for a recovering slot too.
     pub all_are_affected: bool,
     /// The connection's last hold was given up. Requests that have waited behind it are then not
@@ -34,6 +36,9 @@ impl Situation {
     pub fn retry_at(&self, now: Time) -> Option<Time> {
         let Waiting { front, next } = self.waiting;
         let deadline = match (self.cause, next) {
+            // Every request waits for that, so it cannot be refused at once.
+            (Cause::Unconfirmed, _) if self.has_hung_up => front + AHEAD_OF_OTHERS,
+            _ if self.has_hung_up => now,
             (Cause::Backlog | Cause::Cleaner, _) => front + FOR_BACKLOG,
             (Cause::Unconfirmed, _) => front + ALONE,
             _ if self.prefers_refusal => now,
@@ -54,7 +59,7 @@ impl Situation {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use Cause::{Backlog, Cleaner, NotReady};
+    use Cause::{Backlog, Cleaner, NotReady, Unconfirmed};
 
     #[test]
     fn a_request_is_held_for_long_only_if_that_delays_no_healthy_key() {
@@ -73,6 +78,8 @@ mod tests {
             (Backlog, Some(0), "prefers refusal", 5000, Some(30_000)),
             (Cleaner, Some(0), "", 5000, Some(5001)),
             (Cleaner, None, "", 30_000, None),
+            (Cleaner, None, "has hung up", 0, None),
+            (Unconfirmed, None, "has hung up", 0, Some(100)),
         ] {
             let situation = Situation {
                 cause,
@@ -81,6 +88,7 @@ mod tests {
                     next: next_ms.map(at),
                 },
                 prefers_refusal: flag == "prefers refusal",
+                has_hung_up: flag == "has hung up",
                 all_are_affected: flag == "all are affected",
                 follows_refusal: flag == "follows refusal",
             };

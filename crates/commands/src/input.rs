@@ -16,6 +16,9 @@ use std::time::Duration;
 
 /// How much is read beyond the request at the front.
 const AHEAD_BYTES_MAX: usize = 64 << 10;
+/// How much is parsed at a time beyond what is known of the front request. Only behind a blocked
+/// request does more than this pile up.
+pub const WINDOW_BYTES: usize = 2 * AHEAD_BYTES_MAX;
 /// The keys of this many pipelined requests are prefetched together.
 const PREVIEW_REQUESTS: usize = 16;
 /// A longer request is not parsed twice for the sake of prefetching.
@@ -71,9 +74,15 @@ impl Input {
         self.len() < self.parser.extent() + AHEAD_BYTES_MAX
     }
 
-    /// Parses the front request, if that is not done yet.
+    /// Whether there is more than the next [`Self::parse`] will look at.
+    pub fn exceeds_window(&self) -> bool {
+        self.window_end() < self.bytes.len()
+    }
+
+    /// Parses the front request, if that is not done yet, as far as the window reaches.
     pub fn parse(&mut self) -> Result<Parsed, Malformed> {
-        let parsed = self.parser.parse(&mut self.bytes[self.start..])?;
+        let window = self.start..self.window_end();
+        let parsed = self.parser.parse(&mut self.bytes[window])?;
         let discarded = self.parser.take_discarded();
         self.consume(discarded);
         Ok(parsed)
@@ -164,7 +173,8 @@ impl Input {
             arena.alloc_slice_fill_iter(args)
         };
         let ahead = self.dry_runs.get_or_insert_default().next(self.offset) - self.offset;
-        let rest = self.bytes.get_mut(self.start + ahead..)?;
+        let window = self.start + ahead..self.window_end();
+        let rest = self.bytes.get_mut(window)?;
         let (args, length) = if ahead == 0 {
             (copy(rest, &self.parser), self.parser.extent())
         } else {
@@ -253,6 +263,10 @@ impl Input {
 
     fn len(&self) -> usize {
         self.bytes.len() - self.start
+    }
+
+    fn window_end(&self) -> usize {
+        (self.start + self.parser.extent() + WINDOW_BYTES).min(self.bytes.len())
     }
 
     fn consume(&mut self, length: usize) {

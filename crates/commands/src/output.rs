@@ -146,8 +146,13 @@ impl Output {
         self.len() > FLOODED_BYTES
     }
 
+    /// Whether it holds too many bytes. It can also lack room because too much is unsaved.
+    pub fn is_full(&self) -> bool {
+        self.len() >= UNSENT_BYTES_MAX
+    }
+
     pub fn has_room(&self) -> bool {
-        self.len() < UNSENT_BYTES_MAX
+        !self.is_full()
             && self.gates.len() + self.undelivered.as_ref().map_or(0, |it| it.0.len()) < GATES_MAX
             && !self.is_throttled
     }

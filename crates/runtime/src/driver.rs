@@ -109,11 +109,11 @@ impl<M: Machine> Driver<M> {
     /// Listens for peers on `listen`. They know this process as `addr`.
     pub fn new(machine: M, listen: Addr, addr: Addr, timing: Timing) -> Result<Self, Error> {
         Driver::with_network(machine, timing, |registry, send_thread, _| {
-            sys::raise_file_limit();
+            let files_max = sys::raise_file_limit();
             sys::grow_file_table(registry);
             sys::keep_freed_memory();
             let listener = Listener::bind(listen, registry, Source::PeerListener.into())?;
-            let peers = Peers::new(listener, send_thread, listen.ip(), addr, timing);
+            let peers = Peers::new(listener, send_thread, listen.ip(), addr, timing, files_max);
             Ok(Network::Own(peers))
         })
     }

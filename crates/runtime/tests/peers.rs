@@ -239,3 +239,24 @@ fn a_caller_gains_no_time_for_its_hello_by_sending_it_slowly() {
     });
     assert!(is_cut_off);
 }
+
+#[test]
+fn strangers_cannot_use_up_the_files_or_keep_a_peer_out() {
+    let (a, b) = (Peer::start(SLOW), Peer::start(SLOW));
+    b.send(a.addr, urgent(1));
+    a.next_message();
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    // More are too many than one turn accepts, so the first is certainly among the oldest.
+    let count = (files.unwrap_or(u64::MAX) / 8).min(2048) + 150;
+    let connect = |_| TcpStream::connect(a.addr).unwrap();
+    let mut strangers: Vec<_> = (0..count).map(connect).collect();
+    strangers[0].set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(strangers[0].read(&mut [0]).ok(), Some(0));
+    for peer in [&b, &Peer::start(SLOW)] {
+        peer.send(a.addr, urgent(2));
+        assert_eq!(a.next_message(), (peer.addr, urgent(2)));
+    }
+    // The end of its connection would have been the first thing that it heard.
+    a.send(b.addr, urgent(3));
+    assert_eq!(b.next_message(), (a.addr, urgent(3)));
+}

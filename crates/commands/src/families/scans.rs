@@ -34,6 +34,10 @@ const FLUSH_OUTRUN: Stop = error(
     "ERR this node's slots have changed during the flush, and some keys are left: \
      flush every master again",
 );
+const FLUSH_GIVEN_UP: Stop = error(
+    "ERR the flush was stopped because its client has shut down the connection, \
+     and some keys are left",
+);
 
 /// The options of `SCAN`, and of the scans of collections.
 pub struct Scan<'a> {
@@ -172,12 +176,16 @@ pub fn flushall(request: &mut Request) -> Outcome {
     }
     let stamp = begin_step(request)?;
     let stamped = |cursor| stamp.map_or(cursor, |it| it.put_on(cursor));
-    let cursor = request.session.flush_cursor.unwrap_or(0);
-    let Some(cursor) = stamp.map_or(Some(cursor), |it| it.take_off(cursor)) else {
+    let cursor = match request.session.flush_cursor {
+        None => Ok(0),
+        // It would delete what the client goes on to write over another connection.
+        Some(_) if request.session.has_hung_up => Err(FLUSH_GIVEN_UP),
+        Some(cursor) => (stamp.map_or(Some(cursor), |it| it.take_off(cursor))).ok_or(FLUSH_OUTRUN),
+    };
+    let cursor = cursor.inspect_err(|_| {
         request.session.flush_cursor = None;
         request.tally.shown = request.host.log().last_seq();
-        return Err(FLUSH_OUTRUN);
-    };
+    })?;
     let (found, next) = walk(request, cursor, FLUSH_ENTRIES_PER_STEP, None)?;
     for Found { slot, key, .. } in found {
         request.on_slot(Some(slot), |call| {

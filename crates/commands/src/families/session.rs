@@ -88,7 +88,10 @@ pub fn reset(request: &mut Request) -> Outcome {
     shared
         .pubsub
         .unsubscribe_all(&mut session.subscribed, session.origin.client);
-    *session = Session::new(session.id, session.origin, &shared.config);
+    *session = Session {
+        has_hung_up: session.has_hung_up,
+        ..Session::new(session.id, session.origin, &shared.config)
+    };
     request.reply.resp3 = false;
     request.reply.status("RESET");
     Ok(())

@@ -10,8 +10,10 @@ use crate::receipts::{self, RequestId};
 use crate::request::{Call, Request};
 use crate::shared::Shared;
 use crate::table::{Command, Run, common_slot};
+use bumpalo::Bump;
 use scatterback_probes::Mark;
 use scatterback_protocol::Slot;
+use std::ops::Range;
 
 /// What queueing a command or an argument costs beyond its bytes.
 const OVERHEAD_BYTES: usize = 48;
@@ -19,6 +21,10 @@ const OVERHEAD_BYTES: usize = 48;
 #[derive(Default)]
 pub struct Transaction {
     queued: Vec<Queued>,
+    /// The arguments of all commands, one after another. Millions of allocations would take too long
+    /// to free when many connections close together.
+    text: Vec<u8>,
+    arguments: Vec<Range<usize>>,
     bytes: usize,
     /// A command could not be queued, so none may run.
     spoiled: bool,
@@ -27,12 +33,13 @@ pub struct Transaction {
 struct Queued {
     run: fn(&mut Call) -> Outcome,
     slot: Option<Slot>,
-    args: Vec<Vec<u8>>,
+    /// Which of the transaction's arguments are its own.
+    args: Range<usize>,
 }
 
 pub fn multi(request: &mut Request) -> Outcome {
     forbid_in_transaction(request)?;
-    request.session.transaction = Some(Transaction::default());
+    request.session.transaction = Some(Box::default());
     request.reply.ok();
     Ok(())
 }
@@ -126,7 +133,7 @@ pub fn execute(request: &mut Request, id: Option<RequestId>) -> Outcome {
 /// it.
 pub fn spoil(session: &mut Session) {
     if let Some(transaction) = &mut session.transaction {
-        *transaction = Transaction {
+        **transaction = Transaction {
             spoiled: true,
             ..Transaction::default()
         };
@@ -169,12 +176,16 @@ impl Transaction {
         self.bytes
     }
 
+    fn args<'a>(&self, queued: &Queued, arena: &'a Bump) -> Args<'a> {
+        let copy = |it: &Range<usize>| &*arena.alloc_slice_copy(&self.text[it.clone()]);
+        arena.alloc_slice_fill_iter(self.arguments[queued.args.clone()].iter().map(copy))
+    }
+
     fn dry_run(&self, request: &mut Request) {
         let (arena, work_max) = (request.arena, request.tally.work + DRY_RUN_WORK);
         for queued in &self.queued {
             if request.tally.work < work_max && !request.shared.timer.deadline().has_passed() {
-                let args = queued.args.iter().map(|arg| &*arena.alloc_slice_copy(arg));
-                lookahead::dry_run(request, arena.alloc_slice_fill_iter(args));
+                lookahead::dry_run(request, self.args(queued, arena));
             }
         }
     }
@@ -214,8 +225,7 @@ impl Transaction {
                 call.reply.array(self.queued.len());
                 self.queued.iter().try_for_each(|queued| {
                     call.keys.check_deadline()?;
-                    let args = queued.args.iter().map(|arg| &*arena.alloc_slice_copy(arg));
-                    call.run(queued.run, arena.alloc_slice_fill_iter(args))
+                    call.run(queued.run, self.args(queued, arena))
                 })
             })
         })
@@ -234,11 +244,14 @@ fn push(request: &mut Request, run: fn(&mut Call) -> Outcome, slot: Option<Slot>
             spoil(request.session);
             return Err(error("ERR the transaction is too large"));
         }
-        transaction.queued.push(Queued {
-            run,
-            slot,
-            args: request.args.iter().map(|arg| arg.to_vec()).collect(),
-        });
+        let first = transaction.arguments.len();
+        for arg in request.args {
+            let start = transaction.text.len();
+            transaction.text.extend_from_slice(arg);
+            transaction.arguments.push(start..transaction.text.len());
+        }
+        let args = first..transaction.arguments.len();
+        transaction.queued.push(Queued { run, slot, args });
     }
     request.reply.status("QUEUED");
     Ok(())

@@ -1,6 +1,6 @@
 //! Commands that wait for a key to be written.
 
-use crate::rig::{Rig, START_MS, addr};
+use crate::rig::{Rig, START_MS, addr, encode};
 use scatterback_commands::{Access, Writes};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 
@@ -148,6 +148,72 @@ fn a_client_that_has_hung_up_waits_neither_for_a_slot_nor_to_pop() {
     rig.host.access = Access::Open;
     assert_eq!(rig.ask("LLEN q"), ":1");
     assert!(rig.is_closed(1) && rig.read(2).starts_with("-TRYAGAIN"));
+}
+
+#[test]
+fn a_write_that_was_held_when_its_client_left_does_not_replace_a_later_one() {
+    let mut rig = Rig::new();
+    rig.host.writes = Writes::Backlogged;
+    rig.send(1, "SET k old");
+    rig.wait_ms(1000);
+    rig.clients.end_input(ClientId(1));
+    rig.send(0, "SET k new");
+    rig.host.writes = Writes::Open;
+    assert_eq!(rig.ask("PING"), "+OK +PONG");
+    assert_eq!(rig.ask("GET k"), "$3 new");
+    assert!(rig.read(1).starts_with("-TRYAGAIN") && rig.is_closed(1));
+}
+
+#[test]
+fn nor_does_a_write_that_waited_for_its_clients_earlier_ones_to_be_saved() {
+    let large = encode(&["SET", "large", &"v".repeat(1_000_000)]);
+    for earlier in [large.repeat(2), b"INCR n\r\n".repeat(5000)] {
+        let mut rig = Rig::new();
+        rig.send_bytes(1, &earlier);
+        rig.send(1, "SET k old");
+        rig.send(0, "EXISTS k");
+        assert_eq!(rig.read(0), ":0");
+        rig.clients.end_input(ClientId(1));
+        rig.serve();
+        assert_eq!(rig.ask("SET k new"), "+OK");
+        assert_eq!(rig.ask("GET k"), "$3 new");
+    }
+}
+
+#[test]
+fn a_flush_whose_client_has_left_deletes_no_later_write() {
+    let mut rig = Rig::new();
+    let sets: Vec<_> = (0..20_000).map(|it| format!("SET k{it} 1")).collect();
+    rig.ask(&sets.join(";"));
+    rig.clients
+        .receive(ClientId(1), b"FLUSHALL\r\nRESET\r\nFLUSHALL\r\n");
+    rig.clients.serve(rig.clock, &mut rig.host);
+    rig.clients.end_input(ClientId(1));
+    // Its slot is 16,287.
+    assert_eq!(rig.ask("SET x new"), "+OK");
+    assert_eq!(rig.ask("GET x"), "$3 new");
+    assert!(rig.read(1).contains("some keys are left") && rig.is_closed(1));
+}
+
+/// The request is too large, so its error shows when all of it has been parsed.
+#[test]
+fn what_has_piled_up_behind_a_blocked_request_is_parsed_over_many_turns() {
+    let (mut rig, count) = (Rig::new(), 4_000_000);
+    rig.send(1, "BLPOP q 0");
+    rig.send(1, &format!("*{count}"));
+    rig.send_bytes(1, &b"$0\r\n\r\n".repeat(count));
+    rig.send(1, "PING");
+    rig.clients.receive(ClientId(0), b"RPUSH q a\r\n");
+    let mut turns = 0;
+    while rig.clients.stats().requests < 3 {
+        rig.clients.serve(rig.clock, &mut rig.host);
+        turns += 1;
+    }
+    assert!(turns >= 10, "24 MB were parsed in {turns} turns");
+    rig.serve();
+    rig.save();
+    let replies = "*2 $1 q $1 a -ERR the request is too large +PONG";
+    assert_eq!(rig.read(1), replies);
 }
 
 #[test]

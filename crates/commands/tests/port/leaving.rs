@@ -39,6 +39,15 @@ fn what_closed_connections_had_registered_is_forgotten_over_many_turns() {
 }
 
 #[test]
+fn a_queued_transaction_is_freed_in_a_few_steps() {
+    let mut rig = Rig::new();
+    rig.send(1, "MULTI");
+    rig.send(1, &["EXISTS k k k"; KEYS].join(";"));
+    let closing = measure(|| rig.clients.close(ClientId(1)));
+    assert!(-closing.count_current < 100, "{closing:?}");
+}
+
+#[test]
 fn a_new_connection_with_the_same_id_has_only_its_own_subscriptions_and_waits() {
     let mut rig = Rig::new();
     register(&mut rig, 1, "SSUBSCRIBE", None);

@@ -112,3 +112,12 @@ fn time_that_was_not_spent_on_a_request_does_not_count_against_it() {
         assert_eq!(run(&mut rig, &exists.repeat(3)).0, ":0 :0 :0");
     }
 }
+
+#[test]
+#[should_panic(expected = "one step held the node")]
+fn known_bug_the_limit_cannot_interrupt_a_single_step() {
+    let mut rig = slow_rig();
+    set_lag(Some(|| SPENT_MS.set(SPENT_MS.get() + 1000)));
+    let (_, longest) = run(&mut rig, b"GET k\r\n");
+    assert!(longest <= LIMIT_MS + 10, "one step held the node");
+}

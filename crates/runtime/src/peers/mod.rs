@@ -24,7 +24,7 @@ use scatterback_protocol::message::{Lane, Message, ToCoordinator, ToNode};
 use scatterback_protocol::{Addr, ClusterId, Time, Timing};
 use slab::Slab;
 use socket2::SockRef;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::net::IpAddr;
 use std::rc::Rc;
@@ -43,6 +43,10 @@ const SWEEP_TIMEOUTS: u32 = 25;
 /// never give up.
 const HANDSHAKE_TIMEOUTS: u32 = 3;
 
+/// So many callers may be connected that have not shown themselves to be members, or an eighth of
+/// the limit on files if that is less. A thousand nodes may be calling on both lanes at once.
+const OUTSIDERS_MAX: usize = 2048;
+
 /// What a read from an operator counts as in a turn, in bytes: as much as a handshake. A request is
 /// short, but its answer may describe the whole cluster.
 const OPERATOR_READ_WORK: usize = 256 << 10;
@@ -58,6 +62,9 @@ pub struct Peers {
     addr: Addr,
     timing: Timing,
     connections: Slab<Connection>,
+    /// The keys of strangers' and operators' connections, by when they were opened.
+    outsiders: BTreeSet<(Time, usize)>,
+    outsiders_max: usize,
     /// The newest connection with each peer, whichever side made it. Older ones are only read.
     routes: HashMap<(Addr, Lane), usize>,
     /// The keys of the connections that have something to read or to write, by lane.
@@ -87,6 +94,7 @@ impl Peers {
         own_ip: IpAddr,
         addr: Addr,
         timing: Timing,
+        files_max: usize,
     ) -> Peers {
         Peers {
             listener,
@@ -96,6 +104,8 @@ impl Peers {
             addr,
             timing,
             connections: Slab::new(),
+            outsiders: BTreeSet::new(),
+            outsiders_max: OUTSIDERS_MAX.min(files_max / 8),
             routes: HashMap::new(),
             to_read: Default::default(),
             to_write: Default::default(),
@@ -141,7 +151,14 @@ impl Peers {
                 // Its first message has usually arrived already.
                 self.connections[key].readiness.readable = true;
                 self.to_read[Lane::Urgent as usize].push_back(key);
+                self.outsiders.insert((now, key));
             }
+        }
+        // A member says hello within milliseconds, so the oldest is the least likely to be one.
+        while self.outsiders.len() > self.outsiders_max
+            && let Some(&(_, oldest)) = self.outsiders.first()
+        {
+            self.remove(oldest);
         }
         while let Some(dial) = self.dials.pop_front_if(|dial| dial.due <= now) {
             self.check_dial(dial, now);
@@ -288,6 +305,7 @@ impl Peers {
                     let addr = if connection.is_operator {
                         connection.stream.socket.peer_addr()?
                     } else {
+                        self.outsiders.remove(&(connection.opened, key));
                         addr
                     };
                     self.introduce(key, addr, lane)?;
@@ -432,7 +450,7 @@ impl Peers {
     /// to them.
     fn close(&mut self, key: usize, end: End, inputs: &mut Vec<Input>) {
         let was_route = self.forget_route(key);
-        let mut connection = self.connections.remove(key);
+        let mut connection = self.remove(key);
         if let Some(peer) = connection.peer.filter(|_| was_route) {
             report(peer, connection.lane, &end, inputs);
         }
@@ -458,6 +476,7 @@ impl Peers {
 
     fn remove(&mut self, key: usize) -> Connection {
         self.forget_route(key);
+        self.outsiders.remove(&(self.connections[key].opened, key));
         self.connections.remove(key)
     }
 
