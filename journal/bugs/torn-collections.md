@@ -31,5 +31,5 @@ Each report now says whether the owner knows, the coordinator repeats the manife
 would serve without reading the dead log's manifest. A log with a gap now has no early failback. The simulator's tests are `an_owner_that_has_replayed_is_told_of_the_gap_until_it_has_heard` and
 `slots_with_a_gap_do_not_fail_back_although_their_owner_had_replayed_them_before`. The command's own wait has no test that fails without it. The cost is one more field in each of two reports. An owner of the last release is not waited for.
 
-By reading, the check removes no sound collection. Each of its conditions was compared with every way in which a tree changes: splits, merges, a first child that goes, a root that shrinks, a lone large item, equal hashes, and `XSETID` to a lower id.
+The check removed no sound collection in 300 seeds of `the_check_removes_no_collection_of_an_odd_shape`, each of 1,000 steps. Each of its conditions was also compared, by reading, with every way in which a tree changes: splits, merges, a first child that goes, a root that shrinks, a lone large item, equal hashes, and `XSETID` to a lower id.
 By reading too, the page sweeper does not run in a slot before the check has ended, and no collection gets the id of one whose pages have survived.

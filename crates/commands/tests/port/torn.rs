@@ -1,8 +1,9 @@
 //! Large collections in a log from which some records are missing.
 
-use crate::rig::Rig;
+use crate::rig::{Rig, encode};
 use fastrand::Rng;
 use scatterback_keyspace::check::{Checked, CollectionCheck};
+use scatterback_log::Kind;
 use scatterback_protocol::{Slot, SlotRange};
 use std::ops::Range;
 
@@ -51,6 +52,11 @@ fn write(rig: &mut Rig, commands: &str) -> Range<usize> {
 fn lose(rig: &mut Rig, lost: Range<usize>) -> Vec<String> {
     rig.saved.drain(lost);
     rig.recover();
+    check(rig)
+}
+
+/// Returns the keys that the check removes.
+fn check(rig: &mut Rig) -> Vec<String> {
     let slot = Slot::of(b"t");
     let (first, last) = (slot, slot);
     let (mut check, mut removed) = (CollectionCheck::new(SlotRange { first, last }), Vec::new());
@@ -112,6 +118,66 @@ fn the_check_removes_no_collection_that_has_lost_nothing() {
         rig.ask("RENAME {t}set {t}renamed");
         let lost = write(&mut rig, "SET {t}string 1");
         assert_eq!(lose(&mut rig, lost), [""; 0]);
+    }
+}
+
+/// A change that makes odd shapes: items larger than a page, long runs of one score, and removals
+/// of whole branches. Names share long prefixes, which makes for long boundaries and deep trees.
+fn odd_change(step: usize, rng: &mut Rng) -> String {
+    let name = |rng: &mut Rng| {
+        let length = [0, 0, 0, 8, 60, 200, 3000][rng.usize(..7)];
+        format!("{}{}", "n".repeat(length), rng.usize(..400))
+    };
+    let count = [1, 1, 1, 3, 60][rng.usize(..5)];
+    let mut many =
+        |before: &str| String::from_iter((0..count).map(|_| format!("{before} {}", name(rng))));
+    let (names, pairs, members) = (many(""), many(&format!(" {step}")), many(" 7"));
+    let (one, at) = (name(rng), rng.i64(-300..300));
+    let end = at + rng.i64(..).rem_euclid(200);
+    match rng.usize(..26) {
+        0 => format!("HSET {{t}}hash{}", names.repeat(2)),
+        1 => format!("HDEL {{t}}hash{names};HSET {{t}}hash{pairs}"),
+        2 | 3 => format!("SADD {{t}}set{names}"),
+        4 => format!("SREM {{t}}set{names};SPOP {{t}}set {count}"),
+        5 => format!("LPUSH {{t}}list{names}"),
+        6 => format!("RPUSH {{t}}list{names}"),
+        7 => format!("LSET {{t}}list {at} {one};LINSERT {{t}}list AFTER {one} {one}"),
+        8 => format!("LREM {{t}}list 0 {one};RPOP {{t}}list {count}"),
+        9 => format!("LTRIM {{t}}list {count} -{count}"),
+        10..13 => format!("ZADD {{t}}board{members}"),
+        13 => format!("ZADD {{t}}board -0 {one};ZADD {{t}}board -inf {one}"),
+        14 => format!("ZINCRBY {{t}}board {at}.1 {one};ZREM {{t}}board{names}"),
+        15 => format!("ZREMRANGEBYRANK {{t}}board {at} {end};ZPOPMIN {{t}}board {count}"),
+        16 => "ZUNIONSTORE {t}union 2 {t}board {t}set".into(),
+        17..22 => format!("XADD {{t}}stream 1-* f {one}"),
+        22 => format!("XTRIM {{t}}stream MAXLEN {}", at.abs()),
+        23 => format!(
+            "XDEL {{t}}stream 1-{};XSETID {{t}}stream 1-{}",
+            step / 6,
+            step / 5
+        ),
+        24 => format!("COPY {} {{t}}copy REPLACE", KEYS[step % 5]),
+        _ => "RENAME {t}copy {t}renamed;PEXPIRE {t}renamed 9999999".into(),
+    }
+}
+
+#[test]
+fn the_check_removes_no_collection_of_an_odd_shape() {
+    for seed in 0..6 {
+        let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(seed));
+        for step in 0..1000 {
+            for command in odd_change(step, &mut rng).split(';') {
+                rig.send_bytes(0, &encode(&Vec::from_iter(command.split(' '))));
+                rig.save();
+                assert!(!rig.read(0).is_empty());
+            }
+            if step % 10 == 9 {
+                let before = rig.host.log.last_seq();
+                assert_eq!(check(&mut rig), [""; 0], "seed {seed}, step {step}");
+                assert_eq!(rig.host.log.last_seq(), before);
+            }
+        }
+        assert!(rig.count(Kind::Root) > 0);
     }
 }
 
