@@ -13,7 +13,7 @@ use scatterback_protocol::{Slot, SlotRange};
 use scatterback_rdb::file::FileWriter;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, Seek};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::Mutex;
 use std::time::SystemTime;
@@ -94,6 +94,8 @@ fn create_part(flags: &Flags) -> anyhow::Result<File> {
     if let Err(TryLockError::WouldBlock) = file.try_lock() {
         bail!("another snapshot of these slots is being written there");
     }
+    // The file may have been there already. Some file systems have no modes either.
+    drop(file.set_permissions(fs::Permissions::from_mode(0o600)));
     file.set_len(0)?;
     Ok(file)
 }

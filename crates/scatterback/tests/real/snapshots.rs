@@ -10,7 +10,7 @@ use scatterback_protocol::Slot;
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -165,6 +165,16 @@ fn a_partial_cut_or_damaged_snapshot_is_refused_before_anything_is_changed() {
         (take("whole", "0-16383").0, take("partial", "0-99").0),
         (0, 0)
     );
+    // An interrupted run of an earlier release has left a file that anyone may read.
+    let left = folder.path().join("partial/slots-00200-00299.unfinished");
+    let readable = fs::Permissions::from_mode(0o644);
+    (fs::File::create(&left).and_then(|it| it.set_permissions(readable))).unwrap();
+    assert_eq!(take("partial", "200-299").0, 0);
+    for extension in ["rdb", "json"] {
+        let made = left.with_extension(extension);
+        assert!(extension == "json" || fs::metadata(&made).unwrap().mode() & 0o077 == 0);
+        fs::remove_file(made).unwrap();
+    }
     assert!(take("whole", "5").1.contains("already"));
     let (whole, partial) = (folder.path().join("whole"), folder.path().join("partial"));
     let (part, target) = (whole.join(PART), empty_cluster(4));
