@@ -77,7 +77,9 @@ func (s *scene) upgrade() {
 		for _, p := range s.nodes {
 			s.terminate(p)
 			p.bin = bin
-			if s.revive(p); p == s.nodes[s.size/2] { // while the nodes are of both releases
+			s.start(p)
+			if s.sleep(1000, 2000); p == s.nodes[s.size/2] { // while the nodes are of both releases
+				s.settle()
 				pair := s.pair(0)
 				s.kill(pair...)
 				s.wipe(pair...)
@@ -85,6 +87,7 @@ func (s *scene) upgrade() {
 				s.revive(pair...)
 			}
 		}
+		s.settle()
 	}
 	output, code := s.tool(30*time.Second, "raise-feature-level")
 	s.say("raise-feature-level: %d, %s", code, strings.Join(strings.Fields(output), " "))
