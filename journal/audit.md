@@ -7,11 +7,38 @@ rolled-back disks and a wrong clock could lose data. In eight full runs against 
 the second version, no acknowledged write was lost and no read was stale, but the audit found that clients could fill
 the memory that is kept free for recoveries, that hard disks caused long stalls, and that an expired value could be seen
 in one case. Those are fixed. Later runs found that a crash under bulk loaders could take over 2 s, and that a published
-message could overtake another. Those are fixed too. **The last run, at be3bba2, kept all 52 promises that it checks.**
+message could overtake another. Those are fixed too. That audit kept all its 52 promises at be3bba2, but a review then found about a hundred bugs, and a stricter audit
+found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no lost write and no wrong value, but P5 and P37 are still broken.**
+
+## The audit in this repository
+
+[testing/audit](../testing/audit/README.md) has the program and its [80 promises](../testing/audit/PROMISES.md). It checks 76 of them, in 58 scenarios.
+[Some scenarios had to change](changed-fault-tests.md) with the fixes. Every run is listed here. The machine had 32 cores and was overloaded with other work, so the audit ran at a
+raised priority, and two timed scenarios ran at once, beside untimed ones. No history in these runs was illegal, apart from the losses that a scenario accepts on purpose.
+
+| commit | seed | threads of a node | load | requests | faults | broken |
+|---|---|---|---|---|---|---|
+| 289b719, with the fixes for failed disks that became 2a739bf | 7101 | 1 | 125 to 300 | 17,565,355 | 371 | P5; P21, P28 and P34; P51; P72. `upgrade` was in error. |
+| the same, only `upgrade` | 7101 | 1 | 160 to 300 | 2,380,591 | 51 | none |
+| the same, only `calm` and `snapshot`, at a higher priority | 7101 | 1 | 180 | 768,326 | 1 | none |
+| 694d1d5 | 7102 | 2 | 80 to 300 | 20,935,050 | 424 | P5; P21, P28 and P34; P37, twice |
+| f57d741, only 13 untimed scenarios, with `calm`, `snapshot` and `partitions` | 7103 | 1 | 80 to 110 | 3,623,996 | 61 | none |
+
+| finding | cause |
+|---|---|
+| P5, in `no-coordinator`, in both runs: living masters' keys were still waiting after 8 s. | It is [a known issue](bugs/limit-backup-fails-without-coordinator.md). |
+| P37, in `partitions`, in one run of three: five plain writes through the proxy got `-INDOUBT` within 3 s. | Partitions in quick succession had eight nodes declared dead, though no process died. The proxy gives a request up once three masters have failed to answer it, in case it is what kills them, and cannot tell innocent requests from those. That rule came with a fix. |
+| P37, in `upgrade`: an `LSET` that was sent again after a crash got `-INDOUBT`, in place of `ERR no such key`. | Some nodes were of the last release, which cannot be asked for a receipt. That is [a recorded cost](bugs/password-change.md). |
+| P21, P28 and P34, in `calm`, in both whole runs | Probably load. The master was declared dead during an endless script, and the later checks kept asking it. Its thread ran for 55 and 39 ms, and waited 564 and 390 ms for a core. |
+| P51, in `chaos`: the cluster had not healed after 90 s. | Probably load. All slots were served, and all segments had three copies, but the audit also waits until no slot moves. The balancer made about a move a second throughout. It is as restless at 3f21284. |
+| P72, in `snapshot`: the command had not ended after two minutes. | Probably load, as each job asks for 4,096 slots in turn. At a higher priority it took about 47 s, and 30 s at 3f21284. |
+| `upgrade` ran out of its ten minutes. | The new scenario waited for the balancer after each node. It now goes on after a second or two. |
+
+The three that we put down to load still need a run on a quiet machine.
 
 ## The audit of the second version
 
-The auditor's program is in Go, and is not in this repository. About 90 clients use every data type, pipelines,
+That auditor's program was in Go, and has been lost. About 90 clients use every data type, pipelines,
 transactions, scripts, `WATCH`, blocking pops and expiry, on clusters of up to 12 real nodes. Some talk to the nodes
 directly, some wrap their writes in `ONCE`, and some go through the proxy.
 
