@@ -98,8 +98,8 @@ Its long lists are as they were.
 | what | change | on 3f21284 |
 |---|---|---|
 | every power cut | It now also gives the machine a new boot id, and removes the node's notes from `/dev/shm`, as a reboot does. Otherwise the notes would vouch for the disks. Each scenario has a `/dev/shm` of its own. | `power-cut-memory` breaks nothing. |
-| `power-cut`, `old-member` | They need an unattended return after a power cut, so they set `confirm-disks off`. The new `power-cut-confirmed` has the default, and an operator who confirms. | That was the default. Neither broke anything in one run. |
-| `misplaced-write`, `store-goes-back` | Under the new default they would pass only because nothing is served. So after their old wait, an operator confirms the disks. `misplaced-write` is in error if the disks still wait for that. Each also has a twin, ending in `-off`, which sets `confirm-disks off` and has no operator. | Both forms of `misplaced-write` break P3 and P7. So did `store-goes-back-off`. `store-goes-back` is the same scenario there, and did not in its one run, since it depends on timing. |
+| `power-cut`, `old-member` | They need an unattended return after a power cut, so they set `confirm-disks off`. The new `power-cut-confirmed` has the default, and an operator who confirms. | That was the default. `power-cut` broke nothing in one run, and `old-member` nothing in four. |
+| `misplaced-write`, `store-goes-back` | Under the new default they would pass only because nothing is served. So after their old wait, an operator confirms the disks. `misplaced-write` is in error if the disks still wait for that. Each also has a twin, ending in `-off`, which sets `confirm-disks off` and has no operator. | Both forms of `misplaced-write` break P3 and P7. So did `store-goes-back-off`. `store-goes-back` did in three runs of four, as it depends on timing. |
 | `island-accept-loss` | If `accept-loss` refuses because that master may only be cut off, and no new owner takes a write in the same 10 s, the promise is kept. Then no key's history may be illegal, unless another log's loss was accepted. | It breaks P4. |
 
 `proxy-stop` and `upgrade` are new.
