@@ -61,6 +61,9 @@ Scripted simulations and quiet seeds keep that setting too, as they always had. 
 
 Not yet reviewed: an emptied node no longer vouches for the store. So the seeds' operator now vouches for it, but only while no coordinator answers, some node has no identity file, and three nodes are like it or gone for good.
 
+Not yet reviewed: `disk_puts_a_later_record_in_the_last_place` emptied the faulty backup's journal. A head whose journal is lost is now doubted, so the script passed without the check of prefixes, and `SkipPrefixCheck` escaped.
+That backup is now restarted instead, which gives it a sound and empty journal. The misplaced record and the checks are the same.
+
 ## Changed for the cluster's time, and not yet reviewed
 
 A wall clock's jump now counts only once a majority confirms it (rule: clocks-are-outvoted). Three of the simulator's scripts in `races.rs` relied on a jump counting at once.

@@ -13,3 +13,5 @@
 **The cost.** In this one case the slots wait for one more message from the coordinator. Each append searches a list that is empty except during a freeze.
 
 **What failed.** Nothing. Resetting `inherited_up_to` as well would be wrong: a later hand-over would shed writes that were acknowledged before the heir died.
+
+**Attacked.** With the one line of the fix taken out, five of the first thousand quiet seeds fail, on the two assertions about sequence numbers. The first is 1000000000038. With the fix, 500 further quiet seeds passed, and so did the script.

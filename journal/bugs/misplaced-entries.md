@@ -14,4 +14,4 @@
 
 **What else was tried.** The order of the numbers alone misses a later or foreign entry in the last place. Taking the shorter of two replicas would trust a disk that has gone back.
 
-**Attacked.** Only by reading. The part of the longest replica beyond the next longest is still checked only by its entries' checksums and order. No saved write can be there unless a second disk is at fault.
+**Attacked.** The test had stopped reaching the check once heads without a journal were doubted, and [was mended](../changed-fault-tests.md). The rest was only read. The part of the longest replica beyond the next longest is still checked only by its entries' checksums and order. No saved write can be there unless a second disk is at fault.

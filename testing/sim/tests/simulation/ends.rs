@@ -222,13 +222,15 @@ pub fn disk_puts_a_later_record_in_the_last_place(world: &mut World) {
     world.begin_at(subject.master, Request { key, command });
     assert!(world.run_until(SECOND, |world| start_of_next(world) > unsaved_at));
     world.everyone().for_each(|id| world.kill(id));
+    // The old journal would put the record back, and without any the replica would be doubted.
+    world.start(faulty);
+    world.run_for(SECOND);
+    world.kill(faulty);
 
     let mut file = contents(world);
     file.drain(saved_at..unsaved_at);
     file[Watermark::PLACE].fill(0);
     let mut disk = world.copy_disk(faulty);
-    // The journal would put the record back.
-    disk.truncate(&"journal".into(), 0);
     disk.truncate(&name, 0);
     let write = DiskOp::Write {
         file: name.clone(),
