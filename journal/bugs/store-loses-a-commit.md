@@ -12,7 +12,7 @@
 
 **The cost.** The first write after a new assignment, a manifest or an abandoned head takes one more sync, and after an abandoned head one more round trip. A restart of everything without three machines needs an operator. The new fields are skipped by earlier releases, whose backups give no such promise.
 
-**What else was tried.** Saving the counter at once in the background leaves a window of one sync. Having the coordinator wait for three disks before it acts would make every recovery wait for a slow disk.
+**What else was tried.** In the first version, the deletions that a new min open segment allows reached slow disks ahead of its counter, and `an_overloaded_cluster_reads_on_and_settles` saw a write wait 832 ms. Those deletions now wait for the counter. Saving the counter at once in the background leaves a window of one sync. Having the coordinator wait for three disks before it acts would make every recovery wait for a slow disk.
 
 **Attacked.** The test of the three silent machines fails without its fix. Three more faults were shown by tests that fail without these fixes:
 

@@ -168,6 +168,11 @@ impl Chain {
         self.fence.min_open_segment().min(self.last_lasting)
     }
 
+    /// Whether some write waits for its backups to hold a counter of the store.
+    pub fn awaits_counter(&self) -> bool {
+        self.head().and_then(Head::counter_awaited).is_some()
+    }
+
     pub fn durable_mark(&self) -> DurableMark {
         self.last_writable
             .map(DurableMark::from)

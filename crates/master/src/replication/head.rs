@@ -209,7 +209,7 @@ impl Head {
     }
 
     /// The counter for which some record waits.
-    fn counter_awaited(&self) -> Option<u64> {
+    pub fn counter_awaited(&self) -> Option<u64> {
         let &(.., counter) = self.in_flight.back()?;
         self.if_lacking(counter)
     }

@@ -250,7 +250,10 @@ impl Replication {
         if copying.count(Purpose::Repair) == 0 {
             spreading.move_some(segments, placement, *timing, turn);
         }
-        segments.free_retired(chain.earliest_end(), turn);
+        // The deletions that a new min open segment allows must not go ahead of its counter.
+        if !chain.awaits_counter() {
+            segments.free_retired(chain.earliest_end(), turn);
+        }
         let parts = &mut Parts {
             log,
             segments,
