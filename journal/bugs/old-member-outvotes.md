@@ -23,3 +23,6 @@ that stays away.
 
 Merely dropping the shortcut would leave the bug for an etcd that takes over 5 s to start. Waiting for ever for a member
 that has been heard would let one failure stop the store.
+
+**Attacked,** by reading the waits for members that are silent or becoming etcd. They held, but
+[another fix](store-damaged-database.md) had opened a second way to the same loss.

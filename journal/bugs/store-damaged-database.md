@@ -14,7 +14,15 @@ the store for good.
 
 **Tests.** `a_member_on_whose_database_etcd_fails_does_not_keep_the_others_from_a_quorum`.
 
-**Cost.** A sound member that is killed twice while it has no quorum holds back for 20 s, and counts as a failed member
-for that time.
+**Cost.** A sound member that is killed twice just before it would have had a quorum holds back for 20 s. If two members
+seem damaged and there is no quorum, the store starts after 30 s.
 
 An etcd that lengthens its log before each failure is not noticed.
+
+**Attacked.** The fix let the store forget commits, which we showed on real processes. Two sound members that had been
+restarted twice called their logs damaged, and two laggards and one old disk then outvoted them, although all five
+had returned. Now a start counts only if enough members were there for a quorum. And a member that sees two damaged logs
+waits until those have had another try. The tests are
+`an_old_member_cannot_outvote_members_that_were_restarted_without_a_quorum` and
+`an_old_member_cannot_outvote_members_that_were_killed_while_they_started`. A third shows that two damaged databases still
+do not stop the store. The model has no member that holds back.

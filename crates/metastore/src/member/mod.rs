@@ -100,15 +100,21 @@ impl Launcher {
         let announcer = TcpListener::bind(addr)
             .and_then(|listener| Announcer::start(listener, self.tls.clone(), state, others))
             .map_err(|error| Error::Listen(addr, error))?;
-        let mut etcd = self.await_turn(claim, &announcer)?;
-        starts.note_one();
+        let (mut etcd, expects_quorum) = self.await_turn(claim, &announcer)?;
+        // Without a quorum even a sound etcd gets nowhere, so that start tells nothing of its disk.
+        if expects_quorum {
+            starts.note_one();
+        }
         let accept_loss = self.data_dir.join(ACCEPT_LOSS_FILE);
         unless_absent(std::fs::remove_file(accept_loss)).map_err(|it| self.folder_error(it))?;
         Err(etcd.args(&self.extra_flags).exec().into())
     }
 
-    fn await_turn(&self, claim: Claim, announcer: &Announcer) -> Result<Command, Error> {
+    /// Returns how to start etcd, and whether enough other members are there to make a quorum.
+    fn await_turn(&self, claim: Claim, announcer: &Announcer) -> Result<(Command, bool), Error> {
         let gateway = Gateway::new(CALL_TIMEOUT, self.tls.as_ref());
+        // By then a member that returned together with this one has stopped holding back its log.
+        let retried_at = Instant::now() + self.start_timeout() + self.wait_for_members * 2;
         // Since when the rule has let this member start, without a break.
         let mut chosen_since = None;
         let (mut last_decision, mut seen) = (None, Vec::new());
@@ -117,14 +123,16 @@ impl Launcher {
             if let Some(via) = self.find_quorum(&gateway, &seen) {
                 announcer.announce(Seen::Starting(self.log_now(claim)));
                 if let Some(command) = self.join_anew(&gateway, via)? {
-                    return Ok(command);
+                    return Ok((command, true));
                 }
             }
             let log = self.log_now(claim);
             // A member says that it is starting before its last look at the others. Of two that
             // decide at once, at least one therefore counts the other.
             let is_due = |decision, seen: &[_]| {
-                chosen_since.is_some_and(|since| self.is_due(decision, since, seen, announcer))
+                (Instant::now() >= retried_at || !rule::may_pass_over_a_commit(log, seen))
+                    && chosen_since
+                        .is_some_and(|since| self.is_due(decision, since, seen, announcer))
             };
             let is_last_look = last_decision.is_some_and(|decision| is_due(decision, &seen));
             announcer.announce(if is_last_look {
@@ -144,7 +152,7 @@ impl Launcher {
                 && is_due(decision, &seen)
                 && let Some(command) = self.carry_out(decision, &gateway, &seen)?
             {
-                return Ok(command);
+                return Ok((command, rule::may_make_quorum(&seen)));
             }
             announcer.announce(Seen::Waiting(log));
             chosen_since = match decision {

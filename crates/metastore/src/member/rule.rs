@@ -118,6 +118,19 @@ pub fn delay(decision: Decision, others: &[(&str, Seen)]) -> Delay {
     }
 }
 
+/// Whether this member's log might outvote a commit, together with one old disk. That takes two
+/// members which seem damaged, and they may only have been killed while they started etcd.
+pub fn may_pass_over_a_commit(log: Log, others: &[(&str, Seen)]) -> bool {
+    let damaged = others.iter().filter(|it| it.1.log() == Some(Log::Damaged));
+    matches!(log, Log::Ends { .. }) && damaged.count() >= 2
+}
+
+/// Whether a member that starts now has enough others with logs to make a quorum with.
+pub fn may_make_quorum(others: &[(&str, Seen)]) -> bool {
+    let may_vote = |seen: Seen| seen.runs_etcd() || seen.log() >= Some(Log::LossAccepted);
+    others.iter().filter(|it| may_vote(it.1)).count() + 1 >= quorum(others.len() + 1)
+}
+
 /// How many of so many members make a quorum.
 pub fn quorum(members: usize) -> usize {
     members / 2 + 1

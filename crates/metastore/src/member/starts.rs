@@ -12,9 +12,9 @@ const FILE: &str = "starts";
 /// After so many starts, a member lets the others go first.
 const IN_VAIN_MAX: usize = 2;
 
-/// The file has one line for each start, which names the machine's boot and the end of the log.
-/// Any quorum makes the log longer, and a reboot is no fault of etcd's. So only lines that are
-/// the same as the present one count.
+/// The file has one line for each start that should have led to a quorum. It names the machine's
+/// boot and the end of the log. Any quorum makes the log longer, and a reboot is no fault of
+/// etcd's. So only lines that are the same as the present one count.
 pub struct Starts {
     path: PathBuf,
     line: String,

@@ -11,6 +11,7 @@ use scatterback_protocol::store::Store;
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::{Addr, Timing};
 use std::fs::{self, File};
+use std::net::TcpStream;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -122,6 +123,75 @@ fn an_old_member_cannot_outvote_members_whose_etcd_is_slow_to_start() {
     members.slow = &[0, 1];
     members.spawn(&ALL);
     members.expect_everywhere(&written);
+}
+
+/// The two that have the commits are restarted twice while they are alone, as an operator might do.
+#[test]
+fn an_old_member_cannot_outvote_members_that_were_restarted_without_a_quorum() {
+    let (mut members, written) = commit_without_the_last_two();
+    members.kill(&ALL);
+    members.roll_back(2);
+    for _ in 0..3 {
+        members.spawn(&[0, 1]);
+        for member in [0, 1] {
+            eventually("etcd runs", || {
+                TcpStream::connect(members.peer_addr(member))
+            });
+        }
+        members.kill(&ALL);
+    }
+    members.wait_for_members = "5s";
+    members.spawn(&ALL);
+    members.expect_everywhere(&written);
+}
+
+/// Twice the two that have the commits are about to make a quorum, and so they seem to be damaged.
+#[test]
+fn an_old_member_cannot_outvote_members_that_were_killed_while_they_started() {
+    let (mut members, written) = commit_without_the_last_two();
+    members.kill(&ALL);
+    members.roll_back(2);
+    members.slow = &[0, 1];
+    for third in [3, 4] {
+        members.spawn(&[0, 1, third]);
+        for member in [0, 1] {
+            let child = members.children[member].as_ref().unwrap().id();
+            eventually("the member is becoming etcd", || {
+                let name = fs::read_to_string(format!("/proc/{child}/comm")).unwrap();
+                (name.trim() == "etcd").then_some(()).ok_or(name)
+            });
+        }
+        members.kill(&ALL);
+    }
+    (members.slow, members.wait_for_members) = (&[], "3s");
+    members.spawn(&ALL);
+    members.expect_everywhere(&written);
+}
+
+#[test]
+fn two_members_on_whose_databases_etcd_fails_do_not_keep_the_others_from_a_quorum() {
+    let (mut members, written) = commit_without_the_last_two();
+    members.kill(&ALL);
+    for member in [0, 1] {
+        let database = members.data_dir(member).join("member/snap/db");
+        let file = File::options().write(true).open(database).unwrap();
+        file.write_all_at(&[0x55; 8192], 0).unwrap();
+    }
+    members.spawn(&ALL);
+    let mut store = members.store(&ALL);
+    eventually("three sound members form a quorum", || {
+        for member in [0, 1] {
+            let child = members.children[member].as_mut().unwrap();
+            if child.try_wait().unwrap().is_some() {
+                members.spawn(&[member]);
+            }
+        }
+        match store.answer(StoreRequest::Load) {
+            StoreReply::Loaded { .. } => Ok(()),
+            other => Err(other),
+        }
+    });
+    members.expect_at(&[2, 3, 4], &written);
 }
 
 #[test]
@@ -637,7 +707,7 @@ impl Members {
         );
         let script =
             format!("#!/bin/sh\nPATH='{path}'\n[ $1 = --version ] || sleep 8\nexec etcd \"$@\"\n");
-        fs::create_dir(&dir).unwrap();
+        fs::create_dir_all(&dir).unwrap();
         fs::write(dir.join("etcd"), script).unwrap();
         fs::set_permissions(dir.join("etcd"), fs::Permissions::from_mode(0o755)).unwrap();
         format!("{}:{path}", dir.display())
