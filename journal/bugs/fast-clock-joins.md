@@ -20,3 +20,12 @@ one and a half more round trips to the coordinator, which overlap the opening of
 **What is left.** Clocks within 2 s of the rest are believed. If most machines' clocks are fast together, keys expire early, since nothing tells that from a correction.
 
 **What we did not do.** Giving such a node no slots would not cover a jump, and would lose its memory to the cluster.
+
+**Attacked.** Two ways remained for wrong clocks to delete keys early, and each now has a test that fails without its fix.
+
+- A coordinator whose monotonic clock had stood still in a pause took the first nodes that answered for fast, and set their time back by the length of the pause. Keys that they then wrote expired that much
+  early. A node that has another time is now overruled only once most machines have been read again, which takes up to one more heartbeat. The test is `a_coordinator_that_was_paused_unawares_sets_no_clock_back`.
+- While writes were refused, the expiry watermark followed the slowest wall clock, even if all were fast by different amounts and the cluster had kept its time. It now stays within 2 s of the cluster's time.
+  The test is `the_watermark_does_not_follow_clocks_beyond_the_clusters_time`.
+
+By reading only, we found nothing in lost messages, in a restart of everything, or in what a node does before it is told the time.

@@ -21,3 +21,6 @@ dev profile, and **the machine was very busy**, with a load of 113 on 32 cores. 
 | on | 216 and 207 µs | 156 and 146 µs | 18,000 and 19,000 |
 
 No format or message has changed.
+
+**Attacked,** by reading only. With the setting, we found no way to keys that avoids the wait, in pipelines, transactions,
+scans or blocked pops. But a hidden pause of the *coordinator* [set the nodes' time back](fast-clock-joins.md), which is fixed.

@@ -261,7 +261,7 @@ impl Active {
             let movers = self.source_drops.propose(&mut self.store);
             self.balancer.moves_end(movers, self.store.draft());
             duty::note_disks(&self.detector, &mut self.store);
-            expiry_watermark::advance(&self.detector, &mut self.store);
+            expiry_watermark::advance(&self.detector, &self.clocks, &mut self.store, turn);
             expiry_watermark::bring_back(&self.clocks, &mut self.store, turn);
             let (balancer, store, inputs) = self.balancing();
             balancer.ask_donors(store, inputs, turn);

@@ -30,6 +30,8 @@ struct NodeClock {
     first_asked: Ticks,
     is_awaited: bool,
     sample: Option<Sample>,
+    /// Since when its readings have given another time for the cluster's than this coordinator has.
+    dissents_since_ms: Option<i64>,
 }
 
 #[derive(Clone, Copy)]
@@ -75,6 +77,7 @@ impl Clocks {
                     first_asked: turn.ticks,
                     is_awaited: true,
                     sample: None,
+                    dissents_since_ms: None,
                 }
             });
             self.nodes.insert(member.log, node);
@@ -92,7 +95,8 @@ impl Clocks {
             let before = self.offset;
             self.count_votes(map, turn);
             let has_moved = !before.zip(self.offset).is_some_and(|(a, b)| agree(a, b));
-            for member in map.up().filter(|it| has_moved || misled.contains(&it.log)) {
+            let is_misled = |it: &Member| misled.contains(&it.log) && self.may_overrule(it, map);
+            for member in map.up().filter(|it| has_moved || is_misled(it)) {
                 self.tell(member, turn);
             }
         }
@@ -149,8 +153,27 @@ impl Clocks {
         let sample = Sample { reading, at_ms };
         node.sample = Some(sample);
         node.is_awaited = reading.cluster_ms.is_none();
+        let dissents = (self.offset.zip(sample.told())).is_some_and(|(a, b)| !agree(a, b));
+        node.dissents_since_ms = dissents.then(|| node.dissents_since_ms.unwrap_or(at_ms));
         let is_right = self.offset.is_some_and(|it| agree(it, sample.wall()));
         !is_right || reading.cluster_ms != Some(reading.wall_ms)
+    }
+
+    /// A node that has another time may be right, if this coordinator's monotonic clock has stood
+    /// still in a pause. So it is overruled only once most machines have been read again.
+    fn may_overrule(&self, member: &Member, map: &ClusterMap) -> bool {
+        let Some(since_ms) = (self.nodes.get(&member.log)).and_then(|it| it.dissents_since_ms)
+        else {
+            return true;
+        };
+        let mut machines = BTreeMap::new();
+        for member in map.up() {
+            if let Some(sample) = self.sample(member) {
+                // It is a machine's first node that votes for it.
+                (machines.entry(&member.profile.machine)).or_insert(sample.at_ms >= since_ms);
+            }
+        }
+        machines.values().filter(|&&is_fresh| is_fresh).count() * 2 > machines.len()
     }
 
     fn count_votes(&mut self, map: &ClusterMap, turn: &Turn) {

@@ -166,6 +166,27 @@ fn readings_that_were_held_up_do_not_pass_for_wrong_clocks() {
     });
 }
 
+/// The coordinator's monotonic clock loses a minute, so that each node in turn seems to be ahead.
+#[test]
+fn a_coordinator_that_was_paused_unawares_sets_no_clock_back() {
+    play_with(setup, |world| {
+        let Subject { key, master, .. } = expiring_subject(world);
+        let active = world.active_coordinator();
+        for standby in world.coordinators().filter(|&id| id != active) {
+            world.kill(standby);
+        }
+        world.pause(active, Step::Receive, FOREVER);
+        world.run_for(SECOND * 60);
+        world.obstruct(Fate::Lost, SECOND * 2, move |packet| {
+            packet.from != master && matches!(packet.message, Coordinator(ToCoordinator::Clock(_)))
+        });
+        world.resume_unaware(active, SECOND * 60);
+        world.run_for(SECOND);
+        set_expiring(world, key, SECOND * 20);
+        expect_its_whole_life_and_no_more(world, key);
+    });
+}
+
 #[test]
 fn keys_expire_again_after_the_watermark_has_run_into_the_future() {
     play_with(setup, watermark_runs_into_the_future);
