@@ -25,3 +25,12 @@ Now each node reports when it has saved a tombstone for every key that such a wa
 So no key comes back to life. It takes a few heartbeats after writes work again, and needs feature level 4. Keys that are written until then get deadlines by the watermark, and live too long by as much as it was ahead.
 
 The test is `keys_expire_again_after_the_watermark_has_run_into_the_future`, with the mutant `LowerExpiryWatermarkAtOnce`.
+
+**Attacked.** Two faults were found, and each has a test that fails without its fix.
+
+- The coordinator looked for sources in its draft, but took the nodes' reports of their sweeps for the committed map. So while the end of a takeover was being stored, it could lower the watermark on a report
+  from before the replay, and an expired key could return. Both maps must now be at rest. The test is `a_sweep_that_was_reported_during_a_takeover_does_not_count`. It shows the early lowering, and not a key's return.
+- The Rust client remembers a later time for the slot that it takes a command to be on. A script that is not routed by its key runs on another, which refused that time until it had come. The client now forgets a time
+  that is refused, and sends the write again. The test is `a_later_time_is_given_up_when_it_is_refused`.
+
+By reading only, we found no way for a write to run twice through a later time.

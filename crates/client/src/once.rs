@@ -109,6 +109,19 @@ impl Ticket {
         true
     }
 
+    /// Undoes [`Self::postdate`], if this error says that the time is too late. The write may have
+    /// turned out to be on another slot. The same condition applies.
+    pub fn backdate(&mut self, error: &str) -> bool {
+        let is_refused = error.starts_with("ERR sent-ms is too far ahead");
+        if !is_refused || self.is_settling || self.sent_ms <= now_ms() {
+            return false;
+        }
+        self.sent_ms = now_ms();
+        let mut slots = self.senders.lock();
+        slots.entry(self.slot).or_default().sent_ms_min = 0;
+        true
+    }
+
     /// Appends `ONCE sender seq acked sent-ms command...`. Acknowledging all before it also
     /// keeps a write that this sender gave up from taking effect after this one.
     pub fn encode(&self, command: &Command, wire: &mut Vec<u8>) {

@@ -95,7 +95,8 @@ impl<'a> Request<'a> {
             if let Outcome::Lost(_) = outcome {
                 self.losses.note(node);
             }
-            let failure = match result_of(outcome, writes) {
+            let result = result_of(outcome, writes);
+            let failure = match result.map_err(|it| self.attempts.unless_postdated(it)) {
                 Err(failure @ (Error::NoEffect(_) | Error::Unknown(_))) => failure,
                 settled => return settled,
             };

@@ -118,13 +118,15 @@ impl Retries {
     }
 
     /// `-FORGOTTEN` says nothing of earlier attempts. But if they are all known to have had no
-    /// effect, the write has not run, and may be sent as a new one with a later time.
+    /// effect, the write has not run, and may be sent as a new one with a later time. If that
+    /// time is refused in turn, it goes back to the present.
     pub fn unless_postdated(&mut self, failure: Error) -> Error {
-        let ticket = self.ticket.as_mut().filter(|_| !self.in_doubt);
+        let Some(ticket) = self.ticket.as_mut().filter(|_| !self.in_doubt) else {
+            return failure;
+        };
         match failure {
-            Error::Unknown(why) if ticket.is_some_and(|it| it.postdate(&why)) => {
-                Error::NoEffect(why)
-            }
+            Error::Unknown(why) if ticket.postdate(&why) => Error::NoEffect(why),
+            Error::Server(why) if ticket.backdate(&why) => Error::NoEffect(why),
             failure => failure,
         }
     }

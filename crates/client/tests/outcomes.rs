@@ -104,6 +104,24 @@ async fn only_a_write_that_is_not_in_doubt_is_sent_again_with_a_later_time() {
     assert!(matches!(result, Err(Error::Unknown(_))) && seen.len() == 2);
 }
 
+/// The next write may be a script whose key lies in another slot, which has no such watermark.
+#[tokio::test]
+async fn a_later_time_is_given_up_when_it_is_refused() {
+    let script = [
+        "-FORGOTTEN this request may have run before; a new one needs a sent-ms of at least 99000000000000",
+        ":1",
+        "-ERR sent-ms is too far ahead of this node's clock",
+        ":2",
+    ];
+    let twice = async |client: Client| {
+        client.incr_by("coins", 1).await?;
+        client.incr_by("coins", 1).await
+    };
+    let (result, seen) = against(Options::default(), &script, twice).await;
+    assert_eq!(result, Ok(2));
+    assert!(seen[2][4] == b"99000000000000" && seen[3][4] != seen[2][4]);
+}
+
 #[tokio::test]
 async fn after_a_lost_answer_only_a_receipt_settles_a_write() {
     let (error, server) = ("-ERR not now", |text: &str| Err(Error::Server(text.into())));
