@@ -48,12 +48,16 @@ whole suite then took 9 minutes on two cores, and under 5 on eight. Giving six t
 minute. The fuzz tests draw new inputs in each run, so we also ran them at length: that of replica files for 3 minutes,
 and those of the client port for up to 300,000 inputs or 10 minutes each. They found nothing.
 
-## The script that catches `AppendAfterRestart` (not yet reviewed)
+## The script that catches `AppendAfterRestart`
 
 `zombie_wakes_after_its_backups_restarted` caught that mutant in one of its twelve worlds, and only because the zombie
 happened to ask itself for the map. A master without a lease or a coordinator now
 [asks several nodes](bugs/limit-backup-fails-without-coordinator.md), so it always learns of its death first. That script
 is unchanged and still runs. The mutant is now hunted with a second one, in which the zombie gets no map from anyone.
+
+A reviewer read it, and found it as strict. The new script is the old one with one more fault, and the same checks. The
+unit test of the identity file now sets a cluster before it sets a counter, and demands the same writes.
+
 ## Changes for the default of `confirm-disks`
 
 Reviewed by reading, and as strict: no check of an answer was dropped, and the seeds' operator never confirms while a node that could return is silent. The test that starts this build on each release's archived disks now sets `confirm-disks off`, since those disks have no proof that they are whole. It checks the same answers.
@@ -65,6 +69,7 @@ Not yet reviewed: `disk_puts_a_later_record_in_the_last_place` emptied the fault
 That backup is now restarted instead, which gives it a sound and empty journal. The misplaced record and the checks are the same.
 
 ## Changed for the cluster's time, and not yet reviewed
+## Changed for the cluster's time
 
 A wall clock's jump now counts only once a majority confirms it (rule: clocks-are-outvoted). Three of the simulator's scripts in `races.rs` relied on a jump counting at once.
 
@@ -78,6 +83,11 @@ The random seeds gained the fault `StrayClock`, and four in seven of them have m
 
 The script `proxy/future_watermark` checked its set-up with one `TIME`, straight after moving all clocks. `TIME` now gives the cluster's time, which follows some milliseconds later. [The copy](../testing/reproductions/proxy/future_watermark.py) waits up to 2 s for that, and is otherwise the same.
 [The copy of `loss/paused_clock`](../testing/reproductions/loss/paused_clock.py) starts the nodes with `--confirm-lease on` if they know that setting. The original still fails, as a known issue.
+
+A reviewer read these changes. The three scripts keep their checks, and the first now also reads the key at its next owner. Without the wait, the other two would no longer reach what they test.
+The allowance of 2 s applies only to seeds with a stray clock, and is the tolerance that the manual states. The copy of `proxy/future_watermark` differs only in its set-up, and is as strict.
+The copy of `loss/paused_clock` has the same checks, but it is **no replacement**, since it tests another setting. The original was right, and its bug stays open for the default.
+
 ## Changes for failed disks and lost journals, not yet reviewed
 
 | test | change | why |

@@ -20,3 +20,5 @@ whose list of backups does not name it.
 **Cost.** A node that returns under a new name at its old address joins only once its old name has been declared dead.
 
 An address whose owner is down can still be taken by mistake. The owner is then the one that is refused when it returns.
+
+**Attacked,** by reading only: two nodes that swap addresses, a renamed node, and the routes after a refusal. Nothing was found.

@@ -27,3 +27,6 @@ record either.
 `known_bug_the_map_fits_in_a_message_after_any_number_of_crashes` shows that. A bound would need a master to be no
 source until it has copied what it took over, and so to take no writes for that long. Raising etcd's limit instead of
 writing parts would only have moved the limit, and would have needed a restart of every member.
+
+**Attacked,** by reading only: parts that a losing or interrupted writer leaves behind, a snapshot during a load, and a
+part that is missing. Nothing was found.

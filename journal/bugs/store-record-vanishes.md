@@ -15,3 +15,5 @@ SQLite gets the same check for gaps, and the coordinator itself refuses a state 
 counter. `a_store_that_lacks_its_first_record_is_not_loaded` covers the coordinator.
 
 **Cost.** None. The damaged member is not repaired until an operator restarts it, or a snapshot replaces the record.
+
+**Attacked,** by reading only: a gap at the start, in the middle and at the end, and a damaged counter. Nothing was found.

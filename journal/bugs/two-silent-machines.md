@@ -18,3 +18,5 @@ racks.
 
 We did not discount witnesses that are merely suspects. A coordinator on the small side of a partition would then
 declare the large side dead at once.
+
+**Attacked,** by reading the choice and the replacement of witnesses. Nothing was found. No partition was tried.
