@@ -17,4 +17,6 @@ The proxy and the Rust client reset the connections that they give up.
 **Attacked.** The first fix let a closed client's work go on for up to 30 s. On real processes, a `FLUSHALL` whose client had closed deleted a key that was written and acknowledged afterwards.
 In the port's tests, a write that was held for a backlog, or that waited behind its connection's unsaved writes, replaced the client's next write. Now nothing waits once the input has ended, but for 100 ms
 for `confirm-lease`, and a flush stops with an error. `a_flush_whose_client_has_left_deletes_no_later_write`, `a_write_that_was_held_when_its_client_left_...` and `nor_does_a_write_that_waited_...` failed before.
-`a_connection_that_is_given_up_is_reset` covers the reset. As before, a close behind more than 64 kB of requests is seen only when those have been read. The end of a TLS stream was only read.
+`a_connection_that_is_given_up_is_reset` covers the reset. As before, a close behind more than 64 kB of requests is seen only when those have been read.
+Over TLS, on real processes, 20,000 requests were all answered after each kind of half-close. But a client that ended only its TLS session, and not its socket, never saw the connection close.
+The end of a session now ends the input (`the_end_of_the_session_ends_the_input_although_the_socket_stays_open`).

@@ -35,6 +35,8 @@ struct Tls {
     /// here that its owner takes for sent.
     unreported: usize,
     stopped_early: bool,
+    /// The other side has ended its half of the session. It need not shut down its socket too.
+    has_ended: bool,
     records: RecordCounter,
     /// How many of those had come when it last had plaintext.
     fruitful_records: usize,
@@ -141,6 +143,7 @@ impl Tls {
             session,
             unreported: 0,
             stopped_early: false,
+            has_ended: false,
             records: RecordCounter::default(),
             fruitful_records: 0,
             work: 0,
@@ -151,7 +154,7 @@ impl Tls {
     /// buffer, and the plaintext, which is shorter, follows it from the front.
     fn read(&mut self, socket: &mut (impl Read + Write), buffer: &mut [u8]) -> io::Result<usize> {
         let mut length = 0;
-        while length == 0 {
+        while length == 0 && !self.has_ended {
             let mut unread = RECORD_BYTES_MAX
                 ..RECORD_BYTES_MAX + socket.read(&mut buffer[RECORD_BYTES_MAX..])?;
             self.stopped_early = unread.end == buffer.len();
@@ -174,6 +177,8 @@ impl Tls {
                 let plaintext = &mut buffer[length..length + state.plaintext_bytes_to_read()];
                 self.session.reader().read_exact(plaintext)?;
                 length += plaintext.len();
+                self.has_ended = state.peer_has_closed();
+                self.stopped_early |= self.has_ended;
                 if !plaintext.is_empty() {
                     self.fruitful_records = self.records.count;
                 } else if self.records.count - self.fruitful_records > FRUITLESS_RECORDS_MAX {
@@ -270,6 +275,10 @@ mod tests {
 
         /// A record of data and a change of keys. rustls would not send the first if it is empty.
         fn send_and_change(&self, data: &[u8]) -> Vec<u8> {
+            self.send_and(data, (ContentType::Handshake, &[24, 0, 0, 1, 0]))
+        }
+
+        fn send_and(&self, data: &[u8], last: (ContentType, &[u8])) -> Vec<u8> {
             let (key, iv) = (self.derive::<32>("key"), self.derive::<12>("iv"));
             let mut encrypter = SUITE
                 .tls13()
@@ -277,10 +286,7 @@ mod tests {
                 .aead_alg
                 .encrypter(key.into(), iv.into());
             *self.0.lock().unwrap() = self.derive::<48>("traffic upd").to_vec();
-            let records = [
-                (ContentType::ApplicationData, data),
-                (ContentType::Handshake, &[24, 0, 0, 1, 0]),
-            ];
+            let records = [(ContentType::ApplicationData, data), last];
             let encrypt = |(number, (typ, payload)): (u64, (_, &[u8]))| {
                 let record = OutboundPlainMessage {
                     typ,
@@ -350,6 +356,19 @@ mod tests {
         fn flush(&mut self) -> io::Result<()> {
             Ok(())
         }
+    }
+
+    #[test]
+    fn the_end_of_the_session_ends_the_input_although_the_socket_stays_open() {
+        let secret = Arc::new(Secret::default());
+        let mut tls = shake_hands(secret.clone());
+        let bytes = secret.send_and(b"PING", (ContentType::Alert, &[1, 0]));
+        let (mut ours, mut theirs) = std::os::unix::net::UnixStream::pair().unwrap();
+        ours.set_nonblocking(true).unwrap();
+        theirs.write_all(&bytes).unwrap();
+        assert_eq!(tls.read(&mut ours, &mut [0; 64 << 10]).ok(), Some(4));
+        assert!(tls.stopped_early);
+        assert_eq!(tls.read(&mut ours, &mut [0; 64 << 10]).ok(), Some(0));
     }
 
     #[test]
