@@ -11,3 +11,5 @@
 **Tests.** `a_backup_starts_although_a_sector_of_its_journal_cannot_be_read`, and `a_link_is_listed_as_its_file_and_one_bad_entry_hides_no_other`.
 
 **Cost.** Such a start takes 6.4 s longer than others.
+
+**Attacked.** Only by reading. Nothing was found.

@@ -17,3 +17,8 @@ replica is checked before it counts again. The node does not exit, and goes on g
 **Cost.** An idle backup syncs a tiny file every 2.4 s, and has one more thread. The map has a new field, at feature level 4. Below that level the failure is only shown.
 A disk that stalls for over 5 s has its replicas copied, although it may return. When all disks stall for that long, they are found one after another, so even an idle master changes its head
 several times, and may serve no reads until they return.
+
+**Attacked.** In the simulator, with and without replication threads: errors on all disks at once, disks that hang and return one after another, a master that dies while all disks hang, two disks that fail again and again,
+and a disk that fails with no coordinator up. These held, and are now in `failed_disks.rs`. So did 600 further seeds that are not kept, in which up to all disks of 4 to 8 nodes hung, or failed their reads, writes, syncs or everything, for 4 to 30 s.
+No master was declared dead in them, and the loss of two servers afterwards cost nothing. One attack succeeded: [a disk that cannot read](unreadable-disk-returns.md).
+By reading only: a disk that fails only some of its operations changes its verdict now and then, and counts in between. And a disk that returns tells masters what it has only one log at a time, so they may copy more than they need to.

@@ -11,3 +11,5 @@
 **Test.** `a_backup_starts_on_a_full_disk_and_keeps_its_journal_until_there_is_room`.
 
 **Cost.** Such a start takes 5.6 s longer than others. Until its next restart the node syncs each head by itself, which is slower, and its log says so.
+
+**Attacked.** Only by reading. If even the renaming of a spare file cannot be done again, the spare is deleted, and no later start restores that head. The backup then has no replica of it, which proves nothing and is safe.

@@ -11,3 +11,5 @@
 **Test.** `reads_go_on_when_one_of_five_disks_hangs_and_another_node_dies`.
 
 **Cost.** If the crash comes before the hung disk is noticed, those reads wait until then, for at most about 9 s.
+
+**Attacked.** By reading, and with the simulator's runs that [the main fix](dead-disk-counts.md) lists. Nothing was found.

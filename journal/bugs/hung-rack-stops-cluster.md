@@ -11,3 +11,5 @@
 **Test.** `hung_disks_in_one_of_three_racks_hold_up_no_write_for_long`.
 
 **Cost.** None beyond that of the other fix.
+
+**Attacked.** Only by reading. Nothing was found.

@@ -11,3 +11,6 @@
 **Test.** `a_damaged_file_is_replaced_only_once_the_whole_segment_has_been_fetched`.
 
 **Cost.** A segment's worth of memory for each such repair while it runs.
+
+**Attacked.** The fix spared any sound file of the same name, even one with other bytes than were ordered, so that order could never be carried out. It takes two ends of one length that differ, which needs a disk that misplaces entries.
+A file is now spared only if it holds what was ordered. `a_sound_file_is_spared_only_if_it_has_the_bytes_that_were_ordered` fails without that.

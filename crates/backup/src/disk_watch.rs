@@ -119,18 +119,23 @@ impl DiskWatch {
             offset: 0,
             bytes: Bytes::from_static(b"\n"),
         });
-        ops.extend([DiskOp::Sync(file.clone()), DiskOp::Delete(file)]);
+        ops.push(DiskOp::Sync(file.clone()));
         // Each probe reads another replica, so that one bad file cannot condemn the disk.
         self.last_read = catalog.after(self.last_read);
         let is_sound = |key: &Key| {
             let stored = catalog.get(*key);
             stored.is_some_and(|it| it.replica().is_some() && !it.is_damaged())
         };
-        ops.extend(self.last_read.filter(is_sound).map(|key| DiskOp::Read {
-            file: key.file_name(),
+        let read = |file| DiskOp::Read {
+            file,
             offset: 0,
             length: BLOCKS_BYTES,
-        }));
+        };
+        match self.last_read.filter(is_sound) {
+            Some(key) => ops.extend([DiskOp::Delete(file), read(key.file_name())]),
+            // A disk that cannot read soon has no sound replica, and must not pass for that.
+            None => ops.extend([read(file.clone()), DiskOp::Delete(file)]),
+        }
         let lane = DiskLane::Probe;
         DiskJob { lane, ops }
     }
@@ -170,13 +175,24 @@ mod tests {
         took_ms: u64,
         error: impl Fn(&DiskOp) -> Option<ErrorKind>,
     ) -> Vec<bool> {
-        let (catalog, timing) = (catalog_of(&[head(1), head(2)]), Timing::default());
+        let catalog = catalog_of(&[head(1), head(2)]);
+        run_on(&catalog, watch, span, took_ms, error)
+    }
+
+    fn run_on(
+        catalog: &Catalog,
+        watch: &mut DiskWatch,
+        span: std::ops::Range<u64>,
+        took_ms: u64,
+        error: impl Fn(&DiskOp) -> Option<ErrorKind>,
+    ) -> Vec<bool> {
+        let timing = Timing::default();
         let (mut out, mut began, mut verdicts) = (Outbox::default(), 0, vec![watch.has_failed()]);
         for ms in span.step_by(10) {
             if out.disk.is_empty() {
                 began = ms;
             }
-            out.disk.extend(watch.poll(at(ms), timing, &catalog));
+            out.disk.extend(watch.poll(at(ms), timing, catalog));
             if let Some(DiskJob { lane, ops }) = out.disk.pop_if(|_| ms >= began + took_ms) {
                 let results = disk::run(&ops, |op| error(op).map_or(Ok(DiskValue::Done), Err));
                 watch.finished(at(ms), &DiskDone { lane, results }, timing);
@@ -209,6 +225,21 @@ mod tests {
             let error = |op: &DiskOp| fails(op).then_some(ErrorKind::Other);
             assert_eq!(run(&mut watch, 0..3000, 0, error), [false, true]);
             assert_eq!(run(&mut watch, 3000..9000, 0, |_| None), [true, false]);
+        }
+    }
+
+    /// Masters free the replicas on a failed disk, and the scrubber condemns those that stay.
+    #[test]
+    fn a_disk_that_cannot_read_does_not_work_again_for_having_no_replica_to_read() {
+        let reads = |op: &DiskOp| matches!(op, DiskOp::Read { .. }).then_some(ErrorKind::Other);
+        let mut damaged = catalog_of(&[head(1)]);
+        damaged.mark_damaged(head(1));
+        for catalog in [Catalog::default(), damaged] {
+            let watch = &mut DiskWatch::default();
+            assert_eq!(run(watch, 0..3000, 0, reads), [false, true]);
+            assert_eq!(run_on(&catalog, watch, 3000..9000, 0, reads), [true]);
+            let mended = run_on(&catalog, watch, 9000..15_000, 0, |_| None);
+            assert_eq!(mended, [true, false]);
         }
     }
 

@@ -10,7 +10,7 @@ use crate::worker::{Results, Worker};
 use crate::{Error, sys};
 use bytes::Bytes;
 use rustix::buffer::spare_capacity;
-use rustix::fs::Access;
+use rustix::fs::{Access, Advice};
 use scatterback_protocol::disk::{
     self, DiskDone, DiskJob, DiskLane, DiskOp, DiskResult, DiskValue, FileName,
 };
@@ -19,6 +19,7 @@ use std::collections::VecDeque;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
+use std::num::NonZeroU64;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -26,6 +27,8 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 const OPEN_FILES_MAX: usize = 64;
+/// The largest that a kernel may have.
+const PAGE_BYTES: u64 = 64 << 10;
 /// A process that was just killed holds its lock until the kernel has freed its memory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -140,6 +143,9 @@ impl DataDir {
 
     /// A background job that begins with a sync is a checkpoint. Copies come in chunks already.
     fn run_on(&self, lane: DiskLane, ops: &[DiskOp]) -> Vec<DiskResult> {
+        if lane == DiskLane::Probe {
+            return self.probe(ops);
+        }
         let is_checkpoint = lane == DiskLane::Background && matches!(ops, [DiskOp::Sync(_), ..]);
         if !(is_checkpoint && self.slicing.is_worthwhile()) {
             return self.run(ops);
@@ -151,6 +157,20 @@ impl DataDir {
             };
             let result = written.and_then(|()| self.apply(op));
             result.map_err(|error| error.kind())
+        })
+    }
+
+    /// A read from the page cache says nothing about the disk, so the kernel is asked to drop what
+    /// it has of the file's first page.
+    fn probe(&self, ops: &[DiskOp]) -> Vec<DiskResult> {
+        disk::run(ops, |op| {
+            if let DiskOp::Read { file, .. } = op
+                && let Ok(file) = self.open(file)
+            {
+                let _ =
+                    rustix::fs::fadvise(&*file, 0, NonZeroU64::new(PAGE_BYTES), Advice::DontNeed);
+            }
+            self.apply(op).map_err(|error| error.kind())
         })
     }
 
@@ -516,6 +536,43 @@ mod tests {
             found,
             [Ok("old".into()), Ok("".into()), Err(ErrorKind::NotFound)]
         );
+    }
+
+    #[test]
+    fn a_probe_reads_from_the_disk_and_not_from_the_page_cache() {
+        let bytes_read = || {
+            let counts = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+            let line = counts.lines().find(|it| it.starts_with("read_bytes:"));
+            line.map(str::to_owned)
+        };
+        let temp = tempfile::tempdir().unwrap();
+        let folder = DataDir::lock(temp.path()).unwrap();
+        let file = FileName::from("a");
+        let make = [
+            DiskOp::Create(file.clone()),
+            write("a", 0, b"x"),
+            DiskOp::Sync(file.clone()),
+        ];
+        let read = [DiskOp::Read {
+            file: file.clone(),
+            offset: 0,
+            length: 1,
+        }];
+        let reaches_disk = |lane| {
+            let before = bytes_read();
+            assert!(folder.run_on(lane, &read)[0].is_ok());
+            bytes_read() != before
+        };
+        folder.run(&make);
+        let is_noticed = |_| {
+            rustix::fs::fadvise(&*folder.open(&file).unwrap(), 0, None, Advice::DontNeed).unwrap();
+            reaches_disk(DiskLane::Read)
+        };
+        // Not every file system has a disk, and not every kernel counts.
+        if (0..10).all(is_noticed) {
+            // The kernel keeps a page that something else is using at that moment.
+            assert!((0..100).any(|_| reaches_disk(DiskLane::Probe)));
+        }
     }
 
     #[test]

@@ -171,7 +171,8 @@ impl Copies {
     ) {
         // A file that could be read after all is not replaced. The next order will find it.
         self.jobs.retain(|&key, job| {
-            let is_sound = |it: &Stored| it.replica().is_some() && !it.is_damaged();
+            let wanted = &job.order.segment;
+            let is_sound = |it: &Stored| it.replica().is_some_and(|it| it.covers(wanted));
             let is_ready = matches!(
                 (&job.stage, &job.source),
                 (Stage::Queued, Source::Memory(_))
@@ -455,7 +456,7 @@ mod tests {
     use crate::fixtures::{CLUSTER, LOG, PEER, at, results, segment};
     use scatterback_protocol::SegmentId;
     use scatterback_protocol::message::Message;
-    use scatterback_protocol::segment::SegmentInfo;
+    use scatterback_protocol::segment::{ReplicaState, SegmentInfo};
     use std::time::Duration;
 
     const RECORDS: &[u8] = b"abcdef";
@@ -554,6 +555,28 @@ mod tests {
                 [is_held, catalog.is_unfinished(key)],
                 [origin == RECORDS; 2]
             );
+        }
+    }
+
+    /// A file's name gives its length, and a disk that misplaces entries can make two ends of one
+    /// length differ.
+    #[test]
+    fn a_sound_file_is_spared_only_if_it_has_the_bytes_that_were_ordered() {
+        for held in [RECORDS, b"Abcdef"] {
+            let order = order(1, Purpose::End);
+            let (key, mut catalog) = (file_of(&order), Catalog::default());
+            catalog.begin(key, Header::new(CLUSTER, key, b"", None));
+            catalog.advance(key, segment(held), ReplicaState::Copy);
+            let mut copies = Copies::new(Timing::default());
+            let (directories, out) = (&mut Directories::default(), &mut Outbox::default());
+            copies.order(at(0), PEER, &order);
+            copies.start(at(0), CLUSTER, &mut catalog, |_| false);
+            while let Some(fetch) = fetches(&mut copies, at(0)).pop() {
+                let bytes = Some(RECORDS[fetch.range().unwrap()].into());
+                copies.fetched(PEER, fetch, bytes, directories, out);
+            }
+            copies.start(at(0), CLUSTER, &mut catalog, |_| false);
+            assert_eq!(catalog.is_unfinished(key), held != RECORDS);
         }
     }
 

@@ -163,3 +163,109 @@ fn a_flipped_bit_does_not_shorten_the_record_of_a_failing_disk() {
         assert_eq!(world.observer.damaged[0], world.now + SECOND);
     });
 }
+
+/// Every other seed gives the backups threads of their own.
+fn of_size(nodes: usize) -> impl Fn(u64) -> Setup {
+    move |seed| Setup {
+        replication_threads: seed % 2 == 1,
+        ..Setup::plain(seed, nodes)
+    }
+}
+
+/// Two servers are lost with their disks, which leaves only what has been copied properly.
+fn lose_two_servers(world: &mut World) {
+    world.end_load();
+    world.operator().demand_recovery(false);
+    let subject = world.subject();
+    world.wipe(subject.master);
+    world.wipe(subject.backups[0]);
+}
+
+/// The disks fail one after another, and return in another order.
+fn all_disks_fail_for_a_while(world: &mut World, trouble: DiskTrouble) {
+    world.add_traffic();
+    for node in world.nodes() {
+        let gap = SECOND / 10 * world.rng.u32(..1 + world.setup.seed as u32 * 2);
+        world.run_for(gap);
+        let span = SECOND * world.rng.u32(25..35);
+        world.trouble_disk(node, trouble, span);
+    }
+    world.run_for(SECOND * 45);
+    assert!(!world.nodes().any(|node| is_failed(world, node)));
+    assert!(longest_write(world, SECOND) < SECOND);
+    lose_two_servers(world);
+}
+
+#[test]
+fn the_cluster_resumes_after_all_disks_have_returned_errors() {
+    for nodes in [4, 6] {
+        play_with(of_size(nodes), |it| all_disks_fail_for_a_while(it, Dead));
+    }
+}
+
+#[test]
+fn the_cluster_resumes_after_all_disks_have_hung_one_after_another() {
+    for nodes in [4, 6] {
+        play_with(of_size(nodes), |it| all_disks_fail_for_a_while(it, Hung));
+    }
+}
+
+#[test]
+fn a_master_that_dies_while_all_disks_hang_is_recovered_when_they_return() {
+    play_with(of_size(6), |world| {
+        let subject = world.subject();
+        world.add_traffic();
+        for node in world.nodes() {
+            world.trouble_disk(node, Hung, SECOND * 20);
+        }
+        world.run_for(SECOND * 2 * world.setup.seed as u32);
+        world.kill(subject.master);
+        world.run_for(SECOND * 30);
+        world.read_keys(|_| true);
+    });
+}
+
+#[test]
+fn disks_that_fail_again_and_again_lose_nothing() {
+    play_with(of_size(6), |world| {
+        world.add_traffic();
+        for _ in 0..6 {
+            for node in [0, 1] {
+                let trouble = [Hung, Dead][world.rng.usize(..2)];
+                let span = SECOND * world.rng.u32(2..11);
+                world.trouble_disk(node, trouble, span);
+            }
+            let pause = SECOND * world.rng.u32(6..14);
+            world.run_for(pause);
+        }
+        world.kill(2);
+        world.run_for(SECOND * 15);
+        world.read_keys(|_| true);
+    });
+}
+
+#[test]
+fn a_disk_that_fails_with_no_coordinator_up_stops_counting_when_one_returns() {
+    play_with(of_size(6), |world| {
+        let [hung, ..] = world.subject().backups;
+        world.add_traffic();
+        world.coordinators().for_each(|id| world.kill(id));
+        world.fail_disk(hung, Hung);
+        world.run_for(SECOND * 15);
+        world.coordinators().for_each(|id| world.start(id));
+        world.run_for(SECOND * 10);
+        assert!(is_failed(world, hung));
+        assert!(longest_write(world, SECOND) < SECOND);
+    });
+}
+
+#[test]
+fn a_disk_that_can_write_but_not_read_stays_failed() {
+    play_with(of_size(6), |world| {
+        world.add_traffic();
+        world.fail_disk(0, DiskTrouble::FailingReads(1));
+        assert!(world.run_until(SECOND * 30, |world| is_failed(world, 0)));
+        let returns = world.run_until(SECOND * 30, |world| !is_failed(world, 0));
+        assert!(!returns, "it counts as a copy again");
+    });
+}
