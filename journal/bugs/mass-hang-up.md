@@ -17,3 +17,5 @@ Until then they are passed over. `RESET` is charged for its subscriptions. Block
 
 **Attacked.** Queued transactions were still freed argument by argument. On real processes, 31 connections with 160,000 arguments each stalled a node for 121 ms when they closed. A transaction now keeps its arguments in one buffer.
 `a_queued_transaction_is_freed_in_a_few_steps` failed before. The reuse of a connection's id while its old entries are being removed was only read, and nothing was found.
+The script itself still showed one turn of 230 ms, since the C library's allocator merged all the small blocks that had been freed over many turns in one call. Its fast bins are now turned off
+(`a_server_lets_no_freed_blocks_pile_up_...`). With that setting, the script's bystander waited 10 ms in two runs, and without it 120 to 220 ms in three. What that costs in speed was not measured.

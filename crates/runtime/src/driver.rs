@@ -112,6 +112,7 @@ impl<M: Machine> Driver<M> {
             let files_max = sys::raise_file_limit();
             sys::grow_file_table(registry);
             sys::keep_freed_memory();
+            sys::merge_freed_memory_at_once();
             let listener = Listener::bind(listen, registry, Source::PeerListener.into())?;
             let peers = Peers::new(listener, send_thread, listen.ip(), addr, timing, files_max);
             Ok(Network::Own(peers))

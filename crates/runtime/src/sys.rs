@@ -41,6 +41,17 @@ pub fn keep_freed_memory() {
     drop(std::hint::black_box(Vec::<u8>::with_capacity(BLOCK_BYTES)));
 }
 
+/// The GNU C library sets small blocks aside when they are freed, and later merges them all in one
+/// call. After millions have been freed, however gradually, that call takes a fifth of a second.
+#[cfg_attr(target_env = "gnu", expect(unsafe_code))]
+pub fn merge_freed_memory_at_once() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it takes no pointer, and any thread may call it.
+    unsafe {
+        libc::mallopt(libc::M_MXFAST, 0)
+    };
+}
+
 /// A thread that is woken normally pushes its waker off the core. When nodes far outnumber cores, a
 /// client or coordinator that writes to many of them is pushed off at every write. So this thread,
 /// and those that it starts, wait their turn instead.

@@ -260,3 +260,15 @@ fn strangers_cannot_use_up_the_files_or_keep_a_peer_out() {
     a.send(b.addr, urgent(3));
     assert_eq!(b.next_message(), (a.addr, urgent(3)));
 }
+
+#[test]
+#[cfg(target_env = "gnu")]
+#[expect(unsafe_code)]
+fn a_server_lets_no_freed_blocks_pile_up_to_be_merged_in_one_call() {
+    let _server = Peer::start(SLOW);
+    let mut blocks: Vec<_> = (0..200_000u64).map(Box::new).collect();
+    std::hint::black_box(&mut blocks).clear();
+    // SAFETY: it takes no pointer, and any thread may call it.
+    let unmerged = unsafe { libc::mallinfo() }.smblks;
+    assert!(unmerged < 10_000, "{unmerged}");
+}
