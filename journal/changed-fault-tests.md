@@ -125,6 +125,13 @@ The script `proxy/long_pop` checked its set-up with one `TIME`, as `proxy/future
 ## The key that `restore` cannot write (not yet reviewed)
 
 `a_key_that_cannot_be_written_keeps_no_other_out` used a large set with a repeated member, which now loads. It uses a large hash instead, whose marker's name is taken by a key of another type. Its assertions are the same.
+
+## The hunt for the mutant `FirstHitWins` (not yet reviewed)
+
+Its script, `log_that_was_replayed_out_of_order_is_read`, leaves the order of a replay to chance. It caught the mutant in 13 of 48 seeds, and a hunt has 12. So about one in forty of the changes that alter a seed's course let it escape, and one did.
+The hunt now uses `old_value_lies_in_the_segment_that_is_searched_first`, which dictates that order and asserts that it came about. It caught the mutant in all of 200 seeds, and passed in all of them without it.
+The old script is unchanged. It still runs as a test, and hunts `SegmentsInOrderOfId`, which it caught in 32 of 48 seeds.
+
 ## The drill's choice of the outage
 
 Not yet reviewed. `drill report` now takes the stretch of waits that is nearest to the declaration of the death, and no longer the longest that began up to 200 ms after it ([why](bugs/drill-wrong-stretch.md)).

@@ -50,7 +50,8 @@ fn script(mutant: Mutant) -> Option<Script> {
             ));
         }
         SavedReadTrustsReplay => races::key_is_read_behind_an_unsaved_write_during_replay,
-        SegmentsInOrderOfId | FirstHitWins => on_demand::log_that_was_replayed_out_of_order_is_read,
+        SegmentsInOrderOfId => on_demand::log_that_was_replayed_out_of_order_is_read,
+        FirstHitWins => on_demand::old_value_lies_in_the_segment_that_is_searched_first,
         HitOfAnyEpoch => {
             return Some((
                 races::setup_nearly_empty,

@@ -37,6 +37,7 @@ tests!(
     every_kind_of_request_comes_after_a_crash,
     every_kind_of_request_comes_in_a_move,
     log_that_was_replayed_out_of_order_is_read,
+    old_value_lies_in_the_segment_that_is_searched_first,
     every_directory_is_rotten,
     every_directory_is_cut_off,
     wrong_directories_with_good_checksums_lie_for_long,
@@ -310,6 +311,49 @@ pub fn log_that_was_replayed_out_of_order_is_read(world: &mut World) {
         world.end_faults();
         world.run_for(SECOND * 3);
     }
+}
+
+/// Builds what the script above leaves to chance. A recovery master takes in the log's newest entry,
+/// then a key's old value, and its new value last of all. So the segment with the old value has the
+/// higher number, and a look-up comes to it first.
+pub fn old_value_lies_in_the_segment_that_is_searched_first(world: &mut World) {
+    let subject = world.subject();
+    write_in_own_segment(world, subject, "SET @changed old-value");
+    let old = segment_with(world, subject.log, "old-value");
+    // Only the head is newer, so waiting for it cannot take up all the requests to a backup.
+    expect(world, subject.master, "SET @changed new-value", "OK");
+    expect(world, subject.master, "SET @newest 1", "OK");
+    let head = world.observer.head(subject.log).expect("it has a head");
+    let new = head.open.segment;
+    let owner = crash_without_replay(world, subject);
+    world.run_for(SECOND);
+    expect(world, owner, "GET @newest", "1");
+    for is_only_old in [true, false] {
+        world.heal_network();
+        world.lose_reads(move |it| {
+            let is_held_back = it.segment.id == new || (is_only_old && it.segment.id != old);
+            is_held_back && matches!(it.part, ReadPart::Entries(_))
+        });
+        world.run_for(SECOND * 5);
+    }
+    world.heal_network();
+    let slot = world.workload.keys[subject.key].slot;
+    assert!(world.run_until(SECOND * 100, |world| {
+        let assignment = world.observer.map.assignment_of(slot);
+        assignment.is_some_and(|it| it.sources.is_empty())
+    }));
+
+    let subject = world.subject();
+    let digest = world.observer.digest(subject.log).expect("it has a head");
+    let [old, new] = ["old-value", "new-value"].map(|value| {
+        let id = segment_with(world, subject.log, value);
+        let info = digest.segments.iter().find(|it| it.id == id);
+        info.expect("the digest names it").highest_seq
+    });
+    assert!(old > new, "the old value is not in the higher segment");
+    let owner = crash_without_replay(world, subject);
+    world.run_for(SECOND);
+    expect(world, owner, "GET @changed", "new-value");
 }
 
 pub fn slot_has_been_in_the_log_before(world: &mut World) {
