@@ -67,7 +67,9 @@ pub mod routing {
     pub use crate::access::is_denial;
     pub use crate::connect::{Stream, dial};
     pub use crate::once::{Senders, Ticket};
-    pub use crate::retry::{Losses, Redirection, Retries, Retry, error_of, is_lasting, pause};
+    pub use crate::retry::{
+        Departures, Losses, Redirection, Retries, Retry, error_of, is_lasting, pause,
+    };
 }
 
 /// Why a request has no result.

@@ -1,7 +1,7 @@
 //! Who owns each slot, as far as this client knows, and the task that keeps that fresh.
 
 use crate::link::{Dialer, Frames, Link, Outcome};
-use crate::retry::address;
+use crate::retry::{Departures, address};
 use crate::{Command, Options, Reply, Slot};
 use scatterback_protocol::slot::SLOT_COUNT;
 use std::collections::{BTreeSet, HashMap};
@@ -35,6 +35,7 @@ pub struct Map {
     worries: watch::Sender<usize>,
     links: Mutex<HashMap<SocketAddr, Links>>,
     seeds: Vec<SocketAddr>,
+    departures: Mutex<Departures<SocketAddr>>,
 }
 
 /// The connections to one node.
@@ -73,6 +74,7 @@ impl Map {
     /// every slot.
     pub fn new(seeds: &[SocketAddr], options: Options) -> Map {
         Map {
+            departures: Mutex::default(),
             dialer: Arc::new(Dialer {
                 options,
                 denial: Default::default(),
@@ -222,9 +224,16 @@ impl Map {
             .filter(|node| owners.nodes.binary_search(node).is_err())
         {
             self.links().remove(left);
+            self.departures().note(*left);
         }
         self.owners
             .send_if_modified(|old| std::mem::replace(old, owners) != *old);
+    }
+
+    pub fn departures(&self) -> MutexGuard<'_, Departures<SocketAddr>> {
+        self.departures
+            .lock()
+            .expect("nothing panics under this lock")
     }
 
     fn links(&self) -> MutexGuard<'_, HashMap<SocketAddr, Links>> {

@@ -88,7 +88,7 @@ impl<'a> Request<'a> {
                 Some(node) => (node, self.frames().after(&Command::keyless("ASKING"))),
                 None => (owner, self.frames()),
             };
-            self.losses.permit(&node)?;
+            self.losses.permit(&node, &map.departures())?;
             let outcome = self
                 .await_answer(send(node, frames), map, owner, deadline, &mut worry)
                 .await;

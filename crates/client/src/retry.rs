@@ -3,6 +3,7 @@
 
 use crate::Error;
 use crate::once::Ticket;
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -18,6 +19,11 @@ const PAUSE_MAX_PER_WAITER: Duration = Duration::from_micros(50);
 /// A request is given up when so many masters have died while they had it, since it may be what
 /// kills them. That is one more than the failures which the cluster promises to ride out.
 const DEATHS_MAX: usize = 3;
+/// So many more are allowed while other nodes die too. There must be a bound, since two fatal
+/// requests would excuse each other.
+const EXCUSED_MAX: usize = 3;
+/// The deaths from one fault are declared within about this time.
+const SAME_FAULT: Duration = Duration::from_millis(250);
 
 /// How much more time a request that outlasts its doubt gets, whenever its time is up.
 const EXTENSION: Duration = Duration::from_secs(5);
@@ -69,35 +75,72 @@ pub struct Redirection {
 }
 
 /// The masters that were sent a request, and never answered it.
-pub struct Losses<N>(Vec<N>);
+pub struct Losses<N> {
+    nodes: Vec<N>,
+    first_at: Option<Instant>,
+}
+
+/// The nodes that have most lately left the map, and when.
+#[derive(Debug)]
+pub struct Departures<N>(VecDeque<(N, Instant)>);
 
 impl<N> Default for Losses<N> {
     fn default() -> Self {
-        Losses(Vec::new())
+        Losses {
+            nodes: Vec::new(),
+            first_at: None,
+        }
+    }
+}
+
+impl<N> Default for Departures<N> {
+    fn default() -> Self {
+        Departures(VecDeque::new())
+    }
+}
+
+impl<N: PartialEq> Departures<N> {
+    /// A new map no longer has this node.
+    pub fn note(&mut self, node: N) {
+        self.0.retain(|(known, _)| *known != node);
+        self.0.push_front((node, Instant::now()));
+        // Enough to hold all of a request's own losses, and all the others that can excuse them.
+        self.0.truncate(DEATHS_MAX + 2 * EXCUSED_MAX);
     }
 }
 
 impl<N: PartialEq> Losses<N> {
     /// An attempt was sent to this node, and got no answer.
     pub fn note(&mut self, node: N) {
-        if !self.0.contains(&node) {
-            self.0.push(node);
+        self.first_at.get_or_insert_with(Instant::now);
+        if !self.nodes.contains(&node) {
+            self.nodes.push(node);
         }
     }
 
-    /// Whether one more death would end the request.
+    /// Whether one more death could end the request.
     pub fn is_last_chance(&self) -> bool {
-        self.0.len() + 1 >= DEATHS_MAX
+        self.nodes.len() + 1 >= DEATHS_MAX
     }
 
     /// Fails if the request must not go to `next`. A node that has lost the request counts as dead
     /// once another has taken its place, so connections may break any number of times.
-    pub fn permit(&self, next: &N) -> Result<(), Error> {
-        if self.0.iter().filter(|&node| node != next).count() < DEATHS_MAX {
+    ///
+    /// A request cannot have killed a node that never had it. Each such node that has left in the
+    /// meantime shows that something else is wrong, and excuses one death.
+    pub fn permit(&self, next: &N, departures: &Departures<N>) -> Result<(), Error> {
+        let deaths = self.nodes.iter().filter(|&node| node != next).count();
+        let Some(first_at) = self.first_at.filter(|_| deaths >= DEATHS_MAX) else {
+            return Ok(());
+        };
+        let others = (departures.0.iter())
+            .filter(|(node, _)| node != next && !self.nodes.contains(node))
+            .filter(|(_, at)| *at + SAME_FAULT >= first_at);
+        if deaths < DEATHS_MAX + others.count().min(EXCUSED_MAX) {
             return Ok(());
         }
         Err(Error::Unknown(format!(
-            "{DEATHS_MAX} masters have failed while they had this request, so it is not sent again"
+            "{deaths} masters have failed while they had this request, so it is not sent again"
         )))
     }
 }
@@ -234,6 +277,20 @@ fn redirection(error: &str, author: SocketAddr) -> Option<Redirection> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn deaths_from_before_a_requests_trouble_excuse_nothing() {
+        for (earlier_by, is_permitted) in [(SAME_FAULT, true), (2 * SAME_FAULT, false)] {
+            let (mut losses, mut departures) = (Losses::default(), Departures::default());
+            departures.note(9);
+            tokio::time::advance(earlier_by).await;
+            for node in 0..3 {
+                losses.note(node);
+                departures.note(node);
+            }
+            assert_eq!(losses.permit(&3, &departures).is_ok(), is_permitted);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn pauses_start_short_again_at_a_new_owner() {

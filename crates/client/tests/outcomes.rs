@@ -186,6 +186,46 @@ async fn a_request_rides_out_two_deaths_and_is_not_sent_again_after_a_third() {
 }
 
 #[tokio::test]
+async fn a_request_rides_out_more_deaths_if_masters_that_never_had_it_die_too() {
+    for (fatal_for, expected) in [(5, Some(Reply::Integer(1))), (7, None)] {
+        let listeners = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let others = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [ports, other_ports] = [&listeners, &others]
+            .map(|all| all.each_ref().map(|it| it.local_addr().unwrap().port()));
+        // The first pair that is left owns the slots. Its second node has only the last slot.
+        let deaths = Arc::new(AtomicUsize::new(0));
+        for (node, listener) in listeners.into_iter().chain(others).enumerate() {
+            let deaths = deaths.clone();
+            accept(listener, move |stream| {
+                converse(stream, |words| match (deaths.load(SeqCst), &words[0][..]) {
+                    (owner, b"CLUSTER") => {
+                        let range =
+                            |slots, port| format!("*3\r\n{slots}\r\n*2\r\n$0\r\n\r\n:{port}");
+                        let most = range(":0\r\n:16382", ports[owner]);
+                        let last = range(":16383\r\n:16383", other_ports[owner]);
+                        format!("*2\r\n{most}\r\n{last}")
+                    }
+                    // No redirection, so that the client sees each map.
+                    (owner, _) if owner != node => "-TRYAGAIN".into(),
+                    _ if node >= fatal_for => ":1".into(),
+                    _ => {
+                        deaths.fetch_add(1, SeqCst);
+                        HANG_UP.into()
+                    }
+                })
+            });
+        }
+        let seeds = [([127, 0, 0, 1], ports[0]).into()];
+        let client = Client::connect(&seeds, Options::default()).await.unwrap();
+        assert_eq!(
+            client.call(Command::write("INCR", "k")).await.ok(),
+            expected
+        );
+        assert_eq!(deaths.load(SeqCst), fatal_for.min(6));
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_returns_after_a_cut_gets_new_connections() {
     let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let addrs = listeners

@@ -34,7 +34,8 @@ pub async fn ask(
         let node = preferred.take().filter(|&node| !map.has_lost(node));
         let node = node.or_else(|| fastrand::choice(others.copied().collect::<Vec<_>>()));
         if let Some(node) = node.filter(|_| asked.len() < NODES_AT_ONCE) {
-            (losses.permit(&node)).map_err(|error| Kind::Question.weigh(error))?;
+            (losses.permit(&node, &cluster.departures.borrow()))
+                .map_err(|error| Kind::Question.weigh(error))?;
             let answer = cluster.link(node, caller, lane).ask(commands);
             answers.push(async move { (node, answer.await.and_then(unless_refused)) });
             asked.push(node);

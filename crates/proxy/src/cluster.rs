@@ -6,7 +6,7 @@ use crate::stats::Counters;
 use crate::{Access, Config};
 use foldhash::HashMap;
 use scatterback_client::Login;
-use scatterback_client::routing::{Senders, Ticket};
+use scatterback_client::routing::{Departures, Senders, Ticket};
 use scatterback_resp::slot::Slot;
 use scatterback_runtime::Live;
 use std::cell::{Cell, RefCell};
@@ -26,6 +26,7 @@ pub struct Cluster {
     pub counters: Counters,
     /// The node that last answered a question that any node could.
     pub answerer: Cell<Option<Node>>,
+    pub departures: RefCell<Departures<Node>>,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
     id: u128,
     generation: Cell<i64>,
@@ -88,6 +89,7 @@ impl Cluster {
             timeout: config.timeout,
             counters: Counters::default(),
             answerer: Cell::new(None),
+            departures: RefCell::default(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),
             generation: Cell::new(0),
             access: config.access.clone(),
@@ -115,8 +117,12 @@ impl Cluster {
     }
 
     pub fn adopt(&self, map: Rc<Map>) {
-        if self.map.replace(map.clone()).digest == map.digest {
+        let old = self.map.replace(map.clone());
+        if old.digest == map.digest {
             return;
+        }
+        for &node in old.nodes().iter().filter(|&&node| map.has_lost(node)) {
+            self.departures.borrow_mut().note(node);
         }
         tracing::info!(version = map.version, nodes = map.nodes().len(), "new map");
         self.counters.maps.add(1);

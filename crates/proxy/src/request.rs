@@ -23,6 +23,9 @@ const ATTEMPT_MIN: Duration = Duration::from_millis(500);
 /// How long a request that must be finished waits after a node has refused its user.
 const LOGIN_PAUSE: Duration = Duration::from_secs(1);
 
+/// What a node of the last release answers to `SETTLE`.
+const CANNOT_SETTLE: &str = "ERR seq, acked and sent-ms must be whole numbers";
+
 /// Who asks, and since when they have waited.
 #[derive(Clone, Copy)]
 pub struct Origin {
@@ -244,8 +247,33 @@ impl<'c> Attempts<'c> {
             tokio::time::sleep(LOGIN_PAUSE).await;
             answer = self.until_answered(request).await?;
         }
+        // The receipt's slot must be known. A move looks at its keys instead.
+        if frames::error(&answer).is_some_and(|text| text == CANNOT_SETTLE)
+            && request.kind == Kind::Write
+            && self.overdue.is_none()
+        {
+            return match self.settle_at_old_node().await? {
+                Some(saved) if frames::error(&saved).is_some() => Err(unknown()),
+                saved => Ok(saved.unwrap_or(reply)),
+            };
+        }
         let saved = frames::items(&answer).ok_or_else(unknown)?.next();
         Ok(saved.map_or(reply, <[u8]>::to_vec))
+    }
+
+    /// A script that returns a random word goes under the write's ticket. If that word comes back,
+    /// the write has not run and never will, and the result is None. Any other reply is the write's
+    /// own, unless it is an error.
+    async fn settle_at_old_node(&mut self) -> Result<Option<Vec<u8>>, Error> {
+        if let Some(ticket) = &mut self.retries.ticket {
+            ticket.is_settling = false;
+        }
+        let word = format!("{:032x}", fastrand::u128(..));
+        let script = Command::keyless("EVAL").arg("return ARGV[1]").number(1);
+        let script = script.arg(self.slot.some_key()).arg(&word);
+        let request = Request::new(self.slot, Kind::Write, &script);
+        let reply = self.until_answered(&request).await?;
+        Ok((frames::string(&reply) != Some(word.as_bytes())).then_some(reply))
     }
 
     /// A write that must outlast its doubt is not sent again after too many deaths either. But
@@ -295,7 +323,7 @@ impl<'c> Attempts<'c> {
             if let Some(node) = self.redirected.take().or_else(|| cluster.owner(slot)) {
                 let permitted = match self.is_innocent {
                     true => Ok(()),
-                    false => self.losses.permit(&node),
+                    false => self.losses.permit(&node, &cluster.departures.borrow()),
                 };
                 self.is_ended_by_deaths = permitted.is_err();
                 return permitted.map(|()| node);

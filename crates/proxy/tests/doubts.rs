@@ -5,9 +5,10 @@ use scatterback_client::Login;
 use scatterback_proxy::{Access, Config, Listener, Proxy};
 use scatterback_resp::frames::Scanner;
 use scatterback_resp::parser::{Parsed, Parser};
+use scatterback_resp::slot::Slot;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
@@ -17,6 +18,10 @@ use tokio::sync::oneshot;
 const HANG_UP: &str = "";
 /// In a script: the node is declared dead, and returns as a new incarnation.
 const DIE: &str = "die";
+/// In a script: the same, and so does a node that has no slots, as in a partition.
+const DIE_WITH_ANOTHER: &str = "die with another";
+/// What a node of the last release answers to `SETTLE`.
+const CANNOT_SETTLE: &str = "-ERR seq, acked and sent-ms must be whole numbers";
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// For the tests in which it should never pass.
 const LONG_TIMEOUT: Duration = Duration::from_secs(60);
@@ -100,6 +105,77 @@ fn a_request_rides_out_two_deaths_and_is_not_sent_again_after_a_third() {
             assert!(expected == ":1" || rig.seen().len() == 3, "{command}");
         }
     }
+}
+
+#[test]
+fn a_request_rides_out_five_deaths_if_masters_that_never_had_it_die_too() {
+    for command in ["GET a", "SET a 1", "EVAL script 1 a", "BLPOP a 0", "DBSIZE"] {
+        // How many masters die under it, how many of the first die with another, and how often it
+        // is sent.
+        for (deaths, shared, sent) in [(3, 1, 4), (5, 3, 6), (9, 1, 4), (9, 9, 6)] {
+            let rig = Rig::with_bystander(move |_, earlier| match earlier.len() {
+                count if count < shared => DIE_WITH_ANOTHER.into(),
+                count if count < deaths => DIE.into(),
+                _ => ":1".into(),
+            });
+            let reply = rig.connect().ask(command, 1);
+            let expected = if deaths < sent { ":1" } else { "-INDOUBT" };
+            assert!(reply.starts_with(expected), "{command} got {reply}");
+            assert_eq!(rig.seen().len(), sent, "{command}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "an innocent request is given up")]
+fn known_bug_an_innocent_request_is_given_up_when_only_its_own_masters_die() {
+    let rig = Rig::new(LONG_TIMEOUT, |_, earlier| {
+        if earlier.len() < 3 { DIE } else { "+OK" }.into()
+    });
+    let reply = rig.connect().ask("SET a 1", 1);
+    assert!(reply == "+OK", "an innocent request is given up");
+}
+
+#[test]
+fn an_old_node_settles_a_write_by_a_script_under_its_name() {
+    for command in ["LSET a 0 1", "BLPOP a 1"] {
+        for (receipt, expected) in [
+            (None, "-ERR no such key"),
+            (Some("+OK"), "+OK"),
+            (Some(JOB), "$3 job"),
+            (Some("-NOPERM"), "-INDOUBT"),
+            (Some("-FORGOTTEN it may have run"), "-INDOUBT"),
+        ] {
+            let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| match earlier {
+                _ if request.starts_with("SETTLE") => CANNOT_SETTLE.into(),
+                _ if request.starts_with("ONCE EVAL") => {
+                    let token = request.rsplit(' ').next().unwrap();
+                    receipt.map_or(format!("${}\r\n{token}", token.len()), String::from)
+                }
+                [] => HANG_UP.into(),
+                _ => "-ERR no such key".into(),
+            });
+            let reply = rig.connect().ask(command, 1);
+            assert!(reply.starts_with(expected), "{command} got {reply}");
+            // Only the write's own name, in its own slot, keeps it from running later.
+            let (names, seen) = (rig.node.names.lock().unwrap(), rig.seen());
+            assert_eq!(names[3], names[0]);
+            let key = seen[3].rsplit(' ').nth(1).unwrap();
+            assert_eq!(Slot::of(key.as_bytes()), Slot::of(b"a"));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the saved error is not passed on")]
+fn known_bug_an_old_node_cannot_confirm_a_scripts_error() {
+    let rig = Rig::new(LONG_TIMEOUT, |request, earlier| match earlier {
+        _ if request.starts_with("SETTLE") => CANNOT_SETTLE.into(),
+        [] => HANG_UP.into(),
+        _ => "-ERR saved".into(),
+    });
+    let reply = rig.connect().ask("EVAL script 1 a", 1);
+    assert!(reply == "-ERR saved", "the saved error is not passed on");
 }
 
 #[test]
@@ -388,7 +464,8 @@ type Script = dyn Fn(&str, &[String]) -> String + Send + Sync;
 
 struct Node {
     addr: SocketAddr,
-    incarnation: AtomicUsize,
+    /// Its own incarnation, and that of a node without slots, if the map lists one.
+    incarnations: Mutex<(usize, Option<usize>)>,
     script: Box<Script>,
     seen: Mutex<Vec<String>>,
     /// The sender, `seq` and `acked` of each `ONCE`.
@@ -402,7 +479,11 @@ impl Rig {
         timeout: Duration,
         script: impl Fn(&str, &[String]) -> String + Send + Sync + 'static,
     ) -> Rig {
-        Rig::start(timeout, None, Box::new(script))
+        Rig::start(timeout, None, None, Box::new(script))
+    }
+
+    fn with_bystander(script: impl Fn(&str, &[String]) -> String + Send + Sync + 'static) -> Rig {
+        Rig::start(LONG_TIMEOUT, None, Some(100), Box::new(script))
     }
 
     fn with_users(script: impl Fn(&str, &[String]) -> String + Send + Sync + 'static) -> Rig {
@@ -410,14 +491,19 @@ impl Rig {
             user: "proxy".into(),
             password: b"secret".into(),
         };
-        Rig::start(LONG_TIMEOUT, Some(login), Box::new(script))
+        Rig::start(LONG_TIMEOUT, Some(login), None, Box::new(script))
     }
 
-    fn start(timeout: Duration, login: Option<Login>, script: Box<Script>) -> Rig {
+    fn start(
+        timeout: Duration,
+        login: Option<Login>,
+        bystander: Option<usize>,
+        script: Box<Script>,
+    ) -> Rig {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let node = Arc::new(Node {
             addr: listener.local_addr().unwrap(),
-            incarnation: AtomicUsize::new(1),
+            incarnations: Mutex::new((1, bystander)),
             script,
             seen: Mutex::default(),
             names: Mutex::default(),
@@ -520,9 +606,12 @@ impl Node {
         seen.push(request.clone());
         drop(seen);
         let answer = (self.script)(&request, &earlier);
-        if answer == DIE {
+        if answer == DIE || answer == DIE_WITH_ANOTHER {
             // The proxy closes the connection when it sees the new map.
-            self.incarnation.fetch_add(1, SeqCst);
+            let mut incarnations = self.incarnations.lock().unwrap();
+            let (own, other) = *incarnations;
+            *incarnations = (own + 1, other.map(|it| it + usize::from(answer != DIE)));
+            drop(incarnations);
             loop {
                 std::thread::park();
             }
@@ -532,11 +621,13 @@ impl Node {
 
     fn next_map(&self, known: &str) -> String {
         for _ in 0..100 {
-            let (addr, n) = (self.addr, self.incarnation.load(SeqCst));
+            let (addr, (n, other)) = (self.addr, *self.incarnations.lock().unwrap());
             if n.to_string() != known {
-                return format!(
-                    "*4\r\n:{n}\r\n:{n}\r\n*2\r\n+{addr}\r\n:{n}\r\n*2\r\n:16383\r\n:0"
-                );
+                let nodes = match other {
+                    Some(other) => format!("*4\r\n+{addr}\r\n:{n}\r\n+{addr}\r\n:{other}"),
+                    None => format!("*2\r\n+{addr}\r\n:{n}"),
+                };
+                return format!("*4\r\n:{n}\r\n:{n}\r\n{nodes}\r\n*2\r\n:16383\r\n:0");
             }
             sleep(Duration::from_millis(5));
         }

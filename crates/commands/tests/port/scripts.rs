@@ -229,6 +229,26 @@ fn an_older_proxys_script_may_read_the_time_before_its_first_key_until_the_level
 }
 
 #[test]
+#[should_panic(expected = "the script has run twice")]
+fn known_bug_a_script_without_declared_keys_can_run_twice_until_the_level_is_raised() {
+    let mut rig = Rig::new();
+    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RACKS;
+    let script = "return redis.call('INCR', 'k' .. redis.call('TIME')[1])";
+    for _ in 0..2 {
+        send(
+            &mut rig,
+            &format!("ONCE c 1 0 {START_MS} EVAL"),
+            script,
+            "0",
+        );
+        rig.save();
+        rig.read(0);
+        rig.wait_ms(1500);
+    }
+    assert!(rig.ask("DBSIZE") != ":2", "the script has run twice");
+}
+
+#[test]
 fn a_script_without_declared_keys_runs_once_whatever_its_first_key_depends_on() {
     for (varying, runs) in [
         ("redis.call('TIME')[1]", 0),
