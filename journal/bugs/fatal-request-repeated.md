@@ -10,6 +10,7 @@
 
 **Test.** `a_request_rides_out_two_deaths_and_is_not_sent_again_after_a_third`, in [doubts.rs](../../crates/proxy/tests/doubts.rs) and in [the client's outcomes.rs](../../crates/client/tests/outcomes.rs), and `a_fatal_read_in_a_pipeline_is_given_up_alone`.
 
-**Cost.** An innocent request that meets three deaths in a row now fails. A fatal one can still cost three nodes, since it cannot be told from an innocent one sooner, and more if the application sends it again. Only the node's own limit can prevent that.
+**Cost.** An innocent request that meets three deaths in a row can now fail ([details](innocent-request-given-up.md)). A fatal one can still cost three nodes, since it cannot be told from an innocent one sooner, and more if the application sends it again. Only the node's own limit can prevent that.
 
 **Attacked.** A rack of four among sixteen real nodes was paused under 60 clients of the proxy, once all at a time and once 150 ms apart. None of about 46,000 requests got an error, and no counter skipped.
+The audit's `partitions` did [end innocent requests](innocent-request-given-up.md).

@@ -10,7 +10,7 @@
 
 **Test.** `after_a_lost_answer_only_a_receipt_settles_a_write`, in [doubts.rs](../../crates/proxy/tests/doubts.rs) and in [the client's outcomes.rs](../../crates/client/tests/outcomes.rs); `a_refused_login_says_nothing_about_a_write_that_was_sent_before`; and `settling_finds_the_saved_reply_or_keeps_the_request_from_ever_running`, in [exactly_once.rs](../../crates/commands/tests/port/exactly_once.rs).
 
-**Cost.** `ONCE` has a new form, and an error after a lost reply takes one more round trip. An older node refuses that form, so during an upgrade such an error becomes `-INDOUBT` even if it was the saved reply.
+**Cost.** `ONCE` has a new form, and an error after a lost reply takes one more round trip. An older node refuses that form, so during an upgrade such an error [can become `-INDOUBT`](old-node-cannot-settle.md).
 
 **What would not do.** Sending `EXISTS` under the write's name, as is done for transactions, cannot tell its own reply from a saved number, nor a saved error from one without a receipt.
 

@@ -1,6 +1,6 @@
 # A script without declared keys could run twice
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** `proxy/script_twice`: a script whose key was named after the present second counted twice when its reply was lost. By reading, so could the scripts of a user who was given the right to write after logging in to the proxy.
 
@@ -16,3 +16,4 @@
 
 **Attacked.** Counters in scripts with and without declared keys, some of which publish first, never skipped or repeated a number while connections were cut and two nodes were killed. But an upgrade restarts the proxies last, and through a proxy of 3f21284 every script that calls `TIME` before an undeclared key was refused.
 Nodes now refuse it only from feature level 4 on, so until that level is raised such a script can still run twice. The test is `an_older_proxys_script_may_read_the_time_before_its_first_key_until_the_level_is_raised`.
+`known_bug_a_script_without_declared_keys_can_run_twice_until_the_level_is_raised` shows what remains.
