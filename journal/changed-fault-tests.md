@@ -141,10 +141,15 @@ That can give a lower freeze or a higher one. The longest stretch and the longes
 
 Those in `outcomes.rs` and `doubts.rs` now also answer `CLIENT ORDERED`, `CLIENT FENCE` or `PING`, as real nodes do. Someone else has read that change, and found the tests as strict as before: no fault, limit or assertion differs.
 
-## The tests of moves between slots (not yet reviewed)
+## The tests of moves between slots
 
 A move's push is now [a script that also leaves a mark](bugs/stranded-job.md). So in the proxy's `doubts.rs`, four tests know that step by `EVAL` where they knew it by `RPUSH`, and one of them counts one more `DEL`, for the mark. Their faults and timeouts are the same.
 The expected failure for a forgotten receipt has become a test that passes. `a_script_without_declared_keys_runs_once_whatever_its_first_key_depends_on` now sets feature level 4, [from which on its refusal applies](bugs/script-twice.md).
+
+Someone else has reviewed this. The tests of moves are as strict: they still check the push's list and element, and the exact number of steps. The test of scripts is as strict at level 4, but no longer covered the levels below, where the bug remains. An expected failure now does.
+
+The scripted node of `doubts.rs` can now also list a second node in its map, for a new test. The existing tests get the same maps as before.
+
 ## The wider fuzzer of expensive requests
 
 Reviewed by reading, by someone who did not write it: as strict as before. Its limit, its seed and its obvious cases stay, and it gains cases. Two things were exchanged.

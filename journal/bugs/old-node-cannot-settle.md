@@ -6,11 +6,13 @@
 
 **Cause.** After a lost reply, [an error holds only once the node has confirmed it](password-change.md). Nodes of the last release refuse the `SETTLE` that asks for that.
 
-**Fix.** After that refusal, the proxy sends a script that returns a random word, under the write's own name and in its slot. If the word comes back, it has taken the write's receipt, so the write has not run and never will, and the error holds. Any other reply but an error is the write's saved one.
+**Fix.** After that refusal, the proxy sends a script that returns a random word, under the write's own name and in its slot. If the word comes back, it has taken the write's receipt, so the write has not run and never will, and the error holds. Any other reply but an error is the write's saved one. So is the write's own error if it comes again, unless it is among the few with which a node can refuse that script too.
 
-**Test.** `an_old_node_settles_a_write_by_a_script_under_its_name`, in [doubts.rs](../../crates/proxy/tests/doubts.rs).
+**Test.** `an_old_node_settles_a_write_by_a_script_under_its_name` and `an_old_nodes_refusal_is_no_receipt_although_it_comes_twice`, in [doubts.rs](../../crates/proxy/tests/doubts.rs).
 
 **Cost.** One more round trip, only in that case.
 
-**Still open.** `-INDOUBT` remains if the saved reply is itself an error, as a script's can be, since an old node's refusal looks the same. It also remains for a script without declared keys and for the Rust client, which cannot be sure of the receipt's slot, and for the first step of a move between slots.
-The test is `known_bug_an_old_node_cannot_confirm_a_scripts_error`.
+**What would not do.** Trusting no error at all left 55 of 377 `LSET`s in doubt on real nodes of 3f21284 with cut connections, since nodes save such errors too. With the present rule, none of 453 was.
+
+**Still open.** `-INDOUBT` remains if the saved reply reads like one of those refusals. It also remains for a script without declared keys and for the Rust client, which cannot be sure of the receipt's slot, and for the first step of a move between slots.
+The test is `known_bug_an_old_node_cannot_confirm_the_error_of_a_script_without_keys`.

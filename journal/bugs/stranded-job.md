@@ -22,3 +22,5 @@ Another proxy could finish the move only if it could find such keys, and knew th
 **What an operator can do.** Find the keys with `SCAN 0 MATCH *-moving-*`, and take those that stay. If another key has the same 32 digits and ends in `-arrived`, the element is at its destination, so delete both. Otherwise move the element back to its source, which is in the same slot.
 
 **Attacked.** Five clients moved 50 elements on real nodes, while some 400 connections were cut before or after the node had the request, and two nodes were killed. On new nodes nothing was stranded. On nodes of 3f21284, 25 elements were, because those nodes do not know `SETTLE`. After the second fix none was. The forgotten receipt and the lost role were tried only against scripted nodes.
+
+**Attacked again.** Moves with the mark were run on real nodes with empty and binary elements, and with sizes up to the largest, which is refused and stays in its list. On nodes of 3f21284, about 1,000 moves met cut connections and two kills. No element was lost, doubled or left in transit.

@@ -25,6 +25,18 @@ const LOGIN_PAUSE: Duration = Duration::from_secs(1);
 
 /// What a node of the last release answers to `SETTLE`.
 const CANNOT_SETTLE: &str = "ERR seq, acked and sent-ms must be whole numbers";
+/// Each error that any request can get without a receipt has one of these in it, unless the rules for
+/// retries know it.
+const UNSAVED: [&str; 8] = [
+    "NOAUTH",
+    "NOPERM",
+    "sent-ms",
+    "too large",
+    "too much",
+    "cannot be decoded",
+    "no effect",
+    "max number of clients",
+];
 
 /// Who asks, and since when they have waited.
 #[derive(Clone, Copy)]
@@ -252,8 +264,13 @@ impl<'c> Attempts<'c> {
             && request.kind == Kind::Write
             && self.overdue.is_none()
         {
+            // The script earns no error of its own. So the write's error, once more, is the saved
+            // one, unless a node could refuse both with it.
+            let is_saved = |text: &str| text == why && !UNSAVED.iter().any(|it| text.contains(it));
             return match self.settle_at_old_node().await? {
-                Some(saved) if frames::error(&saved).is_some() => Err(unknown()),
+                Some(answer) if frames::error(&answer).is_some_and(|text| !is_saved(&text)) => {
+                    Err(unknown())
+                }
                 saved => Ok(saved.unwrap_or(reply)),
             };
         }
@@ -263,7 +280,7 @@ impl<'c> Attempts<'c> {
 
     /// A script that returns a random word goes under the write's ticket. If that word comes back,
     /// the write has not run and never will, and the result is None. Any other reply is the write's
-    /// own, unless it is an error.
+    /// own, or else a refusal.
     async fn settle_at_old_node(&mut self) -> Result<Option<Vec<u8>>, Error> {
         if let Some(ticket) = &mut self.retries.ticket {
             ticket.is_settling = false;

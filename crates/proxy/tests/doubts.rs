@@ -141,6 +141,8 @@ fn an_old_node_settles_a_write_by_a_script_under_its_name() {
     for command in ["LSET a 0 1", "BLPOP a 1"] {
         for (receipt, expected) in [
             (None, "-ERR no such key"),
+            (Some("-ERR no such key"), "-ERR no such key"),
+            (Some("-ERR another"), "-INDOUBT"),
             (Some("+OK"), "+OK"),
             (Some(JOB), "$3 job"),
             (Some("-NOPERM"), "-INDOUBT"),
@@ -167,14 +169,34 @@ fn an_old_node_settles_a_write_by_a_script_under_its_name() {
 }
 
 #[test]
+fn an_old_nodes_refusal_is_no_receipt_although_it_comes_twice() {
+    for refusal in [
+        "-NOAUTH Authentication required.",
+        "-NOPERM a read-only user has no permissions to run this 'once' command",
+        "-ERR sent-ms is too far ahead of this node's clock",
+        "-ERR the script ran for too long, and has had no effect",
+        "-ERR the request is too large",
+        "-ERR max number of clients reached",
+    ] {
+        let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| match earlier {
+            _ if request.starts_with("SETTLE") => CANNOT_SETTLE.into(),
+            [] => HANG_UP.into(),
+            _ => refusal.into(),
+        });
+        let reply = rig.connect().ask("INCR a", 1);
+        assert!(reply.starts_with("-INDOUBT"), "{reply}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "the saved error is not passed on")]
-fn known_bug_an_old_node_cannot_confirm_a_scripts_error() {
+fn known_bug_an_old_node_cannot_confirm_the_error_of_a_script_without_keys() {
     let rig = Rig::new(LONG_TIMEOUT, |request, earlier| match earlier {
         _ if request.starts_with("SETTLE") => CANNOT_SETTLE.into(),
         [] => HANG_UP.into(),
         _ => "-ERR saved".into(),
     });
-    let reply = rig.connect().ask("EVAL script 1 a", 1);
+    let reply = rig.connect().ask("EVAL script 0", 1);
     assert!(reply == "-ERR saved", "the saved error is not passed on");
 }
 
