@@ -134,8 +134,11 @@ The old script is unchanged. It still runs as a test, and hunts `SegmentsInOrder
 
 ## The drill's choice of the outage
 
-Not yet reviewed. `drill report` now takes the stretch of waits that is nearest to the declaration of the death, and no longer the longest that began up to 200 ms after it ([why](bugs/drill-wrong-stretch.md)).
+`drill report` was changed to take the stretch of waits that is nearest to the declaration of the death, and no longer the longest that began up to 200 ms after it ([why](bugs/drill-wrong-stretch.md)).
 That can give a lower freeze or a higher one. The longest stretch and the longest wait are reported as before, and the existing tests of the measure are unchanged.
+
+Reviewed by someone who did not write it: it was weaker, since a short stretch at the declaration could hide a long outage just before it. It now takes the longest stretch up to the nearest one.
+So it differs from the first rule only in leaving out the stretches after that one, which was the purpose. This mend is not yet reviewed.
 
 ## The proxy's scripted nodes
 

@@ -39,7 +39,7 @@ There are six classes, and each but the first and the last has keys of its own:
 | overwrite | 10% | writes an existing key, chosen with the same skew |
 
 The drill records every request that waits for 50 ms or more. For a failed master's slots, it takes the unbroken stretch of
-such waits during which the death was declared, or the nearest one within 200 ms. (The runs below were measured by [an earlier rule](bugs/drill-wrong-stretch.md).) Requests pile up during that stretch until the slots are served again. A class's
+such waits during which the death was declared, or the nearest one within 200 ms, unless an earlier one was longer. (The runs below were measured by [an earlier rule](bugs/drill-wrong-stretch.md).) Requests pile up during that stretch until the slots are served again. A class's
 **freeze** runs from the start of the stretch until the *last* request of that class in the pile has been answered
 ([`freeze.rs`](../testing/bench/src/drill/freeze.rs)). The start of the stretch stands for the moment of the fault,
 because a machine that loses its power cannot note the time. For seven kills we compared the two, and the stretch began 4 to

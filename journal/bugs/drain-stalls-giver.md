@@ -11,3 +11,5 @@
 **Test.** `the_unsaved_records_are_not_read_to_tell_which_slots_they_are_in`. It damages the records, which shows without a clock whether they are read.
 
 **Cost.** 128 KiB for each master, and one more store to memory for each write.
+
+**Attacked.** Only by reading. Each record is in one slot, and records are saved in order, so a slot's last number gives the same answer as its records did. Nothing was found.

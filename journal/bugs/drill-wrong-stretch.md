@@ -6,8 +6,11 @@
 
 **Cause.** It took the longest stretch of waits that had begun by 200 ms after the declaration of the death. An outage can be over in less, and the replay's stretch is often longer.
 
-**Fix.** It takes the stretch during which the death was declared, or else the nearest within 200 ms on either side. The longest stretch is still a column of its own.
+**Fix.** It finds the stretch during which the death was declared, or else the nearest within 200 ms on either side, and takes the longest up to that one. The longest stretch is still a column of its own.
 
 **Test.** `a_longer_stretch_just_after_the_outage_is_not_taken_for_it`.
 
 **What is left.** The run's raw records are not in the repository, so its table is as the old rule printed it, and the README says so. A coordinator's clock that is over 100 ms ahead can still point at the wrong stretch.
+
+**Attacked.** The first fix took the nearest stretch however short it was. With a coordinator's clock a little ahead, one slow request hid the outage before it, and 1,190 ms were reported as 60.
+Earlier stretches now count again, as they did at first. `a_short_stretch_at_the_declaration_does_not_hide_the_outage_before_it` failed before that.

@@ -15,3 +15,5 @@ at once, although it is still a backup, and a dropped slot's list of large colle
 **Cost.** The memory comes back over some turns, during which the cleaner and the sweeper wait. A node that joins again holds what is left of its old log beside the new one.
 
 **Not done.** Freeing a buffer in smaller steps is unsafe, because a read of a saved value may still lead into it.
+
+**Attacked.** By reading, and by the model test in [that account](lowered-segment-size.md). A discarded buffer that waits to be freed is no candidate for the cleaner, and can only keep a tombstone for longer. Nothing was found.

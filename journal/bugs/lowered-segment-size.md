@@ -11,3 +11,7 @@
 **Test.** `keys_from_a_log_with_larger_segments_can_be_given_an_expiry_and_deleted`.
 
 **Cost.** None for other writes, and no format changed. `RENAME` of such a value, and a request that writes several such keys, still get the error that names the limits.
+
+**Attacked.** Six real nodes were restarted with segments of 64 KiB in place of 4 MiB. Values of 1 MB, keys of 60 KB and paged collections with elements of 200 KB were changed, expired and deleted, some under `ONCE`.
+All was the same after a crash and after another restart, and the space came back. A copy of the log's model test whose crashes change the segment size passed 600 seeds, with 15,000 records beyond the limits.
+Nothing was found. The proxy was not tried.

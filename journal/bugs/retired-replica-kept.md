@@ -12,3 +12,5 @@ It then learned of one log from each inventory of its round, which is one every 
 **Test.** `backups_that_have_not_answered_the_seal_are_told_that_the_log_is_retired`. The seed was not run with the fix, since any further message changes a seed's course.
 
 **Cost.** One more message for each such backup. If it is lost, the round of inventories still mends that.
+
+**Attacked.** Only by reading. The message goes out only once the log is retired, and a coordinator that has restarted already sent it to every node. Nothing was found.

@@ -15,3 +15,6 @@
 **What is left.** The number of segments is now bounded by the size of the data, but a buffer can stay at 31. A large master that changed heads that often in every buffer, and made no garbage, would still have long digests.
 
 **The script** passes at f57d741, where 0.25 MiB of keys took 2.8 MiB of disk. On a busy machine it may make too few writes to judge.
+
+**Attacked.** On a busy machine the script made only 1,059 writes in its 55 s, and gave no verdict. With `SECONDS=150` it made all 2,500 on both builds: 1.3 MiB of disk in 17 segments
+with the fix, and 124.9 MiB in 2,506 on 3f21284. By reading, the rewrite takes the path of a buffer whose replicas are lost, and so waits for unsaved records. Nothing was found.

@@ -1,8 +1,8 @@
 //! The freeze of one master's slots, from the requests for them that were slow.
 //!
 //! - A *stretch* is a time during which some slow request was always waiting. The *outage* is the
-//!   stretch during which the master was declared dead, or the nearest one within the clocks' error.
-//!   Failing that it is the longest before the declaration, or of all if there was none.
+//!   longest stretch up to the one during which the master was declared dead, or the nearest one
+//!   within the clocks' error. If the master never was declared dead, it is the longest of all.
 //!   The outage begins when its first request was due. That stands for the moment of the
 //!   fault, which nobody knows as well: a machine that loses its power writes no note of it.
 //! - Requests pile up until the slots are served again. So the *backlog* is the outage's requests
@@ -32,8 +32,11 @@ pub fn measure(waits: &[Wait], declared_dead: Option<UnixMs>) -> Option<Freeze> 
         declared_dead.map_or(u64::MAX, |at| at.abs_diff(at.clamp(began, began + length)))
     };
     let nearest = candidates().min_by_key(distance);
-    let (_, outage) = (nearest.filter(|it| distance(it) <= CLOCK_ERROR_MS))
-        .or_else(|| candidates().max_by_key(|(length, _)| *length))?;
+    let nearest = nearest.filter(|it| distance(it) <= CLOCK_ERROR_MS);
+    let last_start = nearest.map_or(latest, |(_, waits)| waits[0].due);
+    let (_, outage) = candidates()
+        .take_while(|(_, waits)| waits[0].due <= last_start)
+        .max_by_key(|(length, _)| *length)?;
     let (began, peak) = (outage[0].due, peak(outage));
     let freeze = |class| {
         let backlog = outage.iter().filter(|it| it.due <= peak);
@@ -138,5 +141,12 @@ mod tests {
             let waits = [(Recent, due, answered), (Cold, 1500, 2300)];
             assert_eq!(freeze(&waits), Some((due, [Some(120), None, None])));
         }
+    }
+
+    #[test]
+    fn a_short_stretch_at_the_declaration_does_not_hide_the_outage_before_it() {
+        // The coordinator's clock is ahead, so the outage seems to end before the declaration.
+        let waits = [(Recent, 100, 1290), (Cold, 1320, 1380)];
+        assert_eq!(freeze(&waits), Some((100, [Some(1190), None, None])));
     }
 }
