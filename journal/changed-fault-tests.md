@@ -158,3 +158,8 @@ The scripted node of `doubts.rs` can now also list a second node in its map, for
 Reviewed by reading, by someone who did not write it: as strict as before. Its limit, its seed and its obvious cases stay, and it gains cases. Two things were exchanged.
 One in ten of a search's random arguments is now a sharp one instead of a serial number, and the long value of a plain form goes into its last spelled argument, where it used to be left out of some types.
 It sends nothing behind a blocked request, so it did not find [the stall in the parser](bugs/closed-blocked-client.md), which has a test of its own.
+
+## The forged identity file (not yet reviewed)
+
+`a_file_of_an_unknown_version_stops_the_node_and_is_left_alone` took the identity file to end with its first block, of 64 bytes. That file now has a second sector, so the test's checksum covered 128 bytes, and it forged a damaged block and not a newer one.
+It now names each block's length. For the files of 3f21284 it writes the same bytes as before, and its assertions are unchanged.

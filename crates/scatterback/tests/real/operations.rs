@@ -166,7 +166,7 @@ fn a_file_of_an_unknown_version_stops_the_node_and_is_left_alone() {
     let node = fixture.cluster.nodes()[0].clone();
     fixture.cluster.kill(&[&node.name]).unwrap();
     // Each file begins with a block: a checksum of the rest of it, and then the version.
-    for ending in ["identity", ".head"] {
+    for (ending, block_bytes) in [("identity", 64), (".head", 128)] {
         let files = std::fs::read_dir(&node.data_dir)
             .unwrap()
             .map(|entry| entry.unwrap().path());
@@ -177,7 +177,7 @@ fn a_file_of_an_unknown_version_stops_the_node_and_is_left_alone() {
         let ours = std::fs::read(&path).unwrap();
         let mut newer = ours.clone();
         newer[4] = 99;
-        let sum = checksum(&newer[4..ours.len().min(128)]);
+        let sum = checksum(&newer[4..block_bytes]);
         newer[..4].copy_from_slice(&sum.to_le_bytes());
         std::fs::write(&path, &newer).unwrap();
 
