@@ -46,7 +46,7 @@ it none, so a seed still repeats exactly.
 - **It is processor time**, so that waiting for a core, or a stopped process, refuses nothing. A hypervisor's pause can
   pass for processor time, so one jump of the clock counts as 75 ms at most.
 - **Asking the kernel is a system call**, which would cost about as much as a `GET`. So the driver asks only when the
-  coarse clock has ticked, every few milliseconds. A `GET` costs one reading of the coarse clock, and a turn one more.
+  coarse clock has ticked, every few milliseconds. A `GET` costs one reading of the coarse clock, and a turn one more. That is [too little to measure](cost-of-the-fixes.md) from outside.
 
 The limit cannot interrupt a loop that charges nothing at all. Such a loop within one command would still hold its
 node. Only a second thread could stop it, and it could not do so safely.

@@ -12,7 +12,7 @@ A backup that has answered then had not sealed the log when the request arrived,
 **The tests.** `a_master_that_confirms_its_lease_serves_no_stale_read_after_a_hidden_pause` pauses the master at each step of its turn, and one random seed in 13 has the setting on.
 `known_bug_by_default_a_hidden_pause_lets_a_master_serve_a_stale_read` is the same script without it.
 
-**The cost,** and why it is not the default. The brief asks for reads in tens of microseconds, and with the setting they take hundreds. These are two runs of 3 s each, of `GET` at one of four nodes on loopback. The build was the
+**The cost,** and why it is not the default. The brief asks for reads in tens of microseconds, and with the setting they take over a hundred, even on loopback. These are two runs of 3 s each, of `GET` at one of four nodes on loopback. The build was the
 dev profile, and **the machine was very busy**, with a load of 113 on 32 cores. So the figures are rough, and a real network would add its own round trip.
 
 | `confirm-lease` | one client, p50 | its p10 | 32 clients, requests a second |
@@ -20,7 +20,7 @@ dev profile, and **the machine was very busy**, with a load of 113 on 32 cores. 
 | off | 21 and 22 µs | 19 and 21 µs | 33,000 and 37,000 |
 | on | 216 and 207 µs | 156 and 146 µs | 18,000 and 19,000 |
 
-No format or message has changed.
+A release build [on an idle machine](../cost-of-the-fixes.md) took 106 µs for a lone `GET` with the setting, and 42 µs without. No format or message has changed.
 
 **Attacked,** by reading only. With the setting, we found no way to keys that avoids the wait, in pipelines, transactions,
 scans or blocked pops. But a hidden pause of the *coordinator* [set the nodes' time back](fast-clock-joins.md), which is fixed.

@@ -1,0 +1,121 @@
+# Bugs
+
+Each file tells of one bug: how it showed, its cause, the fix, the test, and what the fix cost. Most were found by a review of 3f21284, and the others by attacks on the fixes.
+A name such as `disk/dead_disk_counts` is that of a script from the review. [The README](../../README.md#known-issues) says what the open bugs mean for a user, worst first.
+[what-our-checks-missed.md](../what-our-checks-missed.md) says why we had not found them, and [cost-of-the-fixes.md](../cost-of-the-fixes.md) has the measurements.
+
+## Open
+
+- [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor has handed on get no owner when their last owner dies
+- [torn-transactions](torn-transactions.md): After `accept-loss`, transactions are left half applied
+
+## Partly fixed
+
+- [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
+- [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
+- [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
+- [message-order](message-order.md): One channel's messages changed places through the proxy
+- [needless-refusals](needless-refusals.md): Ordinary requests were refused as too large
+- [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
+- [old-node-cannot-settle](old-node-cannot-settle.md): During an upgrade, a write that was sent again got `-INDOUBT` in place of its error
+- [paused-clock](paused-clock.md): A master whose clocks stand still while it is paused serves a stale read
+- [scan-outrun](scan-outrun.md): A `SCAN` of each master silently missed keys that were there throughout
+- [script-twice](script-twice.md): A script without declared keys could run twice
+- [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
+- [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
+- [stranded-job](stranded-job.md): An `LMOVE` between slots left its element in neither list
+
+## Fixed
+
+- [bad-sector-no-start](bad-sector-no-start.md): One unreadable sector in its journal kept a node from ever starting
+- [blocked-out-of-order](blocked-out-of-order.md): Blocked clients were served out of order when the log was backlogged
+- [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone
+- [config-patterns](config-patterns.md): Pipelined `CONFIG GET` with long patterns had a node declared dead
+- [costly-pattern](costly-pattern.md): Other users' patterns, or a full inbox, made a node skip subscribers silently
+- [cut-off-master](cut-off-master.md): `accept-loss` gave a slot a second owner, and gave up more than it had shown
+- [dead-disk-counts](dead-disk-counts.md): A disk that had died or hung under a running node went on counting as a copy
+- [deaf-subscriber](deaf-subscriber.md): Subscribers of the proxy went deaf or missed messages, and were not told
+- [doubled-message](doubled-message.md): A subscriber behind the proxy got a message twice
+- [drain-stalls-giver](drain-stalls-giver.md): A drain while the backups were behind stalled the giving node for up to 1.3 s
+- [drill-wrong-stretch](drill-wrong-stretch.md): The drill reported a later run of slow requests as the freeze
+- [end-cannot-be-proven](end-cannot-be-proven.md): After a clean stop, one absent server made other masters' keys unavailable
+- [end-has-few-copies](end-has-few-copies.md): A proven exit was not taken as a fence
+- [failback-lost-write](failback-lost-write.md): Two plain crashes lost writes that were acknowledged after both
+- [failback-stalls-heir](failback-stalls-heir.md): A node that gave slots back uncopied stalled in proportion to their size
+- [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
+- [fatal-request-repeated](fatal-request-repeated.md): The proxy and the Rust client repeated a request that killed one master after another
+- [flip-overwrites-harm](flip-overwrites-harm.md): In the simulator, a bit flip could overwrite the record of a harmed disk
+- [flipped-bit-in-a-spare](flipped-bit-in-a-spare.md): A bit that flipped in a spare file made a later head prove nothing
+- [foreign-counter](foreign-counter.md): A new node that had once asked another cluster stopped all coordinators of the right one
+- [full-delete](full-delete.md): At `-OOM`, commands that added nothing failed through the proxy
+- [full-disk-no-start](full-disk-no-start.md): A node whose disk had filled up could not restart
+- [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
+- [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
+- [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
+- [head-disks-go-back](head-disks-go-back.md): Disks that went back a moment passed for whole
+- [home-slot](home-slot.md): One node out of reach stopped all logins at some proxies
+- [hung-disk-stops-reads](hung-disk-stops-reads.md): Among five nodes, one hung disk and one crash stopped the reads of most keys
+- [hung-disk](hung-disk.md): Under `--durability memory`, a hung disk silenced its whole node
+- [hung-rack-stops-cluster](hung-rack-stops-cluster.md): Hung disks in one of a few racks stopped the masters of all other racks
+- [late-digest](late-digest.md): A late digest of another head was stored with the copies of a log's end
+- [late-flush](late-flush.md): A FLUSHALL that the proxy had answered ran again later, and deleted newer writes
+- [leader-without-store](leader-without-store.md): An active coordinator that had lost the store held up the standbys for 2 s
+- [linked-journal-ignored](linked-journal-ignored.md): A journal that was a symbolic link was written, but never replayed
+- [local-folders](local-folders.md): `local up` overwrote others' files, and `local down` in a copy of a folder stopped the original cluster
+- [long-pop](long-pop.md): A pop that had been blocked for ten minutes lost its receipt at once
+- [long-shard-channels](long-shard-channels.md): Long sharded channels stalled a node at each change of the map
+- [lost-journal-believed](lost-journal-believed.md): Heads counted as whole although their journal was missing or provably damaged
+- [lost-rename](lost-rename.md): After `accept-loss`, two keys shared one tree, and a `DEL` of one destroyed new writes to the other
+- [lower-initial-nodes](lower-initial-nodes.md): Lowering `initial-nodes` did nothing once the nodes had asked to join
+- [lowered-segment-size](lowered-segment-size.md): After `segment-size` was lowered, large keys could not be deleted or given an expiry
+- [lua-differences](lua-differences.md): Five scripts gave other results than in Valkey
+- [mass-hang-up](mass-hang-up.md): A node was declared dead when clients with many subscriptions, watches or blocked keys hung up
+- [memory-mode-loses-old-keys](memory-mode-loses-old-keys.md): With `--durability memory`, a power cut lost keys that had long been synced
+- [misplaced-entries](misplaced-entries.md): One misplaced write on one disk could win over two sound replicas
+- [never-ready](never-ready.md): A proxy with a short timeout never said that it was ready
+- [new-writes-after-loss](new-writes-after-loss.md): After `accept-loss`, a new item was popped again and again, or never shown
+- [old-head-loses-takeover](old-head-loses-takeover.md): Disks that went back half a second lost all keys of a takeover
+- [old-member-outvotes](old-member-outvotes.md): One old disk outvoted a commit although all five members of etcd returned
+- [one-address-twice](one-address-twice.md): A node that advertised another's peer address had the sound node declared dead
+- [operator-message](operator-message.md): An operator's certificate was enough to have a node declared dead
+- [outage-never-ends](outage-never-ends.md): After an outage, one node in a crash loop kept an absent node's keys unassigned
+- [page-garbage](page-garbage.md): A node with 22 MB of data in 256 MiB answered `-OOM`, because dead pages piled up
+- [password-change](password-change.md): A write that had been applied was answered with an error of its retry
+- [poison-collision](poison-collision.md): Two members with one hash made `SADD` take quadratic time
+- [poison-dump](poison-dump.md): `DUMP` built a payload of hundreds of megabytes before it refused it
+- [poison-long-key](poison-long-key.md): A very long key was hashed again for each member, without charge
+- [poison-saved-read](poison-saved-read.md): A read checked every unsaved version of its key, without charge
+- [poison-score-printing](poison-score-printing.md): Scores that are slow to print held a node for a second
+- [proxy-memory](proxy-memory.md): The proxy's limit on memory bounded nothing during an outage
+- [proxy-stop-drops-replies](proxy-stop-drops-replies.md): On SIGTERM, the proxy dropped the replies to writes that it had applied
+- [receipts-fill-reserve](receipts-fill-reserve.md): The receipts of removals filled the room that is kept for failures
+- [rename-overwrites](rename-overwrites.md): `RENAME` between slots overwrote acknowledged writes to the new key
+- [repair-deletes-intact-copy](repair-deletes-intact-copy.md): A repair could delete an intact copy that had failed one read
+- [restore-after-loss](restore-after-loss.md): After `accept-loss`, `restore` repaired no torn collection, and later snapshots could not be restored
+- [restore-listpack-boundary](restore-listpack-boundary.md): A stream's value of 16,378 bytes was imported wrongly, and Valkey 9.1 could not load our snapshot of it
+- [restore-own-clock](restore-own-clock.md): `restore` reported success and left out live keys, if its machine's clock was fast
+- [restore-own-values](restore-own-values.md): One value that any client could write stopped every restore of a snapshot
+- [restore-receipts](restore-receipts.md): A cluster that was 40% full could not restore its own snapshot
+- [restore-skip-unsupported](restore-skip-unsupported.md): `--skip-unsupported` could not skip most of what the manual lists
+- [restore-twice](restore-twice.md): `restore` succeeded, although large collections were cut short or had another key's values
+- [retired-replica-kept](retired-replica-kept.md): A backup that had just restarted kept the replicas of retired logs for long
+- [revoked-admin](revoked-admin.md): A removed admin could still list and close a proxy's clients
+- [rust-client-script](rust-client-script.md): After a script, the Rust client acknowledged a write that it never applied
+- [script-error](script-error.md): A script's own error passed for a refusal by the cluster
+- [second-manifest](second-manifest.md): After a change of coordinator, `accept-loss` of a head lost other segments too
+- [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
+- [slow-clock-dies](slow-clock-dies.md): Keys that were written by a slow clock vanished at their master's next crash
+- [snapshot-mode](snapshot-mode.md): Every user of the machine could read a snapshot
+- [standby-stays-slow](standby-stays-slow.md): A standby that had once been deposed several times stayed slow to take over
+- [store-damaged-database](store-damaged-database.md): One member with a damaged database kept the whole store down after a restart
+- [store-record-vanishes](store-record-vanishes.md): One flipped bit in one member of etcd made saved keys answer nil
+- [stranger-chain](stranger-chain.md): One connection of a stranger froze a node or a coordinator for 7 s
+- [stranger-waiting-member](stranger-waiting-member.md): A stranger's slow connection made a waiting member of the store look silent
+- [timeout-used-up](timeout-used-up.md): A command that was pipelined behind a long blocking pop got no retries
+- [tls-evicted-client-crash](tls-evicted-client-crash.md): A read-only client over TLS could make a node abort
+- [tombstones-never-fit](tombstones-never-fit.md): After one crash, a slot with many deleted keys fitted on no other node
+- [torn-collections](torn-collections.md): After `accept-loss`, large collections contradicted themselves for good
+- [trim-deletes-new-items](trim-deletes-new-items.md): After `accept-loss`, a trim deleted new items outside its range
+- [two-silent-machines](two-silent-machines.md): Two machines that fell silent together froze keys for 2.7 s
+- [unreadable-disk-returns](unreadable-disk-returns.md): A disk that could write but not read was taken to work again, and counted as a copy
+- [watch-refused](watch-refused.md): A transaction ran unguarded after a `WATCH` that got `-CROSSSLOT` or was too large
