@@ -33,6 +33,6 @@ seed addresses, so a trade's own connection waited for its handshake with the de
 The examples' test allows a request 2 s by the clock, so a machine that is busy with other things can break it. One run
 of redis-py's took 2.54 s, at a load of about 70 on 32 cores. Its logs show that the replay was done 162 ms after the
 death was declared. Then every master replaced its backups again and again because of slow disks, which were all one
-busy disk. No answer was wrong. We did not run it again, and it is not fixed.
+busy disk. No answer was wrong. [Slow syncs reproduce it](bugs/slow-syncs-long-freeze.md), and it is not fixed.
 
 go-redis's waits come in steps of 280 ms, and we feared a long tail. In 98 runs, no wait was over 1.22 s.

@@ -7,6 +7,11 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 ## Open
 
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor has handed on get no owner when their last owner dies
+- [drain-under-overload](drain-under-overload.md): A drain during an overload makes reads of the moving slots wait for seconds
+- [few-backups-keeps-slots](few-backups-keeps-slots.md): A master that reaches too few backups keeps its slots for about 3 s
+- [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes are refused
+- [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
+- [split-strands-move](split-strands-move.md): A clean split during a move strands its slots
 - [torn-transactions](torn-transactions.md): After `accept-loss`, transactions are left half applied
 
 ## Partly fixed
@@ -64,6 +69,7 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [local-folders](local-folders.md): `local up` overwrote others' files, and `local down` in a copy of a folder stopped the original cluster
 - [long-pop](long-pop.md): A pop that had been blocked for ten minutes lost its receipt at once
 - [long-shard-channels](long-shard-channels.md): Long sharded channels stalled a node at each change of the map
+- [long-unsubscribe](long-unsubscribe.md): `UNSUBSCRIBE` without names could garble its own replies
 - [lost-journal-believed](lost-journal-believed.md): Heads counted as whole although their journal was missing or provably damaged
 - [lost-rename](lost-rename.md): After `accept-loss`, two keys shared one tree, and a `DEL` of one destroyed new writes to the other
 - [lower-initial-nodes](lower-initial-nodes.md): Lowering `initial-nodes` did nothing once the nodes had asked to join
@@ -89,6 +95,7 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [proxy-memory](proxy-memory.md): The proxy's limit on memory bounded nothing during an outage
 - [proxy-stop-drops-replies](proxy-stop-drops-replies.md): On SIGTERM, the proxy dropped the replies to writes that it had applied
 - [receipts-fill-reserve](receipts-fill-reserve.md): The receipts of removals filled the room that is kept for failures
+- [receipts-outrun-sweeper](receipts-outrun-sweeper.md): Receipts could be made faster than they were deleted
 - [rename-overwrites](rename-overwrites.md): `RENAME` between slots overwrote acknowledged writes to the new key
 - [repair-deletes-intact-copy](repair-deletes-intact-copy.md): A repair could delete an intact copy that had failed one read
 - [restore-after-loss](restore-after-loss.md): After `accept-loss`, `restore` repaired no torn collection, and later snapshots could not be restored
@@ -117,5 +124,6 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [torn-collections](torn-collections.md): After `accept-loss`, large collections contradicted themselves for good
 - [trim-deletes-new-items](trim-deletes-new-items.md): After `accept-loss`, a trim deleted new items outside its range
 - [two-silent-machines](two-silent-machines.md): Two machines that fell silent together froze keys for 2.7 s
+- [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount
 - [unreadable-disk-returns](unreadable-disk-returns.md): A disk that could write but not read was taken to work again, and counted as a copy
 - [watch-refused](watch-refused.md): A transaction ran unguarded after a `WATCH` that got `-CROSSSLOT` or was too large

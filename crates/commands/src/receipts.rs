@@ -85,10 +85,13 @@ pub fn run_once<'a, 'log>(
     let key = receipts_key(&mut call.keys, id.client);
     let mut receipts = match call.keys.get(key)? {
         Some(value) => Receipts::decode(value.bytes)?,
-        None => Receipts {
-            dedup_watermark_ms: dedup_watermark_ms(&mut call.keys)?,
-            ..Receipts::default()
-        },
+        None => {
+            call.shared.receipts_begun += 1;
+            Receipts {
+                dedup_watermark_ms: dedup_watermark_ms(&mut call.keys)?,
+                ..Receipts::default()
+            }
+        }
     };
     let place = match receipts
         .replies

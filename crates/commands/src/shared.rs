@@ -69,6 +69,8 @@ pub struct Shared {
     pub buffer_bytes: usize,
     /// How many pages of collections were written since the sweeper last looked.
     pub pages_written: usize,
+    /// Likewise, how many requests within `ONCE` found no receipts of their client in their slot.
+    pub receipts_begun: usize,
     pub walks: Walks,
     /// When a write was last refused for lack of memory.
     pub last_out_of_memory: Option<Time>,

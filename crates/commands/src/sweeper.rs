@@ -20,6 +20,9 @@ const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
 /// What each page that a client writes earns. It is more than finding and deleting a page costs, so
 /// pages are freed faster than they can be made.
 const CREDIT_PER_PAGE: usize = 3 * LOOKUP_WORK;
+/// What each new client's receipts earn. A round also looks at those that must stay, so it is several
+/// times the cost of deleting them.
+const CREDIT_PER_RECEIPTS: usize = 8 * LOOKUP_WORK;
 /// A turn spends no more credit than this, which takes a few milliseconds.
 const CREDIT_PER_TURN_MAX: usize = 16 << 20;
 
@@ -46,6 +49,8 @@ struct ReceiptSweeper {
     done: Option<ReceiptCursor>,
     /// The clocks when it last looked, and since when the wall clock has not jumped ahead.
     steady: Option<(Clock, Time)>,
+    /// Work that it may do in this round beyond what time allows.
+    credit: usize,
     next_turn: Time,
 }
 
@@ -125,6 +130,8 @@ impl ReceiptSweeper {
         if now < self.next_turn {
             return;
         }
+        let earned = std::mem::take(&mut context.shared.receipts_begun) * CREDIT_PER_RECEIPTS;
+        self.credit = self.credit.saturating_add(earned);
         let is_steady = self.is_steady(context.clock, context.shared.config.receipts_kept);
         if !context.host.log().has_receipts() {
             return;
@@ -136,9 +143,11 @@ impl ReceiptSweeper {
         self.next_turn = now + BETWEEN_TURNS;
         let kept_ms = context.shared.config.receipts_kept.as_millis() as u64;
         let mut work = 0;
-        while work < TURN_WORK {
+        let allowed = self.credit.clamp(TURN_WORK, CREDIT_PER_TURN_MAX);
+        while work < allowed {
             let Some((cursor, keys)) = context.host.log().next_receipts(self.done) else {
                 (self.done, self.next_turn) = (None, now + BETWEEN_ROUNDS);
+                self.credit = 0;
                 break;
             };
             work += LOOKUP_WORK;
@@ -155,6 +164,7 @@ impl ReceiptSweeper {
             }
             self.done = Some(cursor);
         }
+        self.credit = self.credit.saturating_sub(work);
     }
 }
 

@@ -66,11 +66,16 @@ impl Reply {
         let bytes = bytes.as_ref();
         self.overflowed |= self.written().len() + bytes.len() > REPLY_BYTES_MAX;
         if !self.overflowed {
-            self.bytes.reserve(bytes.len() + 16);
-            self.number(b'$', bytes.len());
-            self.encoded(bytes);
-            self.encoded(b"\r\n");
+            self.unlimited_bulk(bytes);
         }
+    }
+
+    /// Writes it even beyond the limit on a reply, so the caller must have a bound of its own.
+    pub fn unlimited_bulk(&mut self, bytes: &[u8]) {
+        self.bytes.reserve(bytes.len() + 16);
+        self.number(b'$', bytes.len());
+        self.encoded(bytes);
+        self.encoded(b"\r\n");
     }
 
     pub fn optional(&mut self, bytes: Option<&[u8]>) {

@@ -270,8 +270,12 @@ impl Subscribed {
     /// Confirms a subscription, or its end, with the number that the client now has.
     pub fn confirm(&self, verb: &str, scope: Scope, name: Option<&[u8]>, reply: &mut Reply) {
         reply.push(3);
-        reply.bulk([scope.prefix(), verb].concat());
-        reply.optional(name);
+        // It has taken effect, so it cannot be refused. The limits on subscriptions bound it.
+        reply.unlimited_bulk([scope.prefix(), verb].concat().as_bytes());
+        match name {
+            Some(name) => reply.unlimited_bulk(name),
+            None => reply.null(),
+        }
         reply.integer(match scope {
             Scope::Shard => self.len(Scope::Shard),
             _ => self.len(Scope::Channel) + self.len(Scope::Pattern),

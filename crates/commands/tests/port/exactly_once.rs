@@ -174,6 +174,24 @@ fn a_full_recovery_master_takes_some_writes_that_were_sent_before_the_death() {
     assert!((1..=most).contains(&taken), "{taken}");
 }
 
+/// For 4 s, 80,000 requests a second come, each from a client that is never heard of again.
+#[test]
+fn the_sweeper_keeps_up_with_clients_that_send_one_request_each() {
+    let mut rig = Rig::with(scatterback_commands::Config {
+        receipts_kept: std::time::Duration::from_millis(100),
+        ..Default::default()
+    });
+    for turn in 0..800 {
+        let request = |n| once(&format!("{turn}-{n}"), 1, 0, rig.clock.wall_ms, "INCR k");
+        let requests: Vec<String> = (0..400).map(request).collect();
+        assert!(!rig.ask(&requests.join(";")).contains('-'));
+        rig.wait_ms(5);
+    }
+    // The sweeper rests for a second between two rounds.
+    let left = rig.count(Kind::Receipts);
+    assert!(left < 160_000, "{left} clients' receipts are left");
+}
+
 #[test]
 fn the_sweeper_does_not_make_a_slot_look_busy() {
     let mut rig = Rig::new();

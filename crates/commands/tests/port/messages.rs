@@ -44,6 +44,25 @@ fn stamps_name_other_nodes_in_a_cluster_that_is_made_anew() {
 }
 
 #[test]
+fn unsubscribing_from_all_confirms_each_name_beyond_the_limit_on_a_reply() {
+    let mut rig = Rig::new();
+    // The last request may take a connection's subscriptions past their own limit.
+    for numbers in (0..38)
+        .map(|it| it * 100..it * 100 + 100)
+        .chain(Some(3800..4300))
+    {
+        let mut request = vec!["SSUBSCRIBE".to_owned()];
+        request.extend(numbers.map(|number| format!("{{a}}{number:04000}")));
+        rig.send_bytes(1, &encode(&request));
+        assert!(rig.read(1).starts_with("*3 $10 ssubscribe"));
+    }
+    rig.send(1, "SUNSUBSCRIBE");
+    let replies = rig.read(1);
+    assert_eq!(replies.matches("*3 $12 sunsubscribe $4003 ").count(), 4300);
+    assert!(replies.ends_with(" :0"));
+}
+
+#[test]
 fn costly_patterns_mute_no_other_pattern() {
     let mut rig = Rig::new();
     rig.send(1, "PSUBSCRIBE match:*");

@@ -186,7 +186,8 @@ impl Generator<'_> {
     }
 }
 
-/// The unit from `deploy/`, with leave to write to a data folder that is not in the usual place.
+/// The unit from `deploy/`, with leave to write to a data folder that is not in the usual place. It
+/// then also waits for that folder's disk to be mounted.
 fn unit(role: Role, settings: &Table) -> String {
     let text = match role {
         Role::StoreMember => include_str!("../../../../deploy/scatterback-store.service"),
@@ -198,9 +199,9 @@ fn unit(role: Role, settings: &Table) -> String {
         .get("data-dir")
         .or(settings.get("data-dir"));
     match data_dir.and_then(|dir| dir.as_str()) {
-        Some(dir) if role != Role::Proxy && dir != format!("{STATE}/{}", role.short()) => {
-            text.replace("\nUMask=", &format!("\nReadWritePaths={dir}\nUMask="))
-        }
+        Some(dir) if role != Role::Proxy && dir != format!("{STATE}/{}", role.short()) => text
+            .replace("\nUMask=", &format!("\nReadWritePaths={dir}\nUMask="))
+            .replacen("\nAfter=", &format!("\nRequiresMountsFor={dir}\nAfter="), 1),
         _ => text.into(),
     }
 }

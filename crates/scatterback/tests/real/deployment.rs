@@ -49,6 +49,8 @@ fn the_example_gives_each_of_400_nodes_its_files() {
     );
     let unit = of_last("systemd/system/scatterback-node.service");
     assert!(unit.contains("\nReadWritePaths=/mnt/nvme/scatterback\n"));
+    let (general, _) = unit.split_once("[Service]").unwrap();
+    assert!(general.contains("\nRequiresMountsFor=/mnt/nvme/scatterback\n"));
     assert_eq!(read("lists/rack-a07").lines().count(), 20);
 
     // No host gets a key that it does not need.

@@ -93,6 +93,34 @@ fn reads_go_on_when_every_disk_fills_up() {
     );
 }
 
+/// Deleting keys would free the disks, once the cleaner had run.
+#[test]
+#[should_panic(expected = "the delete was refused")]
+fn known_bug_with_full_disks_even_deletes_are_refused() {
+    let setup = |seed| Setup {
+        memory_bytes: 512 << 10,
+        absorb: 0,
+        ..small_memories(seed)
+    };
+    play_with(setup, |world| {
+        let key = world.subject().key;
+        give_room(world, world.nodes(), 30);
+        world.run_for(SECOND * 8);
+        let master = world.subject_of(key).master;
+        let write = world.new_value(key);
+        let refusal = world.try_at(master, write).expect("it answers");
+        assert!(refusal.is_error("TRYAGAIN"), "{refusal:?}");
+        let command = Command::Delete;
+        let reply = world
+            .try_at(master, Request { key, command })
+            .expect("it answers");
+        assert!(!reply.is_refusal(), "the delete was refused: {reply:?}");
+        world
+            .nodes()
+            .for_each(|node| world.processes[node].disk.capacity_bytes = None);
+    });
+}
+
 #[test]
 fn a_disk_that_is_nearly_full_is_spared_and_holds_up_no_write() {
     play_with(races::setup, |world| {

@@ -166,6 +166,61 @@ fn the_end_of_a_log_is_copied_soon_although_writers_fill_the_disks() {
     });
 }
 
+/// The keys that are read are never written, but they share their slots' wait for the others.
+#[test]
+#[should_panic(expected = "a read of a moving slot took")]
+fn known_bug_a_drain_during_an_overload_makes_reads_wait_for_seconds() {
+    let setup = |seed| Setup {
+        rebalance: false,
+        ..rebalancing(seed)
+    };
+    play_with(setup, |world| {
+        let master = world.subject().master;
+        let mut keys = world.keys(|key| key.kind == KeyKind::Cold);
+        keys.retain(|&key| world.observer.owner(world.workload.keys[key].slot) == Some(master));
+        world.costs = slow_disks();
+        let (began, writers) = (world.now, burst(world, 10));
+        world.run_for(SECOND * 2);
+        world.operator().drain(master, false);
+        let mut longest = Duration::ZERO;
+        for &key in keys.iter().cycle() {
+            if writers.iter().all(|&writer| world.is_done(writer)) {
+                break;
+            }
+            longest = longest.max(time_of(world, world.workload.read(key)));
+            assert!(world.now - began < SECOND * 120);
+            world.run_for(MS * 5);
+        }
+        world.costs = Costs::default();
+        assert!(
+            longest < SECOND * 2,
+            "a read of a moving slot took {longest:?}"
+        );
+    });
+}
+
+/// A recovery takes several syncs, one after the other, before the new owner can save a write.
+#[test]
+#[should_panic(expected = "a write to the dead master's key took")]
+fn known_bug_a_crash_freezes_writes_for_over_2_s_when_every_disk_is_slow() {
+    play_with(setup, |world| {
+        let subject = world.subject();
+        world.costs.disk_trip = MS * 400;
+        world.run_for(SECOND * 5);
+        world.kill(subject.master);
+        let write = world.new_value(subject.key);
+        let (began, writer) = (world.now, world.begin_patiently(&[write]));
+        world.run_until(SECOND * 30, |world| world.is_done(writer));
+        let took = world.now - began;
+        world.costs = Costs::default();
+        world.finish(writer, SECOND * 60);
+        assert!(
+            took < SECOND * 2,
+            "a write to the dead master's key took {took:?} or more"
+        );
+    });
+}
+
 pub fn rebalancing(seed: u64) -> Setup {
     Setup {
         rebalance: true,

@@ -21,6 +21,30 @@ fn a_master_that_reaches_only_two_backups_loses_its_slots_for_good() {
     play(6, |world| master_reaches_only(2, world));
 }
 
+/// The promise for a failed master's keys is 2 s.
+#[test]
+#[should_panic(expected = "the cut-off master's key took no write for")]
+fn known_bug_a_master_that_reaches_too_few_backups_freezes_its_keys_for_over_2_s() {
+    play(6, |world| {
+        let subject = world.subject();
+        let (master, nodes) = (subject.master, world.nodes());
+        let is_unreached = move |node| {
+            nodes.contains(&node) && node != master && !subject.backups[..2].contains(&node)
+        };
+        world.obstruct(Fate::Lost, FOREVER, move |packet| {
+            packet.from == master && is_unreached(packet.to)
+                || packet.to == master && is_unreached(packet.from)
+        });
+        let began = world.now;
+        world.set(subject.key);
+        let took = world.now - began;
+        assert!(
+            took < SECOND * 2,
+            "the cut-off master's key took no write for {took:?}"
+        );
+    });
+}
+
 fn master_reaches_only(count: usize, world: &mut World) {
     let subject = world.subject();
     let master = subject.master;
@@ -296,6 +320,30 @@ fn a_move_ends_although_its_two_sides_cannot_reach_each_other() {
         world.set(subject.key);
         world.read_keys(|_| true);
         assert_eq!(world.observer.deaths, []);
+    });
+}
+
+/// Each half has enough backups, and everyone reaches the coordinators.
+#[test]
+#[should_panic(expected = "the moving key is not served while the split lasts")]
+fn known_bug_a_clean_split_during_a_move_strands_its_slots() {
+    play(10, |world| {
+        let subject = world.subject();
+        world.operator().drain(subject.master, false);
+        let target = world.await_recovery_master(subject);
+        let others = world
+            .nodes()
+            .filter(|&node| node != subject.master && node != target);
+        split(world, others.take(4).chain([subject.master]).collect());
+        let reader = world.begin(&[world.workload.read(subject.key)]);
+        let is_served = world.run_until(SECOND * 30, |world| world.is_done(reader));
+        world.heal_network();
+        world.finish(reader, SECOND * 20);
+        assert_eq!(world.observer.deaths, []);
+        assert!(
+            is_served,
+            "the moving key is not served while the split lasts"
+        );
     });
 }
 
