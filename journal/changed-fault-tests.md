@@ -152,6 +152,7 @@ The expected failure for a forgotten receipt has become a test that passes. `a_s
 Someone else has reviewed this. The tests of moves are as strict: they still check the push's list and element, and the exact number of steps. The test of scripts is as strict at level 4, but no longer covered the levels below, where the bug remains. An expected failure now does.
 
 The scripted node of `doubts.rs` can now also list a second node in its map, for a new test. The existing tests get the same maps as before.
+Someone else has read that change, and found the tests as strict: without the second node, the map's bytes and the effect of a death are the same, and no fault, limit or assertion differs.
 
 ## The wider fuzzer of expensive requests
 

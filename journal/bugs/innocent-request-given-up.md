@@ -15,3 +15,5 @@
 **Still open.** An innocent request is given up if three of its own masters die in a row and no other node does, or if six of them die. To its sender, the first case looks exactly like a fatal request. The test is `known_bug_an_innocent_request_is_given_up_when_only_its_own_masters_die`.
 
 **What would not do.** These were only reasoned about. A node that answers on another connection may not have read the request yet, so that proves nothing. Sparing commands that are known to be cheap would make the backstop depend on the prices, which it must not.
+
+**Attacked.** Only by reading. No way was found past six deaths, and a write is still repeated only under its own name. The parts of one command across slots count as separate requests, so if several of them are fatal they excuse each other, and each can cost six nodes.

@@ -16,3 +16,8 @@
 
 **Still open.** `-INDOUBT` remains if the saved reply reads like one of those refusals. It also remains for a script without declared keys and for the Rust client, which cannot be sure of the receipt's slot, and for the first step of a move between slots.
 The test is `known_bug_an_old_node_cannot_confirm_the_error_of_a_script_without_keys`.
+
+**Attacked.** Every refusal of 8b5a952, of 3f21284 and of this build was read against the proxy's list, and none that the script can get is missing. The list is complete only by that reading, so a new refusal must be added to it while old nodes are supported.
+But the script could go to the wrong slot. With `--split-writes`, an `SPUBLISH` leaves its part of a transaction to run last. If the rest of the part was a script without declared keys, the part kept the channel's slot, although its receipt lay in the slot of the script's first key.
+After a lost reply and a passing refusal, the word came back, and the client got a definite error for a script that may have run. Such a part now counts as a write to any slot, and gets `-INDOUBT`.
+`a_part_whose_only_key_has_left_with_a_message_is_not_settled_in_that_keys_slot` shows it against a scripted node. It was not run on real nodes.

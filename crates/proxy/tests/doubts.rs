@@ -176,6 +176,8 @@ fn an_old_nodes_refusal_is_no_receipt_although_it_comes_twice() {
         "-ERR sent-ms is too far ahead of this node's clock",
         "-ERR the script ran for too long, and has had no effect",
         "-ERR the request is too large",
+        "-ERR the request reads or writes too much at once",
+        "-ERR the stored value cannot be decoded",
         "-ERR max number of clients reached",
     ] {
         let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| match earlier {
@@ -185,6 +187,28 @@ fn an_old_nodes_refusal_is_no_receipt_although_it_comes_twice() {
         });
         let reply = rig.connect().ask("INCR a", 1);
         assert!(reply.starts_with("-INDOUBT"), "{reply}");
+    }
+}
+
+#[test]
+fn a_part_whose_only_key_has_left_with_a_message_is_not_settled_in_that_keys_slot() {
+    const REFUSAL: &str = "-ERR max number of clients reached";
+    // With a key of its own in the channel's slot, the part has its receipt there.
+    for (script, expected) in [("EVAL s 0", "-INDOUBT"), ("EVAL s 1 a", REFUSAL)] {
+        let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| {
+            let word = request.rsplit(' ').next().unwrap();
+            match request {
+                _ if request.starts_with("SETTLE") => CANNOT_SETTLE.into(),
+                _ if request.starts_with("ONCE EVAL return") => format!("$32\r\n{word}"),
+                _ if !request.contains(script) => "*1\r\n$-1".into(),
+                _ if earlier.iter().any(|it| it.contains(script)) => REFUSAL.into(),
+                _ => HANG_UP.into(),
+            }
+        });
+        let commands = format!("MULTI;SPUBLISH a news;{script};GET b;EXEC");
+        let replies = rig.connect().ask(&commands, 5);
+        let reply = replies.rsplit("+QUEUED ").next().unwrap();
+        assert!(reply.starts_with(expected), "{script} got {reply}");
     }
 }
 

@@ -43,6 +43,9 @@ pub struct Plan {
 struct Part {
     /// None while it has only commands without keys.
     slot: Option<Slot>,
+    /// How many of its commands and watches tie it to that slot. Without any, a script's first key
+    /// decides where its receipt lies.
+    ties: usize,
     commands: Vec<Command>,
     has_effect: bool,
     /// Then it runs after the other parts, since a message must not come before its writes.
@@ -169,7 +172,8 @@ impl Plan {
     /// Says whether a transaction may run, once all its commands are added.
     pub fn seal(&mut self, watched: Option<Slot>) -> Result<(), Error> {
         if watched.is_some() || self.parts.is_empty() {
-            self.part_for(watched);
+            let part = self.part_for(watched);
+            self.parts[part].ties += usize::from(watched.is_some());
         }
         if self.parts.len() > 1 && !self.splits_writes {
             return Err(needs_flag());
@@ -184,13 +188,17 @@ impl Plan {
     /// Gives the messages parts of their own, in their order.
     fn move_messages_last(&mut self) {
         let first_new = self.parts.len();
-        for (merge, slot, _) in std::mem::take(&mut self.messages) {
+        for (merge, slot, is_sharded) in std::mem::take(&mut self.messages) {
+            if let (true, Merge::Whole((old, _))) = (is_sharded, &self.merges[merge]) {
+                self.parts[*old].ties -= 1;
+            }
             if self.parts[first_new..]
                 .last()
                 .is_none_or(|it| it.slot != Some(slot))
             {
                 self.parts.push(Part {
                     slot: Some(slot),
+                    ties: 1,
                     commands: Vec::new(),
                     has_effect: true,
                     may_publish: true,
@@ -304,8 +312,8 @@ impl Plan {
         let part = &self.parts[part];
         Request {
             slot: part.slot.unwrap_or(self.any_slot),
-            kind: match part.slot {
-                None if part.has_effect => Kind::WriteAnywhere,
+            kind: match part.ties {
+                0 if part.has_effect => Kind::WriteAnywhere,
                 _ => Kind::of(part.has_effect),
             },
             body: match &part.commands[..] {
@@ -351,6 +359,7 @@ impl Plan {
         self.bytes += command.bytes() + size_of::<(Command, Merge)>();
         let part = &mut self.parts[position];
         part.has_effect |= has_effect;
+        part.ties += usize::from(slot.is_some());
         part.commands.push(command);
         (position, part.commands.len() - 1)
     }
@@ -364,6 +373,7 @@ impl Plan {
         if position == self.parts.len() {
             self.parts.push(Part {
                 slot,
+                ties: 0,
                 commands: Vec::new(),
                 has_effect: false,
                 may_publish: false,
