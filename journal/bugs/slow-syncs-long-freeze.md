@@ -15,7 +15,7 @@ The runs with 50 and 150 ms were stopped after these figures, in the test's seco
 
 The simulator's disks do one thing at a time, and fare worse. When each sync, creation and deletion took 20 ms, a write to the dead master's key was saved within 2 s in all twelve seeds.
 The first seed that missed the limit took 2.1 s at 50 and at 100 ms, 3.0 s at 150 ms, and 7.4 s at 200 ms. At 400 ms the write was still unanswered after 30 s, and was saved once the disks were quick again.
-In that run the masters kept changing their backups, which added to the disks' queues, and sound disks were [taken for failed](dead-disk-counts.md) for a while. We have not compared that with 3f21284.
+In that run the masters kept changing their backups, which added to the disks' queues, and sound disks were [taken for failed](dead-disk-counts.md) for a while. With the verdicts on hung disks switched off, six seeds took from 21 s to over 30 s, and with them all six took over 30 s. So they make it worse, but are not the cause.
 
 **Cause.** Busy processors alone did not break the test, and slow syncs did. Its longest request takes as long as 10 to 14 of them. The coordinator's store, the new owners' heads and the write itself each need syncs, one after the other. In the test all processes share one disk, so another program that keeps that disk busy slows all of them at once.
 
