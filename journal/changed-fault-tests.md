@@ -63,12 +63,15 @@ unit test of the identity file now sets a cluster before it sets a counter, and 
 Reviewed by reading, and as strict: no check of an answer was dropped, and the seeds' operator never confirms while a node that could return is silent. The test that starts this build on each release's archived disks now sets `confirm-disks off`, since those disks have no proof that they are whole. It checks the same answers.
 Scripted simulations and quiet seeds keep that setting too, as they always had. Half of the random seeds now use the new default, and their operator confirms a log once all nodes that are not gone for good have answered. Requests to accept a loss now carry what `status` showed.
 
-Not yet reviewed: an emptied node no longer vouches for the store. So the seeds' operator now vouches for it, but only while no coordinator answers, some node has no identity file, and three nodes are like it or gone for good.
+An emptied node no longer vouches for the store. So the seeds' operator now vouches for it, but only while no coordinator answers, some node has no identity file, and three nodes are like it or gone for good.
+Reviewed by someone who did not write it: **the exception was too wide.** It counted nodes where the coordinator counts machines, and also nodes that are no members, so it excused a coordinator that waited without need.
+It now counts the machines of members that are up. That mend only narrows when the operator acts, and has had no second reader.
+A node that has yet to hear of its admission has no identity file either, which hid [a cluster that waited while it formed](bugs/store-loses-a-commit.md). A script without an operator now covers that.
 
-Not yet reviewed: `disk_puts_a_later_record_in_the_last_place` emptied the faulty backup's journal. A head whose journal is lost is now doubted, so the script passed without the check of prefixes, and `SkipPrefixCheck` escaped.
+`disk_puts_a_later_record_in_the_last_place` emptied the faulty backup's journal. A head whose journal is lost is now doubted, so the script passed without the check of prefixes, and `SkipPrefixCheck` escaped.
 That backup is now restarted instead, which gives it a sound and empty journal. The misplaced record and the checks are the same.
+Reviewed by someone who did not write it: as strict. It only adds a restart before the damage, and it catches `SkipPrefixCheck`.
 
-## Changed for the cluster's time, and not yet reviewed
 ## Changed for the cluster's time
 
 A wall clock's jump now counts only once a majority confirms it (rule: clocks-are-outvoted). Three of the simulator's scripts in `races.rs` relied on a jump counting at once.
@@ -88,7 +91,6 @@ A reviewer read these changes. The three scripts keep their checks, and the firs
 The allowance of 2 s applies only to seeds with a stray clock, and is the tolerance that the manual states. The copy of `proxy/future_watermark` differs only in its set-up, and is as strict.
 The copy of `loss/paused_clock` has the same checks, but it is **no replacement**, since it tests another setting. The original was right, and its bug stays open for the default.
 
-## Changes for failed disks and lost journals, not yet reviewed
 ## Changes for failed disks and lost journals
 
 | test | change | why |
@@ -102,13 +104,16 @@ The copy of `loss/paused_clock` has the same checks, but it is **no replacement*
 **Reviewed, by someone who did not write them: each is as strict as before.** The first script of `LateWatermark` does what it did. The bit-flip test demands all that the old one did. The order test still demands the journal before any file.
 The test of the driver's thread fails with the old code put back. The record of harm excuses a log for longer only while a disk really fails, and a hung disk counts as unwritable only for the limit about an end that too few machines could store.
 
-## The test of an operator's second request (not yet reviewed)
+## The test of an operator's second request
 
 `an_operator_is_hung_up_on_for_more_than_one_short_request` demanded a hang-up after a second request even if the first had been answered. The older test of a generated
 cluster demands the opposite, and stays as it is. The new test sends its second request while the first is unanswered, and checks that answered requests may follow each other.
 Its long lists are as they were.
 
-## Changes to the audit (not yet reviewed)
+Reviewed by reading, by someone who did not write it. The old demand contradicted the older test, so it was wrong, and the new test is as strict about what remains: a timeout does not pass for a hang-up.
+Neither form tests an operator that goes on asking and reads no answers.
+
+## Changes to the audit
 
 [The audit](../testing/audit/README.md) was copied unchanged, and then changed where a fix had taken away what it relied on. No limit, load or seed has changed.
 
@@ -119,18 +124,32 @@ Its long lists are as they were.
 | `misplaced-write`, `store-goes-back` | Under the new default they would pass only because nothing is served. So after their old wait, an operator confirms the disks. `misplaced-write` is in error if the disks still wait for that. Each also has a twin, ending in `-off`, which sets `confirm-disks off` and has no operator. | Both forms of `misplaced-write` break P3 and P7. So did `store-goes-back-off`. `store-goes-back` did in three runs of four, as it depends on timing. |
 | `island-accept-loss` | If `accept-loss` refuses because that master may only be cut off, and no new owner takes a write in the same 10 s, the promise is kept. Then no key's history may be illegal, unless another log's loss was accepted. | It breaks P4. |
 
-`proxy-stop` and `upgrade` are new.
+`proxy-stop` and `upgrade` are new. The first run of `upgrade` overran the audit's ten minutes for a scenario. So it now waits 1 to 2 s after each node, and demands a healed cluster twice in each roll instead of after every node.
 
 The script `proxy/long_pop` checked its set-up with one `TIME`, as `proxy/future_watermark` did. [Its copy](../testing/reproductions/proxy/long_pop.py) has the same correction, and still fails on 3f21284.
-## The key that `restore` cannot write (not yet reviewed)
+
+Reviewed by reading, by someone who did not write them. The checker, the model and the load are untouched.
+
+- The reboot makes a power cut harsher. The twins ending in `-off` are the old scenarios step for step, and the forms with an operator only add to them. These are as strict.
+- `power-cut` keeps its steps and checks, but it is **no replacement for the default setting**, under which P46 is no longer kept: the keys wait for an operator. That is the recorded cost of `confirm-disks`, and the old scenario was not wrong.
+  `old-member` too now tests only `confirm-disks off`, and no scenario makes its faults under the default.
+- `island-accept-loss` is as strict. A refusal counts only if it names that master and no new owner takes a write, and the cluster must then heal. It does not try `--master-is-off`.
+- The shorter waits of `upgrade` make its restarts harsher, and every answer is still checked. But it would miss a cluster that fails to heal after one node's restart and is cured by the next.
+- The copy of `proxy/long_pop` repeats only the check of its set-up, and is as strict.
+
+## The key that `restore` cannot write
 
 `a_key_that_cannot_be_written_keeps_no_other_out` used a large set with a repeated member, which now loads. It uses a large hash instead, whose marker's name is taken by a key of another type. Its assertions are the same.
 
-## The hunt for the mutant `FirstHitWins` (not yet reviewed)
+Reviewed by reading, by someone who did not write it: as strict. The cluster still refuses one large key, and the test still demands its name, the exit code and all 3,000 other keys.
+
+## The hunt for the mutant `FirstHitWins`
 
 Its script, `log_that_was_replayed_out_of_order_is_read`, leaves the order of a replay to chance. It caught the mutant in 13 of 48 seeds, and a hunt has 12. So about one in forty of the changes that alter a seed's course let it escape, and one did.
 The hunt now uses `old_value_lies_in_the_segment_that_is_searched_first`, which dictates that order and asserts that it came about. It caught the mutant in all of 200 seeds, and passed in all of them without it.
 The old script is unchanged. It still runs as a test, and hunts `SegmentsInOrderOfId`, which it caught in 32 of 48 seeds.
+
+Reviewed by someone who did not write it: as strict. No script or seed was dropped, and a panic of the new script's own assertions would not count as a catch. Both mutants are caught.
 
 ## The drill's choice of the outage
 
@@ -160,7 +179,9 @@ Reviewed by reading, by someone who did not write it: as strict as before. Its l
 One in ten of a search's random arguments is now a sharp one instead of a serial number, and the long value of a plain form goes into its last spelled argument, where it used to be left out of some types.
 It sends nothing behind a blocked request, so it did not find [the stall in the parser](bugs/closed-blocked-client.md), which has a test of its own.
 
-## The forged identity file (not yet reviewed)
+## The forged identity file
 
 `a_file_of_an_unknown_version_stops_the_node_and_is_left_alone` took the identity file to end with its first block, of 64 bytes. That file now has a second sector, so the test's checksum covered 128 bytes, and it forged a damaged block and not a newer one.
 It now names each block's length. For the files of 3f21284 it writes the same bytes as before, and its assertions are unchanged.
+
+Reviewed by reading, by someone who did not write it: as strict. It forges only the first block, so an unknown version in the second sector alone is not tested.

@@ -20,6 +20,10 @@
 - A node that had lost its disk counted as a witness, so two silent machines and one empty disk were enough. It now counts as silent (`a_node_that_has_lost_its_disk_does_not_vouch_for_the_store`). A restart of everything with three such machines needs an operator.
 - After one failed save of the identity file, a backup met no master's demand for up to 6.4 s. It now saves again at once (`a_failed_save_is_repeated_at_once_if_a_master_waits`).
 
+**Attacked again.** The second of those fixes had a fault of its own. A node that has yet to hear of its admission names no cluster, and so passed for one that had lost its disk. If the coordinators restarted just as the cluster formed, none took over without an operator.
+A node now counts as emptied only if it asks with another nonce than the one that the store admitted (`coordinators_that_restart_while_the_cluster_forms_need_no_operator`, which fails without that).
+If the nodes too are killed, between the forming and their first sync, the cluster still needs `confirm-disks`. Their disks are then empty, and nothing tells them from disks that were wiped.
+
 Three holes stay open, each with a `known_bug_an_old_store_` test. Their fixes were thought through, and not built. To wait for three silent machines although most nodes are running would let one failed rack stop all recoveries whenever the store or the coordinators restart.
 To wait for members that the store lists as dead would hold up every restart for good, since members never leave the map, and would still miss a node that joined in the lost commit.
 To hold reads until three disks have the counter would make the first answers of every recovery wait for the slowest disk, and for three backups.

@@ -219,9 +219,11 @@ impl Coordinator {
             {
                 self.highest_counter = self.highest_counter.max(counter);
             }
-            ToCoordinator::Join { ref profile, .. } if cluster == ClusterId::UNKNOWN => {
+            ToCoordinator::Join {
+                ref profile, nonce, ..
+            } if cluster == ClusterId::UNKNOWN => {
                 if let Role::Standby(standby) = &mut self.role {
-                    standby.note_emptied(&profile.name);
+                    standby.note_emptied(&profile.name, nonce);
                 }
             }
             ToCoordinator::Admin(_) if cluster == ClusterId::UNKNOWN => {}

@@ -14,6 +14,7 @@ use scatterback_protocol::COPIES;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog, Status};
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::message::ToCoordinator;
+use std::collections::BTreeSet;
 
 /// In failure timeouts: how long a log must have been incomplete before it counts as lost.
 const LOST_AFTER: u32 = 16;
@@ -170,16 +171,18 @@ impl<'a> Operator<'a> {
         }
     }
 
-    /// Only if emptied nodes make up the three that cannot vouch for the store.
+    /// Only if emptied members make up the three machines that cannot vouch for the store.
     fn confirm_store(&mut self) {
-        let places = || self.world.nodes().map(|node| &self.world.processes[node]);
-        let gone = places().filter(|place| place.is_gone()).count();
-        let emptied = places().filter(|place| !place.is_gone()).filter(|place| {
+        let (mut machines, mut is_any_emptied) = (BTreeSet::new(), false);
+        for member in self.world.observer.map.up() {
+            let place = &self.world.processes[id_of(member.profile.peer_addr)];
             let identity = place.disk.files().find(|it| **it.0 == *IDENTITY_FILE);
-            identity.is_none_or(|it| Identity::read_from(it.1).is_err())
-        });
-        let emptied = emptied.count();
-        if emptied > 0 && gone + emptied >= COPIES {
+            if place.is_gone() || identity.is_none_or(|it| Identity::read_from(it.1).is_err()) {
+                machines.insert(&member.profile.machine);
+                is_any_emptied |= !place.is_gone();
+            }
+        }
+        if is_any_emptied && machines.len() >= COPIES {
             self.ask(&AdminRequest::ConfirmDisks(Vec::new()));
         }
     }

@@ -92,8 +92,8 @@ impl Standby {
     }
 
     /// The node of this name asks to join with a disk that belongs to no cluster.
-    pub fn note_emptied(&mut self, name: &str) {
-        self.store_check.note_emptied(name);
+    pub fn note_emptied(&mut self, name: &str, nonce: u64) {
+        self.store_check.note_emptied(name, nonce);
     }
 
     pub fn handle(&mut self, from: Addr, message: ToCoordinator, turn: &mut Turn) {

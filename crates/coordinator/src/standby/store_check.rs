@@ -6,9 +6,9 @@
 //! writes would soon raise the counter past the gap.
 
 use crate::{Config, ConfirmDisks, Ticks};
-use scatterback_protocol::map::{ClusterMap, Profile};
+use scatterback_protocol::map::{ClusterMap, Member, Profile};
 use scatterback_protocol::{Addr, COPIES, Timing};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The nodes that have answered a standby.
 #[derive(Default)]
@@ -19,8 +19,9 @@ pub struct StoreCheck {
     running: BTreeSet<Addr>,
     /// The names of those that have asked to join, perhaps from new addresses.
     joining: BTreeSet<String>,
-    /// The names of those that have lost their disks, and so remember no state of the store.
-    emptied: BTreeSet<String>,
+    /// Those whose disks remember no state of the store, by name, each with the nonces of its
+    /// requests to join.
+    emptied: BTreeMap<String, BTreeSet<u64>>,
     /// An operator has vouched for the store.
     is_confirmed: bool,
 }
@@ -39,8 +40,8 @@ impl StoreCheck {
         self.joining.insert(name.into());
     }
 
-    pub fn note_emptied(&mut self, name: &str) {
-        self.emptied.insert(name.into());
+    pub fn note_emptied(&mut self, name: &str, nonce: u64) {
+        self.emptied.entry(name.into()).or_default().insert(nonce);
     }
 
     pub fn confirm(&mut self) {
@@ -53,7 +54,13 @@ impl StoreCheck {
         let profiles = || map.up().map(|member| &member.profile);
         let is_heard =
             |it: &Profile| self.has_heard(it.peer_addr) || self.joining.contains(&it.name);
-        let silent = || profiles().filter(|it| !is_heard(it) || self.emptied.contains(&it.name));
+        // If the store has admitted that very request, the node has forgotten nothing since.
+        let has_forgotten = |it: &Member| {
+            let mut nonces = self.emptied.get(&it.profile.name).into_iter().flatten();
+            nonces.any(|&nonce| nonce != it.nonce)
+        };
+        let is_silent = |it: &&Member| !is_heard(&it.profile) || has_forgotten(it);
+        let silent = || map.up().filter(is_silent).map(|it| &it.profile);
         let machines: BTreeSet<_> = silent().map(|it| &it.machine).collect();
         let running = profiles().filter(|it| self.running.contains(&it.peer_addr));
         let is_enough = machines.len() < COPIES

@@ -15,7 +15,7 @@ use scatterback_sim::world::Id;
 use scatterback_sim::world::disk::{Disk, DiskTrouble};
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::world::store::Store;
-use scatterback_sim::{Promise, Setup, World};
+use scatterback_sim::{Promise, Setup, World, run_script};
 
 /// As a real cluster is set up by default.
 pub fn by_default(seed: u64) -> Setup {
@@ -548,6 +548,31 @@ fn a_node_that_has_lost_its_disk_does_not_vouch_for_the_store() {
             Promise::Stability.fail("a coordinator has taken over");
         }
     });
+}
+
+/// A node that has yet to hear of its admission names no cluster, as one that has lost its disk does.
+#[test]
+fn coordinators_that_restart_while_the_cluster_forms_need_no_operator() {
+    for (seed, uninformed) in [(0, 9), (1, 9), (2, 5), (3, 5)] {
+        let story = run_script(by_default(seed), |world| {
+            let coordinators = world.coordinators();
+            world.obstruct(Fate::Lost, FOREVER, move |it| {
+                coordinators.contains(&it.from) && it.to < uninformed
+            });
+            world.operator().await_service();
+            world.coordinators().for_each(|id| world.kill(id));
+            world.run_for(SECOND / 10);
+            let counter = world.store.counter;
+            world.end_faults();
+            if !world.run_until(SECOND * 20, |world| world.store.counter > counter) {
+                Promise::Recovery.fail("no coordinator has taken over");
+            }
+            world.operator().demand_recovery(false);
+        });
+        if let Err(failure) = story {
+            panic!("seed {seed}: {failure}");
+        }
+    }
 }
 
 /// To wait for them would let a failed rack stop every recovery after a restart of the coordinators.
