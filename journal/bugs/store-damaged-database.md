@@ -26,3 +26,9 @@ waits until those have had another try. The tests are
 `an_old_member_cannot_outvote_members_that_were_restarted_without_a_quorum` and
 `an_old_member_cannot_outvote_members_that_were_killed_while_they_started`. A third shows that two damaged databases still
 do not stop the store. The model has no member that holds back.
+
+**Attacked again.** That wait was counted from the waiting member's own start. So if only the two sound members were
+killed, and their starts took long enough, it was over before they held back, and the store again forgot commits. It is
+now counted from the first sight of two damaged logs. The test, on real processes, is
+`an_old_member_that_has_waited_long_cannot_outvote_members_that_were_killed_while_they_started`. By reading, the wait
+covers one further try only. Two members that are killed in that one too are passed over, as two that stay away are.

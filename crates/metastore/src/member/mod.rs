@@ -113,8 +113,9 @@ impl Launcher {
     /// Returns how to start etcd, and whether enough other members are there to make a quorum.
     fn await_turn(&self, claim: Claim, announcer: &Announcer) -> Result<(Command, bool), Error> {
         let gateway = Gateway::new(CALL_TIMEOUT, self.tls.as_ref());
-        // By then a member that returned together with this one has stopped holding back its log.
-        let retried_at = Instant::now() + self.start_timeout() + self.wait_for_members * 2;
+        // By then the members that were first seen to be damaged have stopped holding back their
+        // logs. It is set only once, since those that really are damaged hold back again and again.
+        let mut retried_at = None;
         // Since when the rule has let this member start, without a break.
         let mut chosen_since = None;
         let (mut last_decision, mut seen) = (None, Vec::new());
@@ -127,10 +128,15 @@ impl Launcher {
                 }
             }
             let log = self.log_now(claim);
+            if rule::may_pass_over_a_commit(log, &seen) {
+                let hold = self.start_timeout() + self.wait_for_members * 2;
+                retried_at.get_or_insert(Instant::now() + hold);
+            }
+            let have_retried = retried_at.is_some_and(|at| Instant::now() >= at);
             // A member says that it is starting before its last look at the others. Of two that
             // decide at once, at least one therefore counts the other.
             let is_due = |decision, seen: &[_]| {
-                (Instant::now() >= retried_at || !rule::may_pass_over_a_commit(log, seen))
+                (have_retried || !rule::may_pass_over_a_commit(log, seen))
                     && chosen_since
                         .is_some_and(|since| self.is_due(decision, since, seen, announcer))
             };

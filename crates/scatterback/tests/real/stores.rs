@@ -168,6 +168,30 @@ fn an_old_member_cannot_outvote_members_that_were_killed_while_they_started() {
     members.expect_everywhere(&written);
 }
 
+/// The same, but the other three are not restarted, and so have waited long when those two hold back.
+#[test]
+fn an_old_member_that_has_waited_long_cannot_outvote_members_that_were_killed_while_they_started() {
+    let (mut members, written) = commit_without_the_last_two();
+    members.kill(&ALL);
+    members.roll_back(2);
+    (members.slow, members.wait_for_members) = (&[0, 1], "3s");
+    members.spawn(&ALL);
+    for slow in [members.slow, &[]] {
+        for member in [0, 1] {
+            let child = members.children[member].as_ref().unwrap().id();
+            eventually("the member is becoming etcd", || {
+                let name = fs::read_to_string(format!("/proc/{child}/comm")).unwrap();
+                (name.trim() == "etcd").then_some(()).ok_or(name)
+            });
+        }
+        std::thread::sleep(Duration::from_secs(5));
+        members.kill(&[0, 1]);
+        members.slow = slow;
+        members.spawn(&[0, 1]);
+    }
+    members.expect_everywhere(&written);
+}
+
 #[test]
 fn two_members_on_whose_databases_etcd_fails_do_not_keep_the_others_from_a_quorum() {
     let (mut members, written) = commit_without_the_last_two();
