@@ -109,11 +109,17 @@ impl Ticket {
         true
     }
 
+    /// Whether this error refuses a time that [`Self::postdate`] has given the write.
+    pub fn is_too_late(&self, error: &str) -> bool {
+        error.starts_with("ERR sent-ms is too far ahead")
+            && !self.is_settling
+            && self.sent_ms > now_ms()
+    }
+
     /// Undoes [`Self::postdate`], if this error says that the time is too late. The write may have
     /// turned out to be on another slot. The same condition applies.
     pub fn backdate(&mut self, error: &str) -> bool {
-        let is_refused = error.starts_with("ERR sent-ms is too far ahead");
-        if !is_refused || self.is_settling || self.sent_ms <= now_ms() {
+        if !self.is_too_late(error) {
             return false;
         }
         self.sent_ms = now_ms();

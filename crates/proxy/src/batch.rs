@@ -6,7 +6,7 @@ use crate::link::Outcome;
 use crate::map::Node;
 use crate::output::{Output, Place};
 use crate::replies;
-use crate::request::{Attempts, Body, Kind, Origin, Request, refusal};
+use crate::request::{Attempts, Body, Kind, Origin, Request, refusal, refusal_of_time};
 use scatterback_client::routing::{Ticket, is_lasting};
 use scatterback_client::{Command, Error};
 use scatterback_resp::frames;
@@ -58,7 +58,8 @@ impl Batch {
     /// Answers the client if the first attempt has succeeded.
     pub fn try_finish(&self, outcome: Outcome, output: &Output) -> Result<(), Error> {
         let reply = self.request().reply_in(outcome?);
-        refusal(reply).map_or_else(|| self.answer(reply, output), Err)
+        let refusal = refusal(reply).or_else(|| refusal_of_time(self.ticket.as_ref(), reply));
+        refusal.map_or_else(|| self.answer(reply, output), Err)
     }
 
     /// Tries until the client can be answered.

@@ -225,7 +225,8 @@ impl<'c> Attempts<'c> {
             let node = self.next_node().await?;
             let link = self.cluster.link(node, self.caller, request.kind.lane());
             let sent = request.send(&link, self.retries.ticket.as_ref());
-            match self.in_time(sent).await {
+            let outcome = self.in_time(sent).await;
+            match outcome.and_then(|reply| self.unless_too_late(reply)) {
                 Ok(reply) => return Ok(reply),
                 Err(error) => {
                     self.note_loss(&error, node);
@@ -233,6 +234,12 @@ impl<'c> Attempts<'c> {
                 }
             }
         }
+    }
+
+    /// Fails if the write is to be sent again with the present time in place of a later one.
+    pub fn unless_too_late(&self, reply: Vec<u8>) -> Result<Vec<u8>, Error> {
+        let ticket = (self.retries.ticket.as_ref()).filter(|_| !self.retries.in_doubt);
+        refusal_of_time(ticket, &reply).map_or(Ok(reply), Err)
     }
 
     /// While an earlier attempt is in doubt, only a receipt settles the request. Any reply but an
@@ -417,6 +424,13 @@ impl<'c> Attempts<'c> {
 #[inline]
 pub fn refusal(reply: &[u8]) -> Option<Error> {
     Some(error_of(frames::error(reply)?.into())).filter(|error| !matches!(error, Error::Server(_)))
+}
+
+/// None unless the reply refuses a later time that the slot has demanded before.
+#[inline]
+pub fn refusal_of_time(ticket: Option<&Ticket>, reply: &[u8]) -> Option<Error> {
+    let why = frames::error(reply)?;
+    ticket?.is_too_late(&why).then(|| Error::Server(why.into()))
 }
 
 pub fn unless_refused(reply: Vec<u8>) -> Result<Vec<u8>, Error> {

@@ -49,6 +49,38 @@ fn after_a_lost_answer_only_a_receipt_settles_a_write() {
     }
 }
 
+/// A slot's dedup watermark lay in the future, and has then gone with an accepted loss.
+#[test]
+fn a_later_time_is_given_up_when_it_is_refused() {
+    const FORGOTTEN: &str = "-FORGOTTEN a new one needs a sent-ms of at least 99000000000000";
+    const TOO_LATE: &str = "-ERR sent-ms is too far ahead of this node's clock";
+    for (commands, count, expected) in [
+        ("INCR a", 1, ":1"),
+        ("EVAL script 1 a", 1, ":1"),
+        ("BLPOP a 1", 1, ":1"),
+        ("MULTI;INCR a;EXEC", 3, "+OK +QUEUED *1 :1"),
+        ("WATCH a;MULTI;INCR a;EXEC", 4, "+OK +OK +QUEUED *-1"),
+    ] {
+        let rig = Rig::new(LONG_TIMEOUT, |request, earlier| {
+            match earlier.iter().filter(|it| it.starts_with("ONCE")).count() {
+                _ if request.starts_with("WATCH") => "+OK",
+                0 => FORGOTTEN,
+                2 => TOO_LATE,
+                _ if request.ends_with("EXEC") => "*1\r\n:1",
+                _ => ":1",
+            }
+            .into()
+        });
+        let mut client = rig.connect();
+        assert_eq!(client.ask("INCR a", 1), ":1");
+        assert_eq!(client.ask(commands, count), expected, "{commands}");
+        assert_eq!(client.ask("INCR a", 1), ":1");
+        let times = rig.node.times.lock().unwrap();
+        assert_eq!(times[2], "99000000000000");
+        assert!(!times[3..].contains(&times[2]), "{commands}");
+    }
+}
+
 #[test]
 fn a_refused_login_says_nothing_about_a_write_that_was_sent_before() {
     let rig = Rig::with_users(|request, earlier| match request {
@@ -516,6 +548,8 @@ struct Node {
     seen: Mutex<Vec<String>>,
     /// The sender, `seq` and `acked` of each `ONCE`.
     names: Mutex<Vec<Vec<String>>>,
+    /// The `sent-ms` of each.
+    times: Mutex<Vec<String>>,
 }
 
 struct Connection(TcpStream);
@@ -553,6 +587,7 @@ impl Rig {
             script,
             seen: Mutex::default(),
             names: Mutex::default(),
+            times: Mutex::default(),
         });
         let (proxy, proxy_life) = start_proxy(node.addr, timeout, login);
         let rig = Rig {
@@ -621,6 +656,7 @@ impl Node {
             };
             if !wrapper.is_empty() {
                 self.names.lock().unwrap().push(words[1..4].to_vec());
+                self.times.lock().unwrap().push(words[4].clone());
                 words.drain(..5);
             }
             let command = words.join(" ");

@@ -137,7 +137,7 @@ impl Blocking {
                 attempts.retries.deadline += wait.min(began.elapsed());
             }
             cluster.give_back(private);
-            match outcome {
+            match outcome.and_then(|reply| attempts.unless_too_late(reply)) {
                 Ok(reply) => return attempts.confirm(&request, reply).await.map(Some),
                 Err(error) => {
                     attempts.note_loss(&error, node);

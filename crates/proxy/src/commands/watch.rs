@@ -97,6 +97,7 @@ impl Watch {
         if outcome.is_ok() {
             cluster.give_back(private);
         }
+        let outcome = outcome.and_then(|reply| attempts.unless_too_late(reply));
         let outcome = outcome.map_err(|failure| attempts.retries.unless_postdated(failure));
         let reply = match outcome.map_err(|error| transaction.kind.weigh(error)) {
             Ok(reply) => Some(reply),
