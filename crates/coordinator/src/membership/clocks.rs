@@ -153,7 +153,9 @@ impl Clocks {
         let sample = Sample { reading, at_ms };
         node.sample = Some(sample);
         node.is_awaited = reading.cluster_ms.is_none();
-        let dissents = (self.offset.zip(sample.told())).is_some_and(|(a, b)| !agree(a, b));
+        // A node that has yet to be told the time has only its wall clock to go by.
+        let own = sample.told().unwrap_or(sample.wall());
+        let dissents = self.offset.is_some_and(|it| !agree(it, own));
         node.dissents_since_ms = dissents.then(|| node.dissents_since_ms.unwrap_or(at_ms));
         let is_right = self.offset.is_some_and(|it| agree(it, sample.wall()));
         !is_right || reading.cluster_ms != Some(reading.wall_ms)
@@ -284,6 +286,7 @@ fn millis(time: Time) -> i64 {
 mod tests {
     use super::*;
     use crate::testing::{self, Driver};
+    use scatterback_protocol::message::Message;
 
     #[test]
     fn only_a_prompt_answer_to_this_process_is_recorded() {
@@ -307,6 +310,36 @@ mod tests {
                 "{asked_at_ms}"
             );
         }
+    }
+
+    /// The coordinator's monotonic clock has missed a minute since the other nodes were read.
+    #[test]
+    fn a_node_that_joins_after_a_hidden_pause_is_told_only_the_right_time() {
+        let (store, mut driver) = (testing::store(4), Driver::new());
+        let (state, mut clocks) = (store.committed(), Clocks::default());
+        let logs = Vec::from_iter(state.map.up().map(|it| it.log));
+        clocks.follow_map(&state.map, &mut driver.turn());
+        let mut times_told_after = |logs: &[LogId], wall_ms: u64, knows_the_time: bool| {
+            driver.now = driver.now + Duration::from_millis(10);
+            for &log in logs {
+                clocks.heard(ClockReading {
+                    log,
+                    asked_at: driver.now.0,
+                    wall_ms,
+                    cluster_ms: knows_the_time.then_some(wall_ms),
+                    ..ClockReading::default()
+                });
+            }
+            clocks.poll(false, state, &mut driver.turn());
+            Vec::from_iter(driver.out.messages.drain(..).filter_map(|it| match it.1 {
+                Message::Node(ToNode::TellTime { cluster_ms, .. }) => Some(cluster_ms),
+                _ => None,
+            }))
+        };
+        assert_eq!(times_told_after(&logs[..3], 5000, true), [5000; 3]);
+        assert!(times_told_after(&logs[3..], 65_000, false).is_empty());
+        let told = times_told_after(&logs[..3], 65_010, true);
+        assert_eq!(told, [65_010, 65_010, 65_010, 65_000]);
     }
 
     #[test]
