@@ -29,3 +29,6 @@ one and a half more round trips to the coordinator, which overlap the opening of
   The test is `the_watermark_does_not_follow_clocks_beyond_the_clusters_time`.
 
 By reading only, we found nothing in lost messages, in a restart of everything, or in what a node does before it is told the time.
+
+A node that joined just after such a pause was still told the coordinator's old time, since it had none to set against it. Its wall clock now counts as its dissent.
+The test is `a_node_that_joins_after_a_hidden_pause_is_told_only_the_right_time`, which fails without the fix. A node that joins with a wrong clock now waits about one more heartbeat before it serves.

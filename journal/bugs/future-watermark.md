@@ -1,6 +1,6 @@
 # After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
 
-**State:** fixed.
+**State:** partly fixed.
 
 ## The dedup watermark
 
@@ -34,3 +34,8 @@ The test is `keys_expire_again_after_the_watermark_has_run_into_the_future`, wit
   that is refused, and sends the write again. The test is `a_later_time_is_given_up_when_it_is_refused`.
 
 By reading only, we found no way for a write to run twice through a later time.
+
+The proxy kept such a time too, except for scripts without keys. If `accept-loss` then gave up the slot's watermark, the slot's writes got `-ERR sent-ms is too far ahead` until that time had come. The proxy now also goes back to the present,
+unless an earlier attempt is in doubt, and a watched transaction fails once. Its test, against a scripted node, has the same name as the client's and fails without the fix. It costs one more attempt at one write.
+
+**What remains.** `known_bug_once_with_the_right_time_is_refused_after_clocks_were_fast` shows the refusal of an application that does not follow the new rule.

@@ -1,6 +1,6 @@
 # A client that shut down its sending side got no replies, and most of its requests were dropped
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** Of 100 `INCR`s followed by `shutdown(SHUT_WR)`, 47 ran and none was answered (`ops/half_closed_client`).
 
@@ -20,3 +20,6 @@ for `confirm-lease`, and a flush stops with an error. `a_flush_whose_client_has_
 `a_connection_that_is_given_up_is_reset` covers the reset. As before, a close behind more than 64 kB of requests is seen only when those have been read.
 Over TLS, on real processes, 20,000 requests were all answered after each kind of half-close. But a client that ended only its TLS session, and not its socket, never saw the connection close.
 The end of a session now ends the input (`the_end_of_the_session_ends_the_input_although_the_socket_stays_open`).
+
+**What remains.** A write can still run late if the close is behind more than 64 kB of waiting requests (`known_bug_a_write_runs_late_if_the_close_is_behind_many_waiting_requests`).
+Asking the kernel whether the peer has closed would not be enough, since TCP sends the close only after all of the data. We have not tried a fix.

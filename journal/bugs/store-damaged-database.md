@@ -1,6 +1,6 @@
 # One member with a damaged database kept the whole store down after a restart
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** In `control/store_damaged_database`, four sound members never formed a quorum.
 
@@ -17,7 +17,7 @@ the store for good.
 **Cost.** A sound member that is killed twice just before it would have had a quorum holds back for 20 s. If two members
 seem damaged and there is no quorum, the store starts after 30 s.
 
-An etcd that lengthens its log before each failure is not noticed.
+An etcd that lengthens its log before each failure is not noticed. That is a known issue, and has no test.
 
 **Attacked.** The fix let the store forget commits, which we showed on real processes. Two sound members that had been
 restarted twice called their logs damaged, and two laggards and one old disk then outvoted them, although all five

@@ -27,3 +27,6 @@ If the nodes too are killed, between the forming and their first sync, the clust
 Three holes stay open, each with a `known_bug_an_old_store_` test. Their fixes were thought through, and not built. To wait for three silent machines although most nodes are running would let one failed rack stop all recoveries whenever the store or the coordinators restart.
 To wait for members that the store lists as dead would hold up every restart for good, since members never leave the map, and would still miss a node that joined in the lost commit.
 To hold reads until three disks have the counter would make the first answers of every recovery wait for the slowest disk, and for three backups.
+
+A disk that has gone back, or has lost only its identity file, also still counts as a witness. The two tests that begin with `known_bug_a_disk_that_has_` show that, and
+`one_sound_disk_that_knows_better_is_enough_to_refuse_an_old_store` is the same script without the harm. We have not tried a fix.

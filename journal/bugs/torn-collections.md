@@ -1,6 +1,6 @@
 # After `accept-loss`, large collections contradicted themselves for good
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** `loss/torn_collections`: `HLEN`, `LLEN`, `ZCARD` and `XLEN` said 6000 of collections with 4800 to 5700 items, `HKEYS` repeated fields, and `ZSCORE` and `ZRANGE`
 disagreed. [Trims deleted new items](trim-deletes-new-items.md), [pops repeated them](new-writes-after-loss.md), [two keys shared one tree](lost-rename.md), and [restores failed](restore-after-loss.md).
@@ -24,7 +24,8 @@ A torn collection is removed and not rebuilt. What is left may have an item twic
 
 **What remains.**
 - Pages that no anchor leads to any more stay in memory, as they did before.
-- If `accept-loss` is interrupted, or fails because an owner has not heard of the loss, a write that this owner takes before it hears counts among those that were given up.
+- If `accept-loss` is interrupted, or fails because an owner has not heard of the loss, a write that this owner takes before it hears can go with its collection. So can one that it takes while the command waits.
+  `known_bug_a_write_to_an_owner_that_has_not_heard_of_the_gap_goes_with_its_collection` shows that. We have not tried a fix, which would have to tell the owners before the loss takes effect.
 
 **Attacked.** An owner that had replayed the segment before it was lost was told of the gap only once. With that message lost, it acknowledged a write to a collection that the next owner would remove.
 Each report now says whether the owner knows, the coordinator repeats the manifest until it does, and `accept-loss` ends only then, or fails after 60 s. Such an owner could also hand its slots back to the returned node, which

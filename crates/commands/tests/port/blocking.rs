@@ -180,6 +180,32 @@ fn nor_does_a_write_that_waited_for_its_clients_earlier_ones_to_be_saved() {
     }
 }
 
+/// As the driver does, it reads only while the port wants input, and finds the close after the rest.
+#[test]
+#[should_panic(expected = "a closed client's write has replaced a later one")]
+fn known_bug_a_write_runs_late_if_the_close_is_behind_many_waiting_requests() {
+    let (mut rig, closed) = (Rig::new(), ClientId(1));
+    let sent = [&b"SET k old\r\n"[..], &b"PING\r\n".repeat(15_000)].concat();
+    let mut unread = sent.chunks(4096);
+    let mut read_on = |rig: &mut Rig| {
+        while rig.clients.wants_input(closed) {
+            match unread.next() {
+                Some(bytes) => rig.send_bytes(1, bytes),
+                None => rig.clients.end_input(closed),
+            }
+        }
+    };
+    rig.host.writes = Writes::Backlogged;
+    read_on(&mut rig);
+    rig.wait_ms(1000);
+    rig.send(0, "SET k new");
+    rig.host.writes = Writes::Open;
+    assert_eq!(rig.ask("PING"), "+OK +PONG");
+    read_on(&mut rig);
+    let is_kept = rig.ask("GET k") == "$3 new";
+    assert!(is_kept, "a closed client's write has replaced a later one");
+}
+
 #[test]
 fn a_flush_whose_client_has_left_deletes_no_later_write() {
     let mut rig = Rig::new();

@@ -148,6 +148,21 @@ fn a_dedup_watermark_in_the_future_is_named_and_can_be_passed() {
 }
 
 #[test]
+#[should_panic(expected = "a new request with the right time is refused")]
+fn known_bug_once_with_the_right_time_is_refused_after_clocks_were_fast() {
+    let (mut rig, fast_ms) = (Rig::new(), START_MS + 3_600_000);
+    rig.clock.wall_ms = fast_ms;
+    assert_eq!(rig.ask(&once("fast", 1, 0, fast_ms, "INCR k")), ":1");
+    rig.wait_ms(660_000);
+    rig.clock.wall_ms = START_MS + 660_000;
+    rig.wait_ms(660_000);
+    let reply = rig.ask(&once("c", 1, 0, rig.clock.wall_ms, "INCR k"));
+    let is_refused = reply.starts_with("-FORGOTTEN");
+    assert!(!is_refused, "a new request with the right time is refused");
+    assert_eq!(reply, ":2");
+}
+
+#[test]
 fn a_full_node_still_deletes() {
     let mut rig = Rig::new();
     rig.ask("SET k v");

@@ -4,7 +4,7 @@ use crate::losses::{is_whole_or_unavailable, stays_unavailable};
 use crate::on_demand::{ask, expect, show};
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
 use scatterback_coordinator::ConfirmDisks;
-use scatterback_format::replica::{Block, Key, Watermark};
+use scatterback_format::replica::{Block, IDENTITY_FILE, Key, Watermark};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Consent, IncompleteLog};
 use scatterback_protocol::disk::{DiskLane, DiskOp, Durability, FileName};
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, decode};
@@ -614,6 +614,46 @@ fn known_bug_an_old_store_is_trusted_although_a_node_that_it_lists_as_dead_knows
         let isolate = |world: &mut World| world.isolate(&returning, FOREVER);
         world.operator().demand_refusal_while(old, isolate);
     });
+}
+
+#[test]
+#[should_panic(expected = "a coordinator accepts an old store")]
+fn known_bug_a_disk_that_has_gone_back_vouches_for_an_old_store() {
+    play_with(by_default, |world| {
+        harm_the_only_witness_that_answers(world, |disk, earlier| *disk = earlier);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a coordinator accepts an old store")]
+fn known_bug_a_disk_that_has_lost_its_identity_file_vouches_for_an_old_store() {
+    play_with(by_default, |world| {
+        harm_the_only_witness_that_answers(world, |disk, _| {
+            disk.truncate(&IDENTITY_FILE.into(), 0)
+        });
+    });
+}
+
+#[test]
+fn one_sound_disk_that_knows_better_is_enough_to_refuse_an_old_store() {
+    play_with(by_default, |world| {
+        harm_the_only_witness_that_answers(world, |_, _| {});
+    });
+}
+
+/// Three disks remember a commit, and two of them are cut off. `harm` is given the third, and a copy
+/// of it from before the commit.
+fn harm_the_only_witness_that_answers(world: &mut World, harm: impl FnOnce(&mut Disk, Disk)) {
+    world.subject();
+    let earlier = Vec::from_iter(world.nodes().map(|id| (id, world.copy_disk(id))));
+    let (old, [_, witness, silent @ ..]) = write_under_a_commit_that_few_know(world);
+    world.cut_all_power();
+    let (_, earlier) = (earlier.into_iter().find(|it| it.0 == witness)).expect("it is a node");
+    let mut disk = world.copy_disk(witness);
+    harm(&mut disk, earlier);
+    world.replace_disk(witness, disk);
+    let isolate = |world: &mut World| world.isolate(&silent, FOREVER);
+    world.operator().demand_refusal_while(old, isolate);
 }
 
 /// Only writes and copies wait for the store's counter to reach the disks.
