@@ -21,5 +21,9 @@ for `confirm-lease`, and a flush stops with an error. `a_flush_whose_client_has_
 Over TLS, on real processes, 20,000 requests were all answered after each kind of half-close. But a client that ended only its TLS session, and not its socket, never saw the connection close.
 The end of a session now ends the input (`the_end_of_the_session_ends_the_input_although_the_socket_stays_open`).
 
+A second attack found that a write could still wait behind 8 MB of replies that were kept back for an unsaved write, and then replace the client's next one. Such a connection's remaining writes now get `-TRYAGAIN`.
+`no_write_runs_late_behind_large_replies_that_waited_to_be_saved` fails without the fix; we did not try it on real processes. Nine kinds of odd input, piled up behind a blocked request, did not make the parser spin
+(`odd_input_that_has_piled_up_is_parsed_to_its_end`). By reading only, we found nothing in the end of a TLS session.
+
 **What remains.** A write can still run late if the close is behind more than 64 kB of waiting requests (`known_bug_a_write_runs_late_if_the_close_is_behind_many_waiting_requests`).
 Asking the kernel whether the peer has closed would not be enough, since TCP sends the close only after all of the data. We have not tried a fix.

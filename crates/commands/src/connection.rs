@@ -82,6 +82,8 @@ pub struct Session {
     /// The client sends nothing more, and nothing tells whether it is still there. If it has gone, it
     /// may be writing over another connection, so its requests run at once or not at all.
     pub has_hung_up: bool,
+    /// Since it hung up, its requests have had to wait behind unsaved replies, so none may write.
+    pub is_late: bool,
     /// Nothing more is run, and the connection ends when its replies are sent.
     pub quitting: bool,
 }
@@ -153,6 +155,8 @@ impl Connection {
         }
         let has_room = self.output.has_room() || self.session.has_hung_up && !self.output.is_full();
         if self.session.quitting || !has_room {
+            // Only a reply that is sent would bring a reset from a client that has gone.
+            self.session.is_late |= self.session.has_hung_up && self.output.first_gate().is_some();
             return Step::Idle;
         }
         self.output.reply.begin();

@@ -384,8 +384,8 @@ impl<'a> Request<'a> {
     ) -> Outcome<Seq> {
         let writes = &effects.writes[..];
         match self.host.writes() {
-            Writes::Open => {}
-            Writes::Backlogged => return Err(Stop::Held(slot, Cause::Backlog)),
+            Writes::Open if !self.session.is_late => {}
+            Writes::Open | Writes::Backlogged => return Err(Stop::Held(slot, Cause::Backlog)),
             Writes::Refused(why) => return Err(Stop::Refused(format!("TRYAGAIN {why}").into())),
         }
         let log = self.host.log();

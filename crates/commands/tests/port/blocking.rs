@@ -286,3 +286,52 @@ fn another_client_can_end_the_wait() {
     assert_eq!([unblocked, rig.read(1)], [":1 :1 :0", "*-1"]);
     assert!(rig.read(2).starts_with("-UNBLOCKED"));
 }
+
+/// No reply could be sent since the close, so no reset has told the node that the client is gone.
+#[test]
+fn no_write_runs_late_behind_large_replies_that_waited_to_be_saved() {
+    let mut rig = Rig::new();
+    rig.send_bytes(1, &encode(&["SET", "large", &"v".repeat(500_000)]));
+    rig.send(1, &format!("{}RESET;SET k old", "GET large;".repeat(17)));
+    rig.clients.end_input(ClientId(1));
+    rig.serve();
+    assert_eq!(rig.read(1), "");
+    assert_eq!(rig.ask("SET k new"), "+OK");
+    rig.discard_output(1);
+    rig.serve();
+    assert_eq!(rig.ask("GET k"), "$3 new");
+    assert_eq!(rig.read(1), "+RESET -TRYAGAIN writes are backed up");
+    assert!(rig.is_closed(1));
+}
+
+/// Each is longer than what is parsed at a time, so a parser that made no progress would spin.
+#[test]
+fn odd_input_that_has_piled_up_is_parsed_to_its_end() {
+    let long = 400_000;
+    for (case, input) in [
+        b"\r\n".repeat(long),
+        b"*0\r\n".repeat(long),
+        b"*-1\r\n".repeat(long),
+        b" ".repeat(long),
+        b"x".repeat(long),
+        [&b"*"[..], &b"0".repeat(long)].concat(),
+        [&b"*1\r\n$"[..], &b"0".repeat(long)].concat(),
+        encode(&["SET", "k", &"v".repeat(long)]),
+        encode(&["SET", "k", &"v".repeat(long * 50)]),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let mut rig = Rig::new();
+        rig.send(1, "BLPOP q 0");
+        rig.send_bytes(1, &input);
+        rig.send(1, "PING");
+        rig.clients.receive(ClientId(0), b"RPUSH q a\r\n");
+        let is_idle = |_| rig.clients.serve(rig.clock, &mut rig.host) > rig.clock.now;
+        assert!((0..100_000).any(is_idle), "case {case} never ends");
+        rig.save();
+        let replies = rig.read(1);
+        let has_ended = replies.ends_with("+PONG") || replies.contains("-ERR Protocol error");
+        assert!(has_ended, "case {case} got {replies}");
+    }
+}
