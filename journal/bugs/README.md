@@ -17,6 +17,8 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 ## Partly fixed
 
 - [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
+- [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
+- [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 - [message-order](message-order.md): One channel's messages changed places through the proxy
@@ -27,8 +29,10 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [scan-outrun](scan-outrun.md): A `SCAN` of each master silently missed keys that were there throughout
 - [script-twice](script-twice.md): A script without declared keys could run twice
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
+- [store-damaged-database](store-damaged-database.md): One member with a damaged database kept the whole store down after a restart
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
 - [stranded-job](stranded-job.md): An `LMOVE` between slots left its element in neither list
+- [torn-collections](torn-collections.md): After `accept-loss`, large collections contradicted themselves for good
 
 ## Fixed
 
@@ -54,8 +58,6 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [foreign-counter](foreign-counter.md): A new node that had once asked another cluster stopped all coordinators of the right one
 - [full-delete](full-delete.md): At `-OOM`, commands that added nothing failed through the proxy
 - [full-disk-no-start](full-disk-no-start.md): A node whose disk had filled up could not restart
-- [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
-- [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
 - [head-disks-go-back](head-disks-go-back.md): Disks that went back a moment passed for whole
 - [home-slot](home-slot.md): One node out of reach stopped all logins at some proxies
@@ -114,14 +116,12 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [slow-clock-dies](slow-clock-dies.md): Keys that were written by a slow clock vanished at their master's next crash
 - [snapshot-mode](snapshot-mode.md): Every user of the machine could read a snapshot
 - [standby-stays-slow](standby-stays-slow.md): A standby that had once been deposed several times stayed slow to take over
-- [store-damaged-database](store-damaged-database.md): One member with a damaged database kept the whole store down after a restart
 - [store-record-vanishes](store-record-vanishes.md): One flipped bit in one member of etcd made saved keys answer nil
 - [stranger-chain](stranger-chain.md): One connection of a stranger froze a node or a coordinator for 7 s
 - [stranger-waiting-member](stranger-waiting-member.md): A stranger's slow connection made a waiting member of the store look silent
 - [timeout-used-up](timeout-used-up.md): A command that was pipelined behind a long blocking pop got no retries
 - [tls-evicted-client-crash](tls-evicted-client-crash.md): A read-only client over TLS could make a node abort
 - [tombstones-never-fit](tombstones-never-fit.md): After one crash, a slot with many deleted keys fitted on no other node
-- [torn-collections](torn-collections.md): After `accept-loss`, large collections contradicted themselves for good
 - [trim-deletes-new-items](trim-deletes-new-items.md): After `accept-loss`, a trim deleted new items outside its range
 - [two-silent-machines](two-silent-machines.md): Two machines that fell silent together froze keys for 2.7 s
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount
