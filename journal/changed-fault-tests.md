@@ -65,7 +65,8 @@ Scripted simulations and quiet seeds keep that setting too, as they always had. 
 
 An emptied node no longer vouches for the store. So the seeds' operator now vouches for it, but only while no coordinator answers, some node has no identity file, and three nodes are like it or gone for good.
 Reviewed by someone who did not write it: **the exception was too wide.** It counted nodes where the coordinator counts machines, and also nodes that are no members, so it excused a coordinator that waited without need.
-It now counts the machines of members that are up. That mend only narrows when the operator acts, and has had no second reader.
+It now counts the machines of members that are up. A second reviewer read that mend, and found it stricter: whenever the new condition holds, the old one held too.
+It is still wider than the coordinator's rule, which also needs no operator if most members are running, or if an emptied node's own request was the one admitted. A needless wait in those cases would be excused.
 A node that has yet to hear of its admission has no identity file either, which hid [a cluster that waited while it formed](bugs/store-loses-a-commit.md). A script without an operator now covers that.
 
 `disk_puts_a_later_record_in_the_last_place` emptied the faulty backup's journal. A head whose journal is lost is now doubted, so the script passed without the check of prefixes, and `SkipPrefixCheck` escaped.
@@ -157,7 +158,11 @@ Reviewed by someone who did not write it: as strict. No script or seed was dropp
 That can give a lower freeze or a higher one. The longest stretch and the longest wait are reported as before, and the existing tests of the measure are unchanged.
 
 Reviewed by someone who did not write it: it was weaker, since a short stretch at the declaration could hide a long outage just before it. It now takes the longest stretch up to the nearest one.
-So it differs from the first rule only in leaving out the stretches after that one, which was the purpose. This mend is not yet reviewed.
+So it differs from the first rule only in leaving out the stretches after that one, which was the purpose.
+
+A second reviewer read that mend, and ran the first rule and the present one on two made-up records. The mend is stricter than what it replaced, and closes the case that it names. **In the opposite case it is still weaker than the first rule.**
+If the coordinator's clock is behind, a short stretch at the declaration hides an outage that begins just after it. With waits from 1,000 to 1,060 ms and from 1,100 to 2,290 ms, and a declaration at 1,050 ms, the first rule gives 1,190 ms and the present one 60.
+That takes a declaration that seems to precede the outage. Leaving out such later stretches is the rule's purpose, so it was left. The longest stretch still shows 1,190 ms, and a freeze must be read together with that column.
 
 ## The proxy's scripted nodes
 
