@@ -8,12 +8,12 @@ the second version, no acknowledged write was lost and no read was stale, but th
 the memory that is kept free for recoveries, that hard disks caused long stalls, and that an expired value could be seen
 in one case. Those are fixed. Later runs found that a crash under bulk loaders could take over 2 s, and that a published
 message could overtake another. Those are fixed too. That audit kept all its 52 promises at be3bba2, but a review then found about a hundred bugs, and a stricter audit
-found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no lost write and no wrong value, but P5 and P37 are still broken.**
+found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no lost write and no wrong value. Its last run, at 6737967, found only P5 broken. P37 held in that run, but its two bugs are only partly fixed.**
 
 ## The audit in this repository
 
 [testing/audit](../testing/audit/README.md) has the program and its [80 promises](../testing/audit/PROMISES.md). It checks 76 of them, in 58 scenarios.
-[Some scenarios had to change](changed-fault-tests.md) with the fixes. Every run is listed here. The machine had 32 cores and was overloaded with other work, so the audit ran at a
+[Some scenarios had to change](changed-fault-tests.md) with the fixes. Every run is listed here. The machine had 32 cores. In all but [the last run](#the-run-after-the-last-fix) it was overloaded with other work, so the audit ran at a
 raised priority, and two timed scenarios ran at once, beside untimed ones. No history in these runs was illegal, apart from the losses that a scenario accepts on purpose.
 
 | commit | seed | threads of a node | load | requests | faults | broken |
@@ -23,18 +23,37 @@ raised priority, and two timed scenarios ran at once, beside untimed ones. No hi
 | the same, only `calm` and `snapshot`, at a higher priority | 7101 | 1 | 180 | 768,326 | 1 | none |
 | 694d1d5 | 7102 | 2 | 80 to 300 | 20,935,050 | 424 | P5; P21, P28 and P34; P37, twice |
 | f57d741, only 13 untimed scenarios, with `calm`, `snapshot` and `partitions` | 7103 | 1 | 80 to 110 | 3,623,996 | 61 | none |
+| 6737967 | 7104 | 2 | up to 104; mostly 7 to 18 in the timed scenarios | 21,056,791 | 418 | P5 |
 
 | finding | cause |
 |---|---|
-| P5, in `no-coordinator`, in both runs: living masters' keys were still waiting after 8 s. | It is [a known issue](bugs/limit-backup-fails-without-coordinator.md). |
-| P37, in `partitions`, in one run of three: five plain writes through the proxy got `-INDOUBT` within 3 s. | Partitions in quick succession had eight nodes declared dead, though no process died. The proxy gave a request up once three masters had failed to answer it, in case it was what killed them. That rule came with a fix. This is [partly fixed](bugs/innocent-request-given-up.md): deaths of nodes that never had the request now excuse up to three of those. It remains a known issue if three of the request's own masters die in a row and no other node does, or if six die. |
+| P5, in `no-coordinator`, in all three whole runs: living masters' keys were still waiting after 8 s. | It is [a known issue](bugs/limit-backup-fails-without-coordinator.md). |
+| P37, in `partitions`, in one of the three runs up to f57d741: five plain writes through the proxy got `-INDOUBT` within 3 s. | Partitions in quick succession had eight nodes declared dead, though no process died. The proxy gave a request up once three masters had failed to answer it, in case it was what killed them. That rule came with a fix. This is [partly fixed](bugs/innocent-request-given-up.md): deaths of nodes that never had the request now excuse up to three of those. It remains a known issue if three of the request's own masters die in a row and no other node does, or if six die. |
 | P37, in `upgrade`: an `LSET` that was sent again after a crash got `-INDOUBT`, in place of `ERR no such key`. | Some nodes were of the last release, which cannot be asked for a receipt. This is [partly fixed](bugs/old-node-cannot-settle.md): the proxy now settles such a write with a script. It remains a known issue for scripts without declared keys, moves between slots, the Rust client, and errors that read like a node's refusals. |
-| P21, P28 and P34, in `calm`, in both whole runs | Probably load. The master was declared dead during an endless script, and the later checks kept asking it. Its thread ran for 55 and 39 ms, and waited 564 and 390 ms for a core. |
+| P21, P28 and P34, in `calm`, in the first two whole runs | Probably load. The master was declared dead during an endless script, and the later checks kept asking it. Its thread ran for 55 and 39 ms, and waited 564 and 390 ms for a core. |
 | P51, in `chaos`: the cluster had not healed after 90 s. | Probably load. All slots were served, and all segments had three copies, but the audit also waits until no slot moves. The balancer made about a move a second throughout. It is as restless at 3f21284. |
 | P72, in `snapshot`: the command had not ended after two minutes. | Probably load, as each job asks for 4,096 slots in turn. At a higher priority it took about 47 s, and 30 s at 3f21284. |
 | `upgrade` ran out of its ten minutes. | The new scenario waited for the balancer after each node. It now goes on after a second or two. |
 
-The three that we put down to load still need a run on a quiet machine.
+### The run after the last fix
+
+Someone who wrote none of the fixes ran all 58 scenarios once, on the release build of 6737967 and at normal priority. Nothing was repeated. The 43 untimed scenarios ran seven at a time, beside the review's scripts, and
+the 15 timed ones then had the machine to themselves. **75 promises were kept, P5 was broken, and none was undecided.** P12, P44, P79 and P80 are not checked. No scenario was in error, and all 1,358 forgeries were caught.
+
+- P5 broke twice in `no-coordinator`: after a crash with the coordinators down, and after one with the store down. Each time a living master's keys were still waiting after 8 s. No history was illegal.
+- The longest timed waits within their limits were 0.62 s for a dead master's keys, and 0.66 s for others.
+- `calm`, `chaos` and `snapshot` broke nothing, in 24, 70 and 67 s, while the load rose from 8 to about 90. That fits the belief that load broke them before, but does not prove it, and they have still not run on an idle machine.
+- `partitions` and `upgrade` kept P37. One clean run does not close either bug, and both remain known issues.
+
+The review's 98 scripts, which all fail on 3f21284, ran once on the same build. 94 behaved, two failed, and two could not set up their fault.
+
+| script | result |
+|---|---|
+| `loss/torn_transactions` | It fails: after `accept-loss`, 1,739 of 8,000 `MSET`s were half there. That is [a known issue](bugs/torn-transactions.md). |
+| `loss/paused_clock` | It fails: the paused master served an old value. That is a known issue of the default setting. [The copy](../testing/reproductions/loss/paused_clock.py) that sets `confirm-lease` behaves. |
+| `proxy/long_pop`, `proxy/future_watermark` | Both are in error, since their set-up does not see the clock move. Their [corrected copies](changed-fault-tests.md) behave. |
+| `control/limit_backup_fails_without_coordinator` | It counts as behaving, because no key is redirected for ever. But the keys of three of five living masters could not be read, which is the breach of P5 above. |
+| `control/limit_store_loses_a_commit` | It counts as behaving, because the read gets no answer instead of a wrong one. |
 
 ## The audit of the second version
 
