@@ -50,10 +50,12 @@ The review's 98 scripts, which all fail on 3f21284, ran once on the same build. 
 | script | result |
 |---|---|
 | `loss/torn_transactions` | It fails: after `accept-loss`, 1,739 of 8,000 `MSET`s were half there. That is [a known issue](bugs/torn-transactions.md). |
-| `loss/paused_clock` | It fails: the paused master served an old value. That is a known issue of the default setting. [The copy](../testing/reproductions/loss/paused_clock.py) that sets `confirm-lease` behaves. |
+| `loss/paused_clock` | It fails: the paused master served an old value. That is [a known issue](bugs/paused-clock.md) of the default setting. [The copy](../testing/reproductions/loss/paused_clock.py) that sets `confirm-lease` behaves. |
 | `proxy/long_pop`, `proxy/future_watermark` | Both are in error, since their set-up does not see the clock move. Their [corrected copies](changed-fault-tests.md) behave. |
 | `control/limit_backup_fails_without_coordinator` | It counts as behaving, because no key is redirected for ever. But the keys of three of five living masters could not be read, which is the breach of P5 above. |
 | `control/limit_store_loses_a_commit` | It counts as behaving, because the read gets no answer instead of a wrong one. |
+
+The 13 scripts of the earlier review, of 39f1c40, then ran once, unchanged and five at a time. All behaved.
 
 ## The audit of the second version
 
