@@ -16,6 +16,7 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 
 ## Partly fixed
 
+- [drill-wrong-stretch](drill-wrong-stretch.md): The drill reported a later run of slow requests as the freeze
 - [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
 - [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
@@ -46,7 +47,6 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [deaf-subscriber](deaf-subscriber.md): Subscribers of the proxy went deaf or missed messages, and were not told
 - [doubled-message](doubled-message.md): A subscriber behind the proxy got a message twice
 - [drain-stalls-giver](drain-stalls-giver.md): A drain while the backups were behind stalled the giving node for up to 1.3 s
-- [drill-wrong-stretch](drill-wrong-stretch.md): The drill reported a later run of slow requests as the freeze
 - [end-cannot-be-proven](end-cannot-be-proven.md): After a clean stop, one absent server made other masters' keys unavailable
 - [end-has-few-copies](end-has-few-copies.md): A proven exit was not taken as a fence
 - [failback-lost-write](failback-lost-write.md): Two plain crashes lost writes that were acknowledged after both

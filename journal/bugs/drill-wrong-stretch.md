@@ -1,6 +1,6 @@
 # The drill reported a later run of slow requests as the freeze
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** After 11 of the 36 single deaths [on 100 machines](../separate-machines.md#46-faults-on-100-machines). Nine figures were too high, and two too low.
 
@@ -10,7 +10,7 @@
 
 **Test.** `a_longer_stretch_just_after_the_outage_is_not_taken_for_it`.
 
-**What is left.** The run's raw records are not in the repository, so its table is as the old rule printed it, and the README says so. A coordinator's clock that is over 100 ms ahead can still point at the wrong stretch. One that is behind can [hide the outage](../changed-fault-tests.md#the-drills-choice-of-the-outage) from all but the column of the longest stretch.
+**What is left.** The run's raw records are not in the repository, so its table is as the old rule printed it, and the README says so. A coordinator's clock that is over 100 ms ahead can still point at the wrong stretch. One that is behind can [hide the outage](../changed-fault-tests.md#the-drills-choice-of-the-outage) from all but the column of the longest stretch (`known_bug_a_short_stretch_at_the_declaration_hides_the_outage_after_it`).
 
 **Attacked.** The first fix took the nearest stretch however short it was. With a coordinator's clock a little ahead, one slow request hid the outage before it, and 1,190 ms were reported as 60.
 Earlier stretches now count again, as they did at first. `a_short_stretch_at_the_declaration_does_not_hide_the_outage_before_it` failed before that.

@@ -149,4 +149,13 @@ mod tests {
         let waits = [(Recent, 100, 1290), (Cold, 1320, 1380)];
         assert_eq!(freeze(&waits), Some((100, [Some(1190), None, None])));
     }
+
+    #[test]
+    #[should_panic(expected = "the outage is reported")]
+    fn known_bug_a_short_stretch_at_the_declaration_hides_the_outage_after_it() {
+        // The coordinator's clock is behind, so the outage seems to begin after the declaration.
+        let waits = [(Cold, 1320, 1380), (Recent, 1400, 2590)];
+        let expected = Some((1400, [Some(1190), None, None]));
+        assert_eq!(freeze(&waits), expected, "the outage is reported");
+    }
 }
