@@ -136,7 +136,7 @@ impl<'a> Operator<'a> {
         world.store = present;
     }
 
-    fn await_health(&mut self, may_have_lost: bool) {
+    pub(crate) fn await_health(&mut self, may_have_lost: bool) {
         let limit = self.world.recovery_timeout();
         let (mut deadline, mut complete_at) = (self.world.now + limit, self.world.now);
         loop {

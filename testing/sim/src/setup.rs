@@ -63,6 +63,8 @@ pub struct Setup {
     pub drifting_clocks: bool,
     /// Masters have their leases confirmed for each request.
     pub confirm_lease: bool,
+    /// Clients also shut down their sending sides, and settle requests that got no answer.
+    pub wide: bool,
 }
 
 /// So many nodes that are 90% full have room for the data of one of them.
@@ -190,6 +192,7 @@ impl Setup {
             replication_threads: seed % 5 < 2,
             drifting_clocks: seed % 7 < 4,
             confirm_lease: seed % 13 == 6,
+            wide: false,
         }
     }
 
@@ -231,6 +234,7 @@ impl Setup {
             replication_threads: false,
             drifting_clocks: false,
             confirm_lease: false,
+            wide: false,
         }
     }
 }

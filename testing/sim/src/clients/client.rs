@@ -50,6 +50,8 @@ pub(crate) struct Client {
     sockets: Vec<Option<usize>>,
     /// The node that got the last pipeline.
     node: Id,
+    /// That pipeline is the last on its socket.
+    is_half_closed: bool,
     received: Vec<u8>,
     /// By key, the last total that a counter has shown in this pipeline.
     totals: BTreeMap<usize, i64>,
@@ -71,6 +73,12 @@ struct Call {
     replies_left: usize,
     /// The refusal that a command in its transaction got.
     refusal: Option<Reply>,
+    /// This attempt only asks what has become of the earlier ones.
+    settles: bool,
+    /// Some attempt has asked that.
+    was_settled: bool,
+    /// The cluster has said that it has not run and never will.
+    is_given_up: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,6 +118,7 @@ impl Client {
             routes: around.workload.keys.iter().map(owner).collect(),
             sockets: vec![None; around.cx.setup.nodes],
             node: 0,
+            is_half_closed: false,
             received: Vec::new(),
             totals: BTreeMap::new(),
             once_count: 0,
@@ -205,6 +214,7 @@ impl Client {
         }
         self.received = rest.to_vec();
         if self.in_flight.is_empty() {
+            self.sockets[self.node].take_if(|_| self.is_half_closed);
             self.rest(&mut around.cx);
         }
     }
@@ -227,11 +237,16 @@ impl Client {
         let mut bytes = Vec::new();
         for call in &mut calls {
             tracing::debug!("client {} to n{node}: {:?}", self.index, call.request);
+            let is_retry = call.is_once() && call.sent != Time::NEVER;
+            call.settles = is_retry && around.cx.setup.wide && around.cx.rng.bool();
+            call.was_settled |= call.settles;
             call.sent = match call.is_once() {
                 true => call.sent.min(now),
                 false => now,
             };
-            call.replies_left = around.workload.encode(call.request, &mut bytes);
+            call.replies_left = around
+                .workload
+                .encode(call.request, call.settles, &mut bytes);
         }
         let blocked: Duration = calls.iter().map(|call| call.request.blocks_for()).sum();
         (self.in_flight, self.node) = (calls, node);
@@ -239,6 +254,10 @@ impl Client {
         let caller = Caller::Client(self.index);
         let socket = *self.sockets[node].get_or_insert_with(|| around.connect(caller, node));
         around.send(socket, SocketEvent::ToNode(bytes));
+        self.is_half_closed = around.cx.setup.wide && around.cx.rng.one_in(6);
+        if self.is_half_closed {
+            around.send(socket, SocketEvent::InputEnds);
+        }
         self.sleep(&mut around.cx, self.habits.timeout + blocked);
     }
 
@@ -332,7 +351,12 @@ impl Client {
             }
         }
         if let Some(socket) = self.sockets[self.node].take() {
-            around.send(socket, SocketEvent::ClientCloses);
+            // A node cannot tell a close without a reset from a half-close.
+            match around.cx.setup.wide && around.cx.rng.bool() {
+                true if self.is_half_closed => {}
+                true => around.send(socket, SocketEvent::InputEnds),
+                false => around.send(socket, SocketEvent::ClientCloses),
+            }
         }
         for call in std::mem::take(&mut self.in_flight) {
             self.end_call(around, call, None);
@@ -340,10 +364,35 @@ impl Client {
         self.rest(&mut around.cx);
     }
 
-    fn end_call(&mut self, around: &mut Surroundings, call: Call, reply: Option<Reply>) {
+    fn end_call(&mut self, around: &mut Surroundings, mut call: Call, reply: Option<Reply>) {
         let (index, node, request) = (self.index, self.node, call.request);
         tracing::debug!("client {index} from n{node}: {request:?} -> {reply:?}");
+        let tally = &mut around.workload.tally;
+        tally.after_half_close += u64::from(self.is_half_closed && reply.is_some());
+        if reply.as_ref().is_some_and(|it| call.is_given_up_by(it)) {
+            tally.given_up += u64::from(!std::mem::replace(&mut call.is_given_up, true));
+            // It may be sent again, as by an attempt that was late, and must still not run.
+            if around.cx.rng.bool() {
+                self.errands.push_back(call);
+            }
+            self.last_reply = reply;
+            return;
+        }
+        let reply = match reply {
+            Some(Reply::Array(mut saved)) if call.settles && saved.len() == 1 => {
+                tally.settled += 1;
+                saved.pop()
+            }
+            Some(reply) if call.settles && reply.error().is_none() => {
+                Promise::RightAnswers.fail(format!("settling {request:?} got {reply:?}"))
+            }
+            reply => reply,
+        };
         let ending = call.ending(around.cx.setup, reply.as_ref());
+        let is_checked = !around.workload.keys[request.key].forfeited;
+        if call.is_given_up && ending == Ending::Answered && is_checked {
+            Promise::RightAnswers.fail(format!("{request:?} was given up, and then got {reply:?}"));
+        }
         match (ending, &reply) {
             (Ending::Answered, Some(reply)) => self.record_answer(around, &call, reply),
             (Ending::Unknown, None) if call.is_once() => {
@@ -381,8 +430,10 @@ impl Client {
     }
 
     fn record_unknown(&self, around: &mut Surroundings, call: &Call) {
-        let workload = &mut around.workload;
-        workload.record(self.index, call.request, call.sent, None);
+        if !call.is_given_up {
+            let workload = &mut around.workload;
+            workload.record(self.index, call.request, call.sent, None);
+        }
     }
 
     /// Queues an unanswered errand again, unless it can never succeed.
@@ -442,6 +493,9 @@ impl Call {
             sent: Time::NEVER,
             replies_left: 0,
             refusal: None,
+            settles: false,
+            was_settled: false,
+            is_given_up: false,
         }
     }
 
@@ -450,6 +504,13 @@ impl Call {
             self.request.command,
             Command::IncrementOnce { .. } | Command::CollectionOnce { .. }
         )
+    }
+
+    fn is_given_up_by(&self, reply: &Reply) -> bool {
+        match self.settles {
+            true => *reply == Reply::Array(Vec::new()),
+            false => self.was_settled && reply.is_error("ERR this request was given up"),
+        }
     }
 
     fn ending(&self, setup: &Setup, reply: Option<&Reply>) -> Ending {

@@ -111,6 +111,11 @@ pub struct Tally {
     pub increments_once: u64,
     pub increments_retried: u64,
     pub transfers: u64,
+    /// The answers that came after their client had shut down its sending side.
+    pub after_half_close: u64,
+    /// The requests that `SETTLE` showed to have run, and those that it gave up.
+    pub settled: u64,
+    pub given_up: u64,
 }
 
 const FIELDS: u8 = 4;
@@ -256,8 +261,13 @@ impl Workload {
         }
     }
 
-    /// Returns how many replies it gets.
-    pub fn encode(&self, request: Request, out: &mut Vec<u8>) -> usize {
+    /// Returns how many replies it gets. An exactly-once request that `settles` only asks what has
+    /// become of its earlier attempts.
+    pub fn encode(&self, request: Request, settles: bool, out: &mut Vec<u8>) -> usize {
+        let or_settle = |acked: u64| match settles {
+            true => "SETTLE".to_string(),
+            false => acked.to_string(),
+        };
         let name = &self.keys[request.key].name;
         let (key, value) = (name.as_bytes(), |number| self.values.bytes(number));
         let text = |number: u64| number.to_string().into_bytes();
@@ -286,7 +296,8 @@ impl Workload {
                     0 => &[b"EVAL", INCREMENT_SCRIPT.as_bytes(), b"0", key],
                     _ => &[b"INCRBY", key, b"1"],
                 };
-                let [client, seq, acked, sent_ms] = [client as u64, seq, acked, sent_ms].map(text);
+                let [client, seq, sent_ms] = [client as u64, seq, sent_ms].map(text);
+                let acked = or_settle(acked).into_bytes();
                 let prefix: &[&[u8]] = &[b"ONCE", &client, &seq, &acked, &sent_ms];
                 encode(&[prefix, command].concat(), out);
             }
@@ -311,6 +322,7 @@ impl Workload {
                 command,
                 id: [client, seq, acked, sent_ms],
             } => {
+                let acked = or_settle(acked);
                 return command.encode(
                     name,
                     &format!("ONCE {client} {seq} {acked} {sent_ms}"),
@@ -630,5 +642,8 @@ impl std::ops::AddAssign for Tally {
         self.increments_once += other.increments_once;
         self.increments_retried += other.increments_retried;
         self.transfers += other.transfers;
+        self.after_half_close += other.after_half_close;
+        self.settled += other.settled;
+        self.given_up += other.given_up;
     }
 }

@@ -23,6 +23,8 @@ struct Socket {
     latency: Duration,
     is_accepted: bool,
     unread: Vec<u8>,
+    /// The input ends after what is unread, and the node has yet to see that.
+    is_input_ended: bool,
     is_closed_by_client: bool,
 }
 
@@ -35,6 +37,8 @@ pub(crate) enum Caller {
 pub(crate) enum SocketEvent {
     ToNode(Vec<u8>),
     ToClient(Vec<u8>),
+    /// The client has shut down its sending side, or closed the socket without a reset.
+    InputEnds,
     ClientCloses,
     NodeCloses,
 }
@@ -45,6 +49,12 @@ pub(crate) enum Arrival {
     AtNode(Id),
     Replies(Caller, Vec<u8>),
     ClosedBy(Id, Caller),
+}
+
+impl Socket {
+    fn has_input(&self) -> bool {
+        !self.unread.is_empty() || self.is_input_ended
+    }
 }
 
 impl Sockets {
@@ -64,6 +74,7 @@ impl Sockets {
             latency: cx.rng.up_to(cx.setup.network_latency),
             is_accepted: false,
             unread: Vec::new(),
+            is_input_ended: false,
             is_closed_by_client: false,
         });
         if place.is_running() {
@@ -100,6 +111,7 @@ impl Sockets {
             }
             _ if !is_open => return None,
             SocketEvent::ToNode(bytes) => self.all[index].unread.extend(bytes),
+            SocketEvent::InputEnds => self.all[index].is_input_ended = true,
             SocketEvent::ClientCloses => self.all[index].is_closed_by_client = true,
         }
         Some(Arrival::AtNode(node.id))
@@ -128,10 +140,13 @@ impl Sockets {
                     false => socket.unread.len(),
                 };
                 port.receive(client, socket.unread.drain(..length).as_slice());
-                has_more |= !socket.unread.is_empty() || socket.is_closed_by_client;
+                has_more |= socket.has_input() || socket.is_closed_by_client;
             } else if socket.is_closed_by_client {
                 port.close(client);
                 *entry = None;
+            } else if socket.is_input_ended && port.wants_input(client) {
+                socket.is_input_ended = false;
+                port.end_input(client);
             }
         }
         if has_more {
@@ -156,7 +171,7 @@ impl Sockets {
                 port.close(client);
                 self.open[node][client.0] = None;
             }
-            if wants_poll || !self.all[socket].unread.is_empty() {
+            if wants_poll || self.all[socket].has_input() {
                 thread.wake(cx, cx.now);
             }
             if !bytes.is_empty() {

@@ -36,7 +36,7 @@ mod upgrades;
 mod walks;
 
 use scatterback_probes::Mark;
-use scatterback_sim::{QUIET_SEEDS, Sweep};
+use scatterback_sim::{QUIET_SEEDS, Sweep, WIDE_SEEDS};
 
 const SHARE: u64 = 2000;
 const SEEDS_MAX: u64 = 20_000;
@@ -73,5 +73,28 @@ fn quiet_seeds_keep_every_promise() {
     };
     if let Some((seed, failure)) = sweep.run(|_, _| ()).failures.first_key_value() {
         panic!("{failure}\nTo see it: cargo simulate --seed {seed} --trace");
+    }
+}
+
+/// Here clients also half-close and settle, and quiet stories have all the faults of a storm.
+#[test]
+fn wide_seeds_keep_every_promise() {
+    for first in [WIDE_SEEDS, WIDE_SEEDS + QUIET_SEEDS] {
+        let sweep = Sweep {
+            seeds: first..first + SHARE / 10,
+            threads: stage::threads(),
+            mutant: None,
+            failures_max: 1,
+        };
+        let findings = sweep.run(|_, _| ());
+        if let Some((seed, failure)) = findings.failures.first_key_value() {
+            panic!("{failure}\nTo see it: cargo simulate --seed {seed} --trace");
+        }
+        let tally = findings.total.requests;
+        assert!(
+            tally.after_half_close > 0 && tally.given_up > 0,
+            "{tally:?}"
+        );
+        assert!(tally.settled > 0 || first != WIDE_SEEDS, "{tally:?}");
     }
 }

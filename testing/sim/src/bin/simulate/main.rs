@@ -4,7 +4,7 @@ mod full_size;
 
 use clap::{Parser, Subcommand};
 use scatterback_probes::Mutant;
-use scatterback_sim::{Findings, QUIET_SEEDS, Summary, Sweep, run_seed, traced};
+use scatterback_sim::{Findings, Summary, Sweep, is_quiet, run_seed, traced};
 use std::process::ExitCode;
 
 /// Runs Scatterback clusters in a simulated, hostile world. A seed and a commit replay a run
@@ -89,7 +89,7 @@ fn sweep(options: &Options) -> bool {
     });
     report(&findings);
     // Quiet stories are not meant to reach every rare path.
-    let is_wide_enough = options.first >= QUIET_SEEDS || findings.marks_missed().is_empty();
+    let is_wide_enough = is_quiet(options.first) || findings.marks_missed().is_empty();
     findings.failures.is_empty() && is_wide_enough
 }
 
