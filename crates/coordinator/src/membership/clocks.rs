@@ -247,23 +247,29 @@ impl Ballot {
     /// The median clock, if more than half of the machines agree with it. One machine alone is no
     /// majority.
     fn majority(&self) -> Option<i64> {
+        self.majority_among(self.machines)
+    }
+
+    fn majority_among(&self, machines: usize) -> Option<i64> {
         let median = *self.walls.get(self.walls.len() / 2)?;
         let agreeing = self.walls.iter().filter(|&&it| agree(it, median)).count();
-        (agreeing > (self.machines / 2).max(1)).then_some(median)
+        (agreeing > (machines / 2).max(1)).then_some(median)
     }
 
     /// Until this coordinator has seen a majority, the cluster goes on from the time that its nodes
-    /// were told. If they were not, it takes the clock in the middle, and only then does the
-    /// coordinator's `own` count.
+    /// were told. If they were not, the time that they get now will stay, so no single machine may
+    /// decide it. It is that of most machines that have answered, or else the middle one of at least
+    /// three once all have. The coordinator's `own` clock only breaks ties, since it may be a node's.
     fn without_majority(&self, own: i64) -> Option<i64> {
         let nearest_middle = |all: &[i64]| {
             let middles = [all.len().checked_sub(1)? / 2, all.len() / 2].map(|at| all[at]);
             middles.into_iter().min_by_key(|it| it.abs_diff(own))
         };
         let first_time = || {
-            let mut all = [&self.walls[..], &[own]].concat();
-            all.sort_unstable();
-            nearest_middle(&all).filter(|_| self.is_complete && !self.walls.is_empty())
+            let has_middle = self.walls.len() >= self.machines.max(3);
+            let middle = nearest_middle(&self.walls).filter(|_| has_middle);
+            let agreed = self.majority_among(self.walls.len());
+            agreed.or(middle).filter(|_| self.is_complete)
         };
         nearest_middle(&self.told).or_else(first_time)
     }
@@ -347,7 +353,7 @@ mod tests {
         const H: i64 = 3_600_000;
         // The machines, their clocks, what they were told, the coordinator's clock, and whether the
         // silent have had time.
-        let cases: [(_, &[_], &[_], _, _, _); 9] = [
+        let cases: [(_, &[_], &[_], _, _, _); 14] = [
             (4, &[0, 0, 0, H], &[], H, true, Some(0)),
             (4, &[-H, 0, 0, 0], &[], -H, true, Some(0)),
             (4, &[0, H, H, H], &[0; 4], 0, true, Some(H)),
@@ -356,7 +362,12 @@ mod tests {
             (4, &[H], &[0], H, false, Some(0)),
             (4, &[H, H], &[], H, false, None),
             (4, &[0, 0, H, H], &[], 0, true, Some(0)),
-            (1, &[H], &[], 0, true, Some(0)),
+            (1, &[H], &[], 0, true, None),
+            (9, &[0], &[], H, true, None),
+            (2, &[0, H], &[], H, true, None),
+            (9, &[0, 0, H], &[], H, true, Some(0)),
+            (9, &[0, H, 2 * H], &[], H, true, None),
+            (3, &[0, H, 2 * H], &[], 2 * H, true, Some(H)),
         ];
         for (row, (machines, walls, told, own, is_complete, expected)) in
             cases.into_iter().enumerate()

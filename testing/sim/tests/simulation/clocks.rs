@@ -135,6 +135,32 @@ fn the_coordinators_clocks_do_not_count() {
     });
 }
 
+/// Everything restarts, and at first the coordinator reads the clocks of only a few nodes. Its own
+/// is fast, and so is the first node's if they share a machine.
+#[test]
+fn the_first_few_clocks_after_a_restart_do_not_let_one_wrong_machine_set_the_time() {
+    for (heard, shares_machine) in [(1, false), (1, true), (2, true), (3, true)] {
+        play_with(
+            |seed| Setup::plain(seed, 7),
+            |world| {
+                let Subject { key, master, .. } = expiring_subject(world);
+                set_expiring(world, key, SECOND * 600);
+                world.everyone().for_each(|id| world.kill(id));
+                for id in world.coordinators().chain(shares_machine.then_some(master)) {
+                    stray(world, id, 2 * HOUR_MS);
+                }
+                world.obstruct(Fate::Lost, SECOND * 8, move |packet| {
+                    matches!(packet.message, Coordinator(ToCoordinator::Clock(_)))
+                        && (packet.from + 7 - master) % 7 >= heard
+                });
+                world.everyone().for_each(|id| world.start(id));
+                world.run_for(SECOND * 9);
+                assert!(exists(world, key), "it has expired early");
+            },
+        );
+    }
+}
+
 #[test]
 fn without_a_majority_the_cluster_keeps_its_time_through_failures() {
     play_with(setup, |world| {
