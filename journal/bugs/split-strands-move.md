@@ -1,11 +1,16 @@
-# A clean split during a move strands its slots
+# A clean split during a move stranded its slots
 
-**State:** open.
+**State:** fixed.
 
-**How it showed.** In the simulator, ten nodes are split five and five just as a move begins, with the old and the new owner on different sides. All reach the coordinators. A moving key is not served in 30 s, and is served once the network is mended.
+**How it showed.** In the simulator, ten nodes were split five and five just as a move began, with the old and the new owner on different sides. All reached the coordinators. A moving key was not served in 30 s.
 
 **Cause.** The old owner has stopped serving. The new one may have accepted writes, so any further owner needs both their logs, and no node reaches both.
 
-**Why it is open.** The coordinator would have to relay one log, or obtain a proof that the new owner has written nothing and never will. Both change the protocol of moves. We tried neither.
+**Fix.** After three unanswered requests for a chunk, the new owner sends every other one to the coordinator, which passes it on, and the answer back. The route that last brought a chunk is used for the next, and for single keys.
+The answer is still the old owner's own, so it fences that owner as before. If neither route works, the slots are still handed on to a third master.
 
-**Test.** `known_bug_a_clean_split_during_a_move_strands_its_slots`.
+**Tests.** `a_moving_key_is_served_during_a_clean_split`, and `a_move_across_a_clean_split_freezes_its_keys_for_under_2_s_and_ends`, in which the link also fails in one direction only.
+`a_move_ends_although_its_two_sides_have_no_route_at_all` keeps the hand-over tested.
+
+**Cost.** The keys and values of such a move pass through the coordinator's memory and link, one chunk at a time for each assignment. That can also happen when the old owner merely takes over 350 ms to answer.
+There is no new message: a coordinator of the last release ignores the requests, and a node of that release answers them.

@@ -1,5 +1,5 @@
 //! The coordinator: it admits nodes, declares them dead, gives their slots to others and directs
-//! the recovery of their logs. It keeps nothing of its own, and no read or write passes through it.
+//! the recovery of their logs. It keeps nothing of its own, and no client's request passes through it.
 //!
 //! A [`Coordinator`] is either a standby or the active one. The active one is made of parts, each
 //! of which owns one concern and its state. `active` only routes inputs to them, in a fixed order.
@@ -13,6 +13,7 @@
 //! | `assignment` | new owners for a dead master's slots |
 //! | `balance` | moving slots between live masters, and keeping room for failures |
 //! | `publisher` | sending the map to the nodes |
+//! | `relay` | carrying a move whose two sides cannot reach each other |
 //! | `operator` | the status and the history that operators see |
 
 mod active;
@@ -22,6 +23,7 @@ mod membership;
 mod operator;
 mod publisher;
 mod recovery;
+mod relay;
 mod standby;
 mod store;
 #[cfg(test)]
@@ -300,6 +302,15 @@ impl Machine for Coordinator {
                 cluster,
                 message: Message::Coordinator(message),
             } => self.receive(from, cluster, message, out),
+            Input::Message {
+                cluster,
+                message: Message::Master(message),
+                ..
+            } if cluster == self.cluster => {
+                if let Role::Active(active) = &self.role {
+                    relay::pass_on(message, active.store().committed(), out);
+                }
+            }
             Input::Disconnected { peer, refused } => match self.split(out) {
                 (Role::Standby(standby), mut turn) => {
                     standby.disconnected(peer, refused, &mut turn)

@@ -289,7 +289,7 @@ impl Master {
             }
             ToMaster::Unreadable(read) => self.takeovers.note_unreadable(from, &read, turn.now),
             ToMaster::MigrationChunk(chunk) => {
-                self.takeovers.take_migrated(chunk, &mut self.log, turn.now)
+                (self.takeovers).take_migrated(from, chunk, &mut self.log, turn.now)
             }
             ToMaster::Pull(pull) if is_mine(pull.source) => {
                 self.migrating

@@ -1,6 +1,9 @@
 //! A source whose master is alive, and is asked for its entries directly.
 //!
 //! That master has only the last word on each key, so it needs no directories.
+//!
+//! If it does not answer, it is asked by way of the coordinator too, which may reach both sides of
+//! a broken link. The answer is the source's own either way, so it proves the same.
 
 use super::Budget;
 use bytes::{Buf, Bytes};
@@ -16,6 +19,8 @@ use std::time::Duration;
 
 /// The next chunk is asked for only while fewer than this are waiting to be replayed.
 const CHUNKS_WAITING_MAX: usize = 2;
+/// After so many unanswered requests for a chunk, every other one takes the other route.
+const TRIES_BY_ONE_ROUTE: u32 = 3;
 
 pub struct Migration {
     source: LogId,
@@ -23,6 +28,9 @@ pub struct Migration {
     first_slot: Slot,
     /// None once the source's master is dead. What is lacking must then come from its backups.
     master: Option<Addr>,
+    coordinator: Option<Addr>,
+    /// The last chunk came by way of a coordinator.
+    is_relayed: bool,
     /// The source's highest sequence number, once it has answered.
     highest_seq: Option<Seq>,
     /// Where the next chunk begins. None when everything has come.
@@ -43,6 +51,8 @@ impl Migration {
             assignment,
             first_slot,
             master: Some(master),
+            coordinator: None,
+            is_relayed: false,
             highest_seq: None,
             next: Some(start_of(first_slot)),
             waiting: VecDeque::new(),
@@ -76,17 +86,19 @@ impl Migration {
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
+        self.coordinator = map.coordinator.as_ref().map(|it| it.addr);
         if self.is_alive() && map.master_of(self.source).is_none() {
             Mark::MigrationSourceDied.hit();
             self.master = None;
         }
     }
 
-    pub fn take_chunk(&mut self, chunk: MigrationChunk, now: Time) {
+    pub fn take_chunk(&mut self, from: Addr, chunk: MigrationChunk, now: Time) {
         self.highest_seq.get_or_insert(chunk.highest_seq);
         if self.next == Some(chunk.start) {
             (self.next, self.ask, self.unanswered) = (chunk.next, Retry::default(), Duration::ZERO);
             self.last_trip = now - self.first_asked.take().unwrap_or(now);
+            self.is_relayed = self.master != Some(from);
             self.waiting.push_back(chunk.entries);
         }
     }
@@ -113,12 +125,17 @@ impl Migration {
 
     /// The request for this part, and where to send it, unless the source's master is dead.
     pub fn pull(&self, part: MigrationPart) -> Option<(Addr, ToMaster)> {
+        self.pull_by(self.is_relayed, part)
+    }
+
+    fn pull_by(&self, is_relayed: bool, part: MigrationPart) -> Option<(Addr, ToMaster)> {
+        let to = (self.coordinator.filter(|_| is_relayed)).unwrap_or(self.master?);
         let pull = Pull {
             source: self.source,
             assignment: self.assignment,
             part,
         };
-        Some((self.master?, ToMaster::Pull(pull)))
+        Some((to, ToMaster::Pull(pull)))
     }
 
     /// Asks for the next chunk if there is room for it. Returns when to be called again.
@@ -126,8 +143,10 @@ impl Migration {
         let next = self
             .next
             .filter(|_| self.waiting.len() < CHUNKS_WAITING_MAX);
-        let Some((master, pull)) = next.and_then(|next| self.pull(MigrationPart::From(next)))
-        else {
+        let tries = self.ask.tries();
+        let is_relayed = self.is_relayed != (tries >= TRIES_BY_ONE_ROUTE && tries % 2 == 1);
+        let pull = next.and_then(|next| self.pull_by(is_relayed, MigrationPart::From(next)));
+        let Some((to, pull)) = pull else {
             return Time::NEVER;
         };
         // Each repeat brings a whole chunk, so on a slow link haste would fill the queue with
@@ -139,7 +158,7 @@ impl Migration {
         if self.ask.fire(now, backoff) {
             self.first_asked.get_or_insert(now);
             self.unanswered += self.ask.due() - now;
-            out.send(master, pull);
+            out.send(to, pull);
         }
         self.ask.due()
     }

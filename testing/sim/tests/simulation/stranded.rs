@@ -325,8 +325,7 @@ fn a_move_ends_although_its_two_sides_cannot_reach_each_other() {
 
 /// Each half has enough backups, and everyone reaches the coordinators.
 #[test]
-#[should_panic(expected = "the moving key is not served while the split lasts")]
-fn known_bug_a_clean_split_during_a_move_strands_its_slots() {
+fn a_moving_key_is_served_during_a_clean_split() {
     play(10, |world| {
         let subject = world.subject();
         world.operator().drain(subject.master, false);
@@ -344,6 +343,64 @@ fn known_bug_a_clean_split_during_a_move_strands_its_slots() {
             is_served,
             "the moving key is not served while the split lasts"
         );
+    });
+}
+
+/// In some worlds the new owner has part of the slots when the split comes, and has served them.
+#[test]
+fn a_move_across_a_clean_split_freezes_its_keys_for_under_2_s_and_ends() {
+    for is_one_way in [false, true] {
+        play_with(races::setup, |world| {
+            let subject = world.subject();
+            world.add_traffic();
+            world.operator().drain(subject.master, false);
+            let target = world.await_recovery_master(subject);
+            let delay = world.rng.u32(..4);
+            world.run_for(SECOND / 2000 * delay);
+            // No node but a coordinator hears from the old owner's memory.
+            let nodes = world.nodes();
+            world.obstruct(Fate::Lost, FOREVER, move |packet| {
+                let is_cut = match packet.message {
+                    Message::Master(ToMaster::Pull(_)) => !is_one_way,
+                    Message::Master(ToMaster::MigrationChunk(_) | ToMaster::Found { .. }) => true,
+                    _ => false,
+                };
+                is_cut && nodes.contains(&packet.from) && nodes.contains(&packet.to)
+            });
+            let began = world.now;
+            world.read_keys(|key| key.kind == KeyKind::String);
+            world.set(subject.key);
+            let took = world.now - began;
+            assert!(took < SECOND * 2, "the keys froze for {took:?}");
+            assert!(world.run_until(SECOND * 20, |world| {
+                let mut assignments = world.observer.map.assignments();
+                assignments.all(|it| it.sources.is_empty() && it.log != subject.log)
+            }));
+            assert_eq!(world.subject_of(subject.key).master, target);
+            assert_eq!(world.observer.deaths, []);
+        });
+    }
+}
+
+/// A coordinator of the last release passes nothing on, so the slots go to a third master.
+#[test]
+fn a_move_ends_although_its_two_sides_have_no_route_at_all() {
+    play(7, |world| {
+        let subject = world.subject();
+        world.add_traffic();
+        world.operator().drain(subject.master, false);
+        let target = world.await_recovery_master(subject);
+        let delay = world.rng.u32(..4);
+        world.run_for(SECOND / 2000 * delay);
+        let (link, coordinators) = ([subject.master, target], world.coordinators());
+        world.obstruct(Fate::Lost, FOREVER, move |packet| {
+            link == [packet.from, packet.to]
+                || link == [packet.to, packet.from]
+                || coordinators.contains(&packet.to) && matches!(packet.message, Message::Master(_))
+        });
+        world.set(subject.key);
+        world.read_keys(|_| true);
+        assert_eq!(world.observer.deaths, []);
     });
 }
 
