@@ -185,6 +185,11 @@ impl Master {
         self.replication.is_in_touch(now)
     }
 
+    /// It has too few backups, and its probes have shown that it can reach no more.
+    pub fn is_isolated(&self) -> bool {
+        self.replication.is_isolated()
+    }
+
     /// Whether its writes have lately been slow to be saved.
     pub fn is_overloaded(&self, now: Time) -> bool {
         self.overload.is_on(now) && !Mutant::MoveWhileOverloaded.is_on()
@@ -228,6 +233,7 @@ impl Master {
             tombstone_bytes: self.log.tombstone_bytes() as u64,
             log_bytes: usage.disk_bytes,
             is_cut_off,
+            is_isolated: self.is_isolated(),
             is_overloaded: self.is_overloaded(now),
             ..Health::default()
         }

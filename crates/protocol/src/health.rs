@@ -22,6 +22,9 @@ pub struct Health {
     /// Too few backups answer it, although the map has enough.
     #[n(4)]
     pub is_cut_off: bool,
+    /// It is cut off, and fewer than three other machines answer its probes.
+    #[cbor(n(23), default)]
+    pub is_isolated: bool,
     /// Its writes have lately been slow to be saved.
     #[cbor(n(18), default)]
     pub is_overloaded: bool,

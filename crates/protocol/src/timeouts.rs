@@ -213,6 +213,9 @@ impl Timing {
         store_check = 64;
         /// How long a master may reach too few backups: long enough to try many heads.
         cut_off = 48;
+        /// The same once its probes have shown that it can reach no more. Within a heartbeat, the
+        /// other masters have said whether they fare better.
+        isolated = 16;
         /// How long a verdict waits when many nodes are silent, or few witnesses support it.
         doubt = 48;
         /// How long a standby trusts the store, which cannot stop, lose writes and start again so soon.

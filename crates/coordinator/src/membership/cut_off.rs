@@ -3,7 +3,8 @@
 //! Such a master takes no writes, and with no backups serves nothing at all, yet the
 //! [detector](super::detector) finds it alive. So it is declared dead here, once it has said for a
 //! while that it is cut off and most others have said that they are not. Without that majority the
-//! fault is the network's, and a recovery master would fare no better.
+//! fault is the network's, and a recovery master would fare no better. The wait is shorter
+//! if the master has probed the other nodes, and too few have answered.
 
 use crate::view::View;
 use crate::{Ticks, Turn};
@@ -34,7 +35,9 @@ impl CutOff {
                     connected += 1;
                     self.declared.remove(&member.id);
                 }
-                Some(health) if health.slots_kept > 0 => cut_off.push((member.id, member.log)),
+                Some(health) if health.slots_kept > 0 => {
+                    cut_off.push((member.id, member.log, health.is_isolated))
+                }
                 _ => {}
             }
         }
@@ -42,10 +45,14 @@ impl CutOff {
         if connected * 2 <= map.up().count() {
             return dead;
         }
-        for (node, log) in cut_off {
+        for (node, log, is_isolated) in cut_off {
             let since = earlier.get(&log).copied().unwrap_or(turn.ticks);
             self.since.insert(log, since);
-            if turn.ticks - since >= turn.config.ticks_in(Timing::cut_off) {
+            let wait = match is_isolated {
+                true => Timing::isolated,
+                false => Timing::cut_off,
+            };
+            if turn.ticks - since >= turn.config.ticks_in(wait) {
                 tracing::warn!(%log, "its master answers, but reaches too few backups");
                 self.declared.insert(node);
                 dead.push(log);
@@ -75,5 +82,19 @@ mod tests {
             assert_eq!(cut_off.verdicts(view, &driver.turn()).len(), deaths);
             assert_eq!(cut_off.is_suspected(NodeId(1)), deaths > 0);
         }
+    }
+
+    #[test]
+    fn only_a_master_whose_probes_go_unanswered_dies_sooner() {
+        let (store, mut driver) = (testing::store(6), Driver::new());
+        let detector = driver.detector(&store, |node| Health {
+            is_cut_off: node.0 <= 2,
+            is_isolated: node.0 == 1,
+            ..healthy(node)
+        });
+        let (view, mut cut_off) = (View::new(&store, &detector), CutOff::default());
+        assert_eq!(cut_off.verdicts(view, &driver.turn()), []);
+        driver.ticks += driver.config.ticks_in(Timing::isolated);
+        assert_eq!(cut_off.verdicts(view, &driver.turn()), [LogId(1)]);
     }
 }

@@ -22,6 +22,11 @@ impl Lease {
         }
     }
 
+    /// When the master began to ask for one.
+    pub fn began(&self) -> Time {
+        self.began
+    }
+
     pub fn until(&self) -> Time {
         self.until
     }

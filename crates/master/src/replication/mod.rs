@@ -7,6 +7,7 @@
 //! | `hedging` | how long to wait for a backup that is later than the others |
 //! | `fence` | making sure that recovery cannot take an earlier head for the end |
 //! | `lease` | until when the master may answer |
+//! | `isolation` | finding out whether three backups can be reached at all |
 //! | `placement` | choosing backups |
 //! | `racks`, `spreading` | keeping a segment's copies in different racks |
 //! | `segments` | the rest of the log on disk, and how it is revised |
@@ -18,6 +19,7 @@ mod fence;
 mod head;
 mod hedging;
 mod inventory;
+mod isolation;
 mod lease;
 
 mod placement;
@@ -29,6 +31,7 @@ use crate::{Config, Turn};
 use chain::{Chain, Parts};
 use copying::Copying;
 use head::Head;
+use isolation::Isolation;
 use placement::Placement;
 use scatterback_log::{Log, RevisionId};
 use scatterback_protocol::admin::Figures;
@@ -47,6 +50,8 @@ pub struct Replication {
     copying: Copying,
     placement: Placement,
     spreading: Spreading,
+    /// Only while the master is cut off.
+    isolation: Option<Isolation>,
 }
 
 impl Replication {
@@ -59,6 +64,7 @@ impl Replication {
             copying: Copying::new(me, config),
             placement: Placement::new(me, config.timing, rng),
             spreading: Spreading::default(),
+            isolation: None,
         }
     }
 
@@ -100,6 +106,11 @@ impl Replication {
     pub fn is_cut_off(&self, now: Time) -> bool {
         now >= self.chain.lease().answered_in_full() + self.timing.lease()
             && !self.placement.have_all_disks_failed()
+    }
+
+    /// It is cut off, and fewer than three machines answer its probes.
+    pub fn is_isolated(&self) -> bool {
+        self.isolation.as_ref().is_some_and(Isolation::is_isolated)
     }
 
     pub fn figures(&self, map: &ClusterMap) -> Figures {
@@ -156,6 +167,9 @@ impl Replication {
 
     pub fn probe_answered(&mut self, incarnation: LogId) {
         self.placement.probe_answered(incarnation);
+        if let Some(isolation) = &mut self.isolation {
+            isolation.probe_answered(incarnation);
+        }
     }
 
     /// Messages that are not about replication, or are for an earlier incarnation, are ignored.
@@ -233,6 +247,7 @@ impl Replication {
 
     /// Sends what is new in the log, and returns when to be called again.
     pub fn replicate(&mut self, log: &mut Log, turn: &mut Turn) -> Time {
+        let probes = self.check_isolation(turn);
         let Replication {
             chain,
             segments,
@@ -259,6 +274,17 @@ impl Replication {
             segments,
             placement,
         };
-        copies.min(chain.drive(parts, turn))
+        probes.min(copies).min(chain.drive(parts, turn))
+    }
+
+    fn check_isolation(&mut self, turn: &mut Turn) -> Time {
+        // A new master is cut off until its first head has answered.
+        let is_new = turn.now < self.chain.lease().began() + self.timing.lease();
+        if is_new || !self.is_cut_off(turn.now) {
+            self.isolation = None;
+            return Time::NEVER;
+        }
+        let isolation = self.isolation.get_or_insert_default();
+        isolation.probe(&mut self.placement, self.timing, turn)
     }
 }

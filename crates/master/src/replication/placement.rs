@@ -218,6 +218,11 @@ impl Placement {
         self.probes.answered(incarnation);
     }
 
+    /// So many of the nodes that could be backups, drawn at random, or all if there are fewer.
+    pub fn some_candidates(&mut self, count: usize) -> Vec<NodeId> {
+        (self.rng).choose_multiple(self.candidates.iter().copied(), count)
+    }
+
     /// Three backups if at all possible, starting with those to `keep`. With fewer, the head takes
     /// no writes (rule: lease-without-writes).
     pub fn for_head(&mut self, keep: &[BackupId], one_will_do: bool, turn: &Turn) -> Vec<BackupId> {

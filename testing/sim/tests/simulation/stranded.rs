@@ -23,8 +23,7 @@ fn a_master_that_reaches_only_two_backups_loses_its_slots_for_good() {
 
 /// The promise for a failed master's keys is 2 s.
 #[test]
-#[should_panic(expected = "the cut-off master's key took no write for")]
-fn known_bug_a_master_that_reaches_too_few_backups_freezes_its_keys_for_over_2_s() {
+fn a_master_that_reaches_too_few_backups_freezes_its_keys_for_under_2_s() {
     play(6, |world| {
         let subject = world.subject();
         let (master, nodes) = (subject.master, world.nodes());
