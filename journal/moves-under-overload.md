@@ -4,7 +4,7 @@
 last writes to them on its backups. On overloaded disks that takes seconds, so rebalancing made reads wait in a cluster
 that otherwise went on reading. Now a master whose writes are slow to be saved takes no part in moves that can be put off.
 In a simulated overload, the longest read fell from over 5 s to under 1 ms. **A move can still wait** if the overload
-begins in the instant after its old master has agreed to it, or if that master is being drained or stopped.
+begins in the instant after its old master has agreed to it. A master that is drained or stopped now [holds its writes first](bugs/drain-under-overload.md).
 
 ## The problem
 
@@ -26,7 +26,7 @@ after the overload begins (even seeds) or 2 s after (odd seeds). Meanwhile a cli
 | A: a master reports that it is *overloaded* for 1.6 s after a write has stayed unsaved for 250 ms, and then neither gives nor takes slots | 15,050, 0 and 3,872 ms | It misses the first 250 ms of an overload. The third seed ended the run in the same way. |
 | B: the donor makes its offer only when the writes that it had when asked are saved, and offers nothing if that takes over 150 ms | 1,357 ms in one seed, and under 1 ms in eleven | It misses a donor that has a quiet moment, and it knows nothing of the new owner. |
 | **A and B together** | under 1 ms in all twelve seeds | **chosen** |
-| the donor holds new writes to the offered slots until the move begins | not built | The coordinator chooses the slots only after the offer, so all of the donor's writes would be held, or each move would need another round. |
+| the donor holds new writes to the offered slots until the move begins | built later, only for a node that must give its slots away | The coordinator chooses the slots only after the offer, so all of the donor's writes would be held, or each move would need another round. |
 | the donor hands over each key as soon as that key's own writes are saved | not built | It would also help drains. But the new owner could then answer while the donor still confirms writes, so the rule that one owner answers would need a new proof. |
 
 The rows for A and B alone were measured by switching the other off in the chosen code. We have not repeated the run on

@@ -1,11 +1,14 @@
-# A drain during an overload makes reads of the moving slots wait for seconds
+# A drain during an overload made reads of the moving slots wait for seconds
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** In the simulator, with disks of 200 kB/s and a burst of large writes, a read of a key that nobody wrote took 7.9 s.
 
-**Cause.** The old owner stops serving the slots at once, and hands nothing over until its writes to them are saved. Rebalancing is put off for that reason, but a drain is not.
+**Cause.** The old owner stops serving the slots at once, and hands nothing over until its writes to them are saved. Rebalancing is put off for that reason, but a drain was not.
 
-**Why it is open.** Handing over each key by itself needs a new proof that only one owner answers ([the options](../moves-under-overload.md#the-options)). We did not try it.
+**Fix.** A node that is drained or stopped, and whose writes are slow to be saved, holds new writes and makes its offer only when all earlier ones are saved. Reads go on meanwhile. It takes writes again when the move begins, or 350 ms after the offer.
+A clean stop counts that wait as part of a move, and so does not give up after 2.4 s. Putting the drain off instead would never end under a lasting overload.
 
-**Test.** `known_bug_a_drain_during_an_overload_makes_reads_wait_for_seconds`.
+**Tests.** `a_drain_during_an_overload_makes_no_read_wait_for_seconds`. `a_drain_or_a_clean_stop_moves_all_slots_while_the_overload_lasts` shows that the wait ends.
+
+**Cost.** During an overload, writes to all of that node's slots wait before each round of moves, and not only those to the slots that move. If the store takes over 350 ms to record the move, new writes can still make its reads wait.

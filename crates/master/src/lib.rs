@@ -49,6 +49,8 @@ pub struct Master {
     overload: overload::Overload,
     /// Beyond this, writes are held until the backups catch up.
     unsaved_bytes_max: usize,
+    /// Until then all writes are held, so that slots can move without waiting for any.
+    writes_held_until: Option<Time>,
     /// A backup or the coordinator has said that this log is dead, perhaps before the map does.
     is_sealed: bool,
     /// It makes no use of its lease before it knows the cluster's time (rule: clocks-are-outvoted).
@@ -93,6 +95,7 @@ impl Master {
                 config.timing,
             ),
             unsaved_bytes_max: (memory_bytes / 16).min(4 << 20),
+            writes_held_until: None,
             is_sealed: false,
             awaits_time: false,
 
@@ -201,10 +204,21 @@ impl Master {
         self.replication.has_disk_room()
     }
 
-    /// Writes should wait: the backups are behind, or one is running out of room and is about to be
-    /// left.
+    /// Writes should wait: the backups are behind, one is running out of room and is about to be
+    /// left, or slots are about to move.
     pub fn is_backlogged(&self) -> bool {
-        self.log.unsaved_bytes() >= self.unsaved_bytes_max || self.replication.is_head_low_on_disk()
+        self.log.unsaved_bytes() >= self.unsaved_bytes_max
+            || self.replication.is_head_low_on_disk()
+            || self.holds_writes()
+    }
+
+    /// Holds all writes until then, or until more of its slots begin to move away.
+    pub fn hold_writes_until(&mut self, until: Time) {
+        self.writes_held_until = Some(until);
+    }
+
+    pub fn holds_writes(&self) -> bool {
+        self.writes_held_until.is_some()
     }
 
     pub fn head_backups(&self) -> impl Iterator<Item = NodeId> {
@@ -263,8 +277,13 @@ impl Master {
         if self.slots.would_gain(self.me.log, turn.map) {
             self.replication.rely_on(turn.map.version);
         }
+        let newest_move = |slots: &slots::Slots| slots.migrating_out().keys().next_back().copied();
+        let earlier = newest_move(&self.slots);
         self.slots
             .follow_map(self.me.log, &mut self.log, &mut self.takeovers, turn);
+        if newest_move(&self.slots) > earlier {
+            self.writes_held_until = None;
+        }
     }
 
     pub fn handle(&mut self, from: Addr, message: ToMaster, turn: &mut Turn) {
@@ -322,6 +341,7 @@ impl Master {
     /// The first half of a turn, before commands run: take in what the backups have confirmed, and
     /// replay. Both halves return when they want the next turn.
     pub fn prepare(&mut self, turn: &mut Turn) -> Time {
+        self.writes_held_until.take_if(|until| turn.now >= *until);
         for revision in self
             .replication
             .count_confirmations(&mut self.log, turn.now)

@@ -38,6 +38,7 @@ pub struct Handover {
     /// The map shows that the coordinator knows that this node is leaving.
     pub is_heard: bool,
     pub slots_kept: usize,
+    /// Slots are on their way, or their last writes are being saved for that.
     pub is_migrating: bool,
 }
 

@@ -3,8 +3,9 @@
 //! A move stops its slots until the target has heard from the giver. Both may answer the
 //! coordinator and yet not reach each other, so the giver first probes those that might take.
 //!
-//! The slots also stop until the giver has saved their last writes. So a giver that could as well
-//! keep them first sees that the writes it has now are saved in good time.
+//! The slots also stop until the giver has saved their last writes. So it first sees that the writes
+//! it has now are saved in good time. If they are not, a giver that could as well keep its slots
+//! offers nothing. One that must give them away holds new writes, and offers once all are saved.
 
 use crate::traffic::Traffic;
 use scatterback_protocol::machine::Outbox;
@@ -51,6 +52,10 @@ impl Offer {
     /// Stops waiting for the write, if that is saved now.
     pub fn follow_log(&mut self, is_saved: impl Fn(Seq) -> bool) {
         self.awaited_write.take_if(|seq| is_saved(*seq));
+    }
+
+    pub fn await_write(&mut self, seq: Seq) {
+        self.awaited_write = Some(seq);
     }
 
     pub fn awaits_a_write(&self) -> bool {

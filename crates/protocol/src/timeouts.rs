@@ -240,6 +240,9 @@ impl Timing {
         leaving_busy = 640;
         /// How long the balancer leaves a node alone that it has asked for slots.
         donor_rest = 16;
+        /// How long an overloaded node that must give its slots away holds writes after it has offered
+        /// them, unless the move begins sooner.
+        held_for_move = 7;
         /// How long after a move the request rates may not show it: two traffic windows and a
         /// heartbeat.
         rates_after_move = 96;

@@ -168,8 +168,7 @@ fn the_end_of_a_log_is_copied_soon_although_writers_fill_the_disks() {
 
 /// The keys that are read are never written, but they share their slots' wait for the others.
 #[test]
-#[should_panic(expected = "a read of a moving slot took")]
-fn known_bug_a_drain_during_an_overload_makes_reads_wait_for_seconds() {
+fn a_drain_during_an_overload_makes_no_read_wait_for_seconds() {
     let setup = |seed| Setup {
         rebalance: false,
         ..rebalancing(seed)
@@ -196,6 +195,35 @@ fn known_bug_a_drain_during_an_overload_makes_reads_wait_for_seconds() {
             longest < SECOND * 2,
             "a read of a moving slot took {longest:?}"
         );
+    });
+}
+
+/// The writers would never leave the node with all its writes saved.
+#[test]
+fn a_drain_or_a_clean_stop_moves_all_slots_while_the_overload_lasts() {
+    let setup = |seed| Setup {
+        rebalance: false,
+        ..rebalancing(seed)
+    };
+    play_with(setup, |world| {
+        let subject = world.subject();
+        world.costs = slow_disks();
+        let writers = burst(world, 20);
+        world.run_for(SECOND * 2);
+        match world.setup.seed % 2 {
+            0 => world.operator().drain(subject.master, false),
+            _ => world.stop(subject.master),
+        }
+        assert!(world.run_until(SECOND * 60, |world| {
+            let mut assignments = world.observer.map.assignments();
+            assignments.all(|it| it.log != subject.log)
+        }));
+        assert!(!writers.iter().all(|&writer| world.is_done(writer)));
+        assert_eq!(world.observer.deaths, []);
+        world.costs = Costs::default();
+        for writer in writers {
+            world.finish(writer, SECOND * 120);
+        }
     });
 }
 
