@@ -1,26 +1,23 @@
 # An `LMOVE` between slots left its element in neither list
 
-**State:** partly fixed.
+**State:** fixed.
 
-**How it showed.** `proxy/stranded_job`: each worker that hung up during a move lost one job. A destination that was out of reach for longer than `--timeout` did the same.
+**How it showed.** `proxy/stranded_job`: each worker that hung up during a move lost one job. So did a destination that was out of reach for longer than `--timeout`, and a proxy that died or was stopped.
 
-**Cause.** The move ran inside the session's future, which is dropped with the connection, and each of its steps was given up at the timeout.
+**Cause.** The move ran inside the client's session. A first fix made it a task that went on until it was done, but only that task knew where the element in its `-moving-` key belonged, and no other proxy could find the key.
 
-**Fix.** The move is a task of its own. A step that is in doubt at its timeout gets the client `-INDOUBT`, and goes on under the same name until it has its reply. If the user's password changes meanwhile, it goes on once a client has brought the new one. If three masters die under a step, the proxy asks for its receipt, and goes on from there. If the destination certainly did not take the element, the element is put back and the client gets the refusal.
+**Fix.** [The nodes now hold all that is known of a move](../../crates/proxy/src/commands/transit.rs), in one hash for each slot. The destination's hash first notes that an element is expected. A script takes the element, and notes its place in the source's hash. Another
+pushes it only if it is still expected. So anybody can settle a move: delete the expectation, and then put the element back unless it has arrived. That needs no clock, and no proof that the first proxy is dead. One that was merely slow finds its push refused, and begins again.
+Every proxy with `--split-writes` reads all these hashes soon after it starts, and then once a minute. It settles its own failed moves in the same way, so requests no longer need to outlast their timeout.
 
-**Test.** `a_move_is_finished_although_its_client_is_gone`, `a_move_that_is_in_doubt_at_its_timeout_is_finished_later`, `a_move_is_finished_under_its_users_new_password`, `a_move_under_which_three_masters_die_strands_no_element` and `an_element_that_its_destination_refuses_is_put_back`, in [doubts.rs](../../crates/proxy/tests/doubts.rs).
+**Siblings.** A `RENAME` deletes the old key last, so a death leaves the value under one name or both. `MSET`, `DEL` and transactions may be applied in part, as the manual says, and hold no data in between. A `BLPOP` on several slots has one write. `SMOVE`, `COPY` and the commands that store a result are refused across slots.
 
-**Cost.** An unfinished move keeps its element in the proxy's memory, and its client counts toward the limit of clients until it ends.
+**Tests.** [moves.rs](../../crates/proxy/tests/doubts/moves.rs) has a real client port behind its scripted node. `an_element_ends_in_one_list_wherever_its_proxy_dies_during_the_move` ends the proxy before and after each write, and
+`a_slow_move_that_another_proxy_has_settled_moves_one_element` lets each step arrive late.
 
-**Second fix.** The element was still stranded if the node had forgotten a step's receipt, if the user lost the right to write during the move, or if a node of the last release refused the push after a lost reply. The push is now a script that also leaves a mark, named like the `-moving-` key
-but ending in `-arrived`. The mark is deleted last. When no receipt settles the push, the proxy looks for the mark under the same sender's next number, which also keeps a lost attempt from running later. A forgotten first step is settled by looking at the `-moving-` key, and the other steps may be repeated.
-That costs a fourth write for each move. The tests are `a_move_whose_receipt_is_forgotten_goes_on_from_what_the_keys_hold`, `an_element_is_put_back_although_an_old_node_cannot_settle_its_push` and `a_move_is_finished_once_its_user_may_write_again`.
+**Cost.** A move takes a read and five writes, where it took four writes. A blocked move waits for the list to fill and then competes for the element, so workers are not served in order of arrival. Each such proxy reads 16,384 keys a minute, which count as misses.
+An abandoned element is out of both lists until a proxy looks: about 10 s after a restart, or about a minute if only others live. It waits longer while no such proxy has a login that may write, or while the source is a key of another type.
 
-**What remains.** The element stays in its `-moving-` key if the proxy dies, as the manual has always said, or is stopped before it can finish. In that second case the proxy logs the key. No order of steps avoids this, since two slots cannot be written at once: pushing first would double the element instead.
-Another proxy could finish the move only if it could find such keys, and knew that the first proxy was gone for good. Proxies know nothing of each other. `known_bug_a_proxy_that_dies_during_a_move_leaves_its_element_in_transit` shows it.
+**What would not do.** Pushing first would double the element. A mark that the push leaves cannot stop a late push, unless it is kept for ever. One list of all moves would make every move depend on one master.
 
-**What an operator can do.** Find the keys with `SCAN 0 MATCH *-moving-*`, and take those that stay. If another key has the same 32 digits and ends in `-arrived`, the element is at its destination, so delete both. Otherwise move the element back to its source, which is in the same slot.
-
-**Attacked.** Five clients moved 50 elements on real nodes, while some 400 connections were cut before or after the node had the request, and two nodes were killed. On new nodes nothing was stranded. On nodes of 3f21284, 25 elements were, because those nodes do not know `SETTLE`. After the second fix none was. The forgotten receipt and the lost role were tried only against scripted nodes.
-
-**Attacked again.** Moves with the mark were run on real nodes with empty and binary elements, and with sizes up to the largest, which is refused and stays in its list. On nodes of 3f21284, about 1,000 moves met cut connections and two kills. No element was lost, doubled or left in transit.
+**Elements that an older proxy has left** are not found. Look for them with `SCAN 0 MATCH *-moving-*`. Their keys are lists whose names end in 32 digits, and each is in the slot of its source.

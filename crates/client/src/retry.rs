@@ -25,9 +25,6 @@ const EXCUSED_MAX: usize = 3;
 /// The deaths from one fault are declared within about this time.
 const SAME_FAULT: Duration = Duration::from_millis(250);
 
-/// How much more time a request that outlasts its doubt gets, whenever its time is up.
-const EXTENSION: Duration = Duration::from_secs(5);
-
 /// The errors after which a command has had no effect, and never will have.
 const REFUSALS: [&str; 7] = [
     "MOVED",
@@ -47,10 +44,6 @@ pub struct Retries {
     pub in_doubt: bool,
     /// Whether `-UNAVAILABLE` is tried again until the deadline.
     pub outwait_unavailable: bool,
-    /// Whether the deadline is put off for as long as the request is in doubt.
-    pub outlast_doubt: bool,
-    /// The deadline has been put off.
-    pub is_overdue: bool,
     /// No attempt begins after this.
     pub deadline: Instant,
     /// The node at which it last failed other than by a redirection, and since when it fails there.
@@ -152,8 +145,6 @@ impl Retries {
             ticket: None,
             in_doubt: false,
             outwait_unavailable: false,
-            outlast_doubt: false,
-            is_overdue: false,
             deadline: began + timeout,
             failing_at: (None, began),
             may_hurry: true,
@@ -198,9 +189,6 @@ impl Retries {
             failure @ Error::Server(_) => return Err(failure),
         };
         let now = Instant::now();
-        if self.outlast_doubt && self.in_doubt && now >= self.deadline {
-            (self.deadline, self.is_overdue) = (now + EXTENSION, true);
-        }
         if !may_retry || now >= self.deadline {
             return Err(if self.in_doubt {
                 Error::Unknown(why)

@@ -165,12 +165,17 @@ impl Cluster {
         UserId(position as u32)
     }
 
-    /// Goes round the logins of one user, which differ in their passwords.
-    pub fn next_login(&self, UserId(last): UserId) -> UserId {
-        let (logins, last) = (self.logins.borrow(), last as usize);
-        let mut others = (last + 1..logins.len()).chain(0..last);
-        let next = others.find(|&other| logins[other].user == logins[last].user);
-        UserId(next.unwrap_or(last) as u32)
+    /// One for each login that a node has accepted, the proxy's own among them, and the latest first.
+    pub fn callers(&self) -> Vec<Caller> {
+        let Some(own) = self.access.get().login.clone() else {
+            return vec![Caller::default()];
+        };
+        self.register(own);
+        let caller = |position| Caller {
+            user: Some(UserId(position as u32)),
+            ..Caller::default()
+        };
+        (0..self.logins.borrow().len()).rev().map(caller).collect()
     }
 
     pub fn link(&self, node: Node, caller: Caller, lane: Lane) -> Rc<Link> {

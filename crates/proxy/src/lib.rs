@@ -41,7 +41,9 @@ use clients::Clients;
 use cluster::Cluster;
 use commands::info::Sums;
 use commands::pubsub::Hub;
+use commands::queues::Lines;
 use commands::scripts::Scripts;
+use commands::transit;
 use futures_util::future::join_all;
 use informants::Informants;
 use scatterback_client::{Login, Tls};
@@ -76,7 +78,8 @@ pub struct Config {
 /// What the proxy needs for each new connection to a node.
 #[derive(Default)]
 pub struct Access {
-    /// For a cluster that has users. The proxy reads the map with it, and does nothing else.
+    /// For a cluster that has users. The proxy uses it for the map and for abandoned moves, and
+    /// never for a client's request.
     pub login: Option<Login>,
     pub tls: Option<Tls>,
 }
@@ -87,6 +90,7 @@ pub struct Proxy {
     informants: Informants,
     clients: Rc<Clients>,
     hub: Rc<Hub>,
+    lines: Lines,
     scripts: Scripts,
     sums: Sums,
     started_at: Instant,
@@ -105,6 +109,7 @@ impl Proxy {
             informants: Informants::new(cluster.clone(), config.seeds.clone()),
             clients: Clients::new(config.buffer_bytes_max, config.clients_max),
             hub: Hub::new(cluster.clone()),
+            lines: Lines::default(),
             scripts: Scripts::default(),
             sums: Sums::default(),
             started_at: Instant::now(),
@@ -125,12 +130,11 @@ impl Proxy {
         let accept = async {
             self.cluster.await_map(|map| !map.nodes().is_empty()).await;
             tracing::info!("proxy is ready");
-            join_all(
-                listeners
-                    .into_iter()
-                    .map(|listener| listener.accept_for(&self)),
-            )
-            .await;
+            let accept = listeners.into_iter().map(|it| it.accept_for(&self));
+            tokio::select! {
+                _ = join_all(accept) => {}
+                _ = transit::settle_abandoned(&self.cluster), if self.config.splits_writes => {}
+            }
         };
         let serve = async {
             tokio::select! {

@@ -3,7 +3,6 @@
 //! The rules are the Rust client's, in [`Retries`]. A write goes inside `ONCE`, so it may be sent
 //! again even if an earlier attempt has taken effect.
 
-use crate::clients::Latch;
 use crate::cluster::{Caller, Cluster, Lane};
 use crate::link::{Link, encode_all};
 use crate::map::Node;
@@ -13,15 +12,11 @@ use scatterback_client::{Command, Error};
 use scatterback_commands::UNREPEATABLE;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
-use std::rc::Rc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// An attempt gets at least this long, even if its request has used up its time in a queue.
 const ATTEMPT_MIN: Duration = Duration::from_millis(500);
-
-/// How long a request that must be finished waits after a node has refused its user.
-const LOGIN_PAUSE: Duration = Duration::from_secs(1);
 
 /// What a node of the last release answers to `SETTLE`.
 const CANNOT_SETTLE: &str = "ERR seq, acked and sent-ms must be whole numbers";
@@ -77,10 +72,6 @@ pub struct Attempts<'c> {
     caller: Caller,
     pub retries: Retries,
     pub losses: Losses<Node>,
-    /// What is sent cannot be what kills masters, so their deaths do not end it.
-    pub is_innocent: bool,
-    is_ended_by_deaths: bool,
-    overdue: Option<Rc<Latch>>,
     /// A redirection holds for one attempt, and never changes the map. So a node with an old map
     /// cannot send later requests to a dead one.
     redirected: Option<Node>,
@@ -186,27 +177,14 @@ impl<'c> Attempts<'c> {
             caller: origin.caller,
             retries: Retries::new(origin.arrived, cluster.timeout),
             losses: Losses::default(),
-            is_innocent: false,
-            is_ended_by_deaths: false,
-            overdue: None,
             redirected: None,
             waiting: None,
         }
     }
 
-    /// Makes the request go on beyond its timeout for as long as it is in doubt. `overdue` is set
-    /// when that happens.
-    pub fn outlast_doubt(&mut self, overdue: &Rc<Latch>) {
-        self.retries.outlast_doubt = true;
-        self.overdue = Some(overdue.clone());
-    }
-
     /// Tries a request on the shared links until it has a reply that holds for all its attempts.
     pub async fn run(&mut self, request: &Request<'_>) -> Result<Vec<u8>, Error> {
-        let reply = match self.until_answered(request).await {
-            Ok(reply) => reply,
-            Err(error) => return self.settle_if_fatal(request, error).await,
-        };
+        let reply = self.until_answered(request).await?;
         let reply = self.confirm(request, reply).await?;
         // A node runs a script whose slot may vary only outside `ONCE`, so it cannot be repeated.
         if request.kind == Kind::WriteAnywhere
@@ -255,21 +233,10 @@ impl<'c> Attempts<'c> {
         let unknown = || Error::Unknown(why.to_string());
         let ticket = self.retries.ticket.as_mut().ok_or_else(unknown)?;
         ticket.is_settling = true;
-        let mut answer = self.until_answered(request).await?;
-        // A request that must be finished waits until its user may write again.
-        while let Some(overdue) = self
-            .overdue
-            .as_ref()
-            .filter(|_| answer.starts_with(b"-NOPERM"))
-        {
-            overdue.set();
-            tokio::time::sleep(LOGIN_PAUSE).await;
-            answer = self.until_answered(request).await?;
-        }
-        // The receipt's slot must be known. A move looks at its keys instead.
+        let answer = self.until_answered(request).await?;
+        // The receipt's slot must be known.
         if frames::error(&answer).is_some_and(|text| text == CANNOT_SETTLE)
             && request.kind == Kind::Write
-            && self.overdue.is_none()
         {
             // The script earns no error of its own. So the write's error, once more, is the saved
             // one, unless a node could refuse both with it.
@@ -298,22 +265,6 @@ impl<'c> Attempts<'c> {
         let request = Request::new(self.slot, Kind::Write, &script);
         let reply = self.until_answered(&request).await?;
         Ok((frames::string(&reply) != Some(word.as_bytes())).then_some(reply))
-    }
-
-    /// A write that must outlast its doubt is not sent again after too many deaths either. But
-    /// asking for its receipt does not run it.
-    pub async fn settle_if_fatal(
-        &mut self,
-        request: &Request<'_>,
-        error: Error,
-    ) -> Result<Vec<u8>, Error> {
-        if !self.is_ended_by_deaths || self.overdue.is_none() {
-            return Err(error);
-        }
-        self.is_innocent = true;
-        let reply =
-            b"-ERR masters failed while they had this request, and it has had no effect\r\n";
-        self.confirm(request, reply.to_vec()).await
     }
 
     /// `failure` must not have been weighed.
@@ -345,11 +296,7 @@ impl<'c> Attempts<'c> {
         let (cluster, slot) = (self.cluster, self.slot);
         loop {
             if let Some(node) = self.redirected.take().or_else(|| cluster.owner(slot)) {
-                let permitted = match self.is_innocent {
-                    true => Ok(()),
-                    false => self.losses.permit(&node, &cluster.departures.borrow()),
-                };
-                self.is_ended_by_deaths = permitted.is_err();
+                let permitted = self.losses.permit(&node, &cluster.departures.borrow());
                 return permitted.map(|()| node);
             }
             self.become_waiter();
@@ -375,16 +322,6 @@ impl<'c> Attempts<'c> {
     pub async fn pause_after(&mut self, failure: Error, node: Node) -> Result<(), Error> {
         let (cluster, slot) = (self.cluster, self.slot);
         self.become_waiter();
-        let failure = match (failure, &self.overdue) {
-            // The user's password has changed. Its clients will bring the new one.
-            (Error::Server(why), Some(overdue)) if self.retries.in_doubt => {
-                overdue.set();
-                tokio::time::sleep(LOGIN_PAUSE).await;
-                self.caller.user = self.caller.user.map(|user| cluster.next_login(user));
-                Error::NoEffect(why)
-            }
-            (failure, _) => failure,
-        };
         let waiters = cluster.counters.waiting.get() as usize;
         let retry = self.after(failure, Some(node), waiters)?;
         cluster.counters.retries.add(1);
@@ -407,11 +344,7 @@ impl<'c> Attempts<'c> {
         node: Option<Node>,
         waiters: usize,
     ) -> Result<Retry, Error> {
-        let retry = (self.retries).after(failure, node.map(|node| node.addr), waiters)?;
-        if let Some(overdue) = self.overdue.as_ref().filter(|_| self.retries.is_overdue) {
-            overdue.set();
-        }
-        Ok(retry)
+        (self.retries).after(failure, node.map(|node| node.addr), waiters)
     }
 
     fn become_waiter(&mut self) {

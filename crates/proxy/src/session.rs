@@ -412,8 +412,8 @@ impl Session {
             Slots::Several if entry.split == Some(Split::Move) => {
                 splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
                 self.await_turn().await;
-                let client = self.client.clone();
-                let mut moved = pin!(queues::move_element(entry, args, cluster, client, origin));
+                let (shared, client) = ((cluster, &self.proxy.lines), self.client.clone());
+                let mut moved = pin!(queues::move_element(entry, args, shared, client, origin)?);
                 return tokio::select! {
                     biased;
                     moved = &mut moved => moved,

@@ -1,6 +1,12 @@
 //! Requests whose outcome is in doubt, and commands of several steps that are cut short, against a
 //! scripted cluster in which one node at a time owns every slot.
 
+#[path = "doubts/moves.rs"]
+mod moves;
+#[path = "doubts/port.rs"]
+mod port;
+
+use port::Port;
 use scatterback_client::Login;
 use scatterback_proxy::{Access, Config, Listener, Proxy};
 use scatterback_resp::frames::Scanner;
@@ -8,7 +14,6 @@ use scatterback_resp::parser::{Parsed, Parser};
 use scatterback_resp::slot::Slot;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
@@ -20,14 +25,18 @@ const HANG_UP: &str = "";
 const DIE: &str = "die";
 /// In a script: the same, and so does a node that has no slots, as in a partition.
 const DIE_WITH_ANOTHER: &str = "die with another";
+/// In a script: a real node's client port runs the request, and answers it.
+const RUN: &str = "run";
+/// In a script: the same, but the connection is closed without the answer.
+const RUN_AND_HANG_UP: &str = "run and hang up";
+/// In a script: the same, but the node is declared dead.
+const RUN_AND_DIE: &str = "run and die";
 /// What a node of the last release answers to `SETTLE`.
 const CANNOT_SETTLE: &str = "-ERR seq, acked and sent-ms must be whole numbers";
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// For the tests in which it should never pass.
 const LONG_TIMEOUT: Duration = Duration::from_secs(60);
 const JOB: &str = "$3\r\njob";
-/// The step of a move that pushes its element.
-const PUSH: &str = "ONCE EVAL";
 
 #[test]
 fn after_a_lost_answer_only_a_receipt_settles_a_write() {
@@ -282,228 +291,6 @@ fn a_command_behind_a_long_pop_has_its_whole_timeout() {
 }
 
 #[test]
-fn a_move_is_finished_although_its_client_is_gone() {
-    let is_gone = Arc::new(AtomicBool::new(false));
-    let flag = is_gone.clone();
-    let rig = Rig::new(LONG_TIMEOUT, move |request, _| match request {
-        _ if !request.starts_with("ONCE LMOVE") => ":1".into(),
-        _ if flag.load(SeqCst) => JOB.into(),
-        _ => HANG_UP.into(),
-    });
-    let mut worker = rig.connect();
-    let id = worker.ask("CLIENT ID", 1);
-    worker.ask("LMOVE jobs taken LEFT RIGHT", 0);
-    rig.await_request("ONCE LMOVE");
-    let kill = format!("CLIENT KILL ID {}", &id[1..]);
-    assert_eq!(rig.connect().ask(&kill, 1), ":1");
-    assert_eq!(worker.0.read(&mut [0]).unwrap_or(0), 0);
-    is_gone.store(true, SeqCst);
-    rig.await_push();
-    rig.await_request("ONCE DEL");
-}
-
-#[test]
-fn a_move_that_is_in_doubt_at_its_timeout_is_finished_later() {
-    for (command, lost) in [
-        ("LMOVE jobs taken LEFT RIGHT", "LMOVE"),
-        ("BLMOVE jobs taken LEFT RIGHT 0.001", "BLMOVE"),
-        ("LMOVE jobs taken LEFT RIGHT", "RPUSH"),
-    ] {
-        let is_back = Arc::new(AtomicBool::new(false));
-        let flag = is_back.clone();
-        let rig = Rig::new(TIMEOUT, move |request, _| {
-            let is_lost = request.contains(lost) || request.contains("EXISTS");
-            match request {
-                _ if is_lost && !flag.load(SeqCst) => HANG_UP.into(),
-                _ if request.contains("MOVE") || request.contains("EXISTS") => JOB.into(),
-                _ => ":1".into(),
-            }
-        });
-        assert!(rig.connect().ask(command, 1).starts_with("-INDOUBT"));
-        is_back.store(true, SeqCst);
-        rig.await_push();
-        rig.await_request("ONCE DEL");
-    }
-}
-
-#[test]
-fn a_move_is_finished_under_its_users_new_password() {
-    let rig = Rig::with_users(|request, earlier| {
-        let has_changed = earlier.iter().any(|it| it.contains("RPUSH"));
-        match request {
-            "CLIENT ROLE" => "+read-write",
-            "AUTH game old" if has_changed => "-WRONGPASS",
-            _ if is_push(request) && !has_changed => HANG_UP,
-            _ if request.contains("LMOVE") => JOB,
-            _ => "+OK",
-        }
-        .into()
-    });
-    let reply = (rig.connect()).ask("AUTH game old;LMOVE jobs taken LEFT RIGHT", 2);
-    assert!(reply.starts_with("+OK -INDOUBT"), "{reply}");
-    assert_eq!(rig.connect().ask("AUTH game new", 1), "+OK");
-    rig.await_request("ONCE DEL");
-}
-
-#[test]
-fn a_move_under_which_three_masters_die_strands_no_element() {
-    let taken = "*1\r\n$3\r\njob";
-    for (command, fatal, receipt, last) in [
-        ("LMOVE jobs taken LEFT RIGHT", "ONCE LMOVE", taken, "DEL"),
-        (
-            "BLMOVE jobs taken LEFT RIGHT 1",
-            "ONCE BLMOVE",
-            taken,
-            "DEL",
-        ),
-        ("LMOVE jobs taken LEFT RIGHT", PUSH, "*0", "LMOVE"),
-        ("LMOVE jobs taken LEFT RIGHT", "ONCE DEL", "*0", "DEL"),
-    ] {
-        let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| {
-            let deaths = earlier.iter().filter(|it| it.starts_with(fatal)).count();
-            match request {
-                _ if request.starts_with("SETTLE") => receipt,
-                _ if request.starts_with(fatal) && deaths < 3 => DIE,
-                _ => JOB,
-            }
-            .into()
-        });
-        let reply = rig.connect().ask(command, 1);
-        assert!(!reply.starts_with("-INDOUBT"), "{fatal} ended in {reply}");
-        assert_eq!(rig.count(fatal), 3 + 2 * usize::from(fatal == "ONCE DEL"));
-        assert!(
-            rig.seen()
-                .last()
-                .unwrap()
-                .starts_with(&format!("ONCE {last} {{"))
-        );
-    }
-}
-
-#[test]
-fn a_move_whose_receipt_is_forgotten_goes_on_from_what_the_keys_hold() {
-    let (plain, blocking) = (
-        "LMOVE jobs taken LEFT RIGHT",
-        "BLMOVE jobs taken LEFT RIGHT 1",
-    );
-    // The step, what the key that tells of it holds, and the steps that must follow.
-    for (command, step, found, later) in [
-        (plain, "ONCE LMOVE jobs", JOB, "LINDEX EVAL DEL DEL"),
-        (blocking, "ONCE BLMOVE", JOB, "LINDEX EVAL DEL DEL"),
-        (plain, "ONCE LMOVE jobs", "$-1", "LINDEX"),
-        (plain, PUSH, ":1", "EXISTS DEL DEL"),
-        (plain, PUSH, ":0", "EXISTS LMOVE"),
-        (plain, "ONCE DEL", "", "DEL DEL"),
-    ] {
-        let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| {
-            match earlier.iter().filter(|it| it.starts_with(step)).count() {
-                0 if request.starts_with(step) => HANG_UP,
-                1 if request.starts_with(step) => "-FORGOTTEN this request may have run before",
-                _ if request.contains("LINDEX") || request.contains("EXISTS") => found,
-                _ => JOB,
-            }
-            .into()
-        });
-        let (reply, seen) = (rig.connect().ask(command, 1), rig.seen());
-        let first = seen.iter().position(|it| it.starts_with(step)).unwrap();
-        let names = seen[first + 2..]
-            .iter()
-            .map(|it| it.trim_start_matches("ONCE "));
-        let names = Vec::from_iter(names.filter_map(|it| it.split(' ').next()));
-        assert_eq!(names.join(" "), later, "{step}");
-        let expected = if later.ends_with("DEL") {
-            "$3 job"
-        } else {
-            "-UNAVAILABLE"
-        };
-        assert!(reply.starts_with(expected), "{reply}");
-    }
-}
-
-#[test]
-fn an_element_is_put_back_although_an_old_node_cannot_settle_its_push() {
-    let rig = Rig::new(LONG_TIMEOUT, |request, earlier| {
-        match earlier.len() {
-            _ if request.starts_with("SETTLE") => {
-                "-ERR seq, acked and sent-ms must be whole numbers"
-            }
-            _ if request.contains("EXISTS") => ":0",
-            1 => HANG_UP,
-            2 => "-WRONGTYPE",
-            _ => JOB,
-        }
-        .into()
-    });
-    rig.connect().ask("LMOVE jobs taken LEFT RIGHT", 1);
-    assert!(rig.seen().last().unwrap().ends_with(" jobs LEFT LEFT"));
-    // The look acknowledges the push, so that no lost attempt at that can run after it.
-    let names = rig.node.names.lock().unwrap();
-    let (push, look) = (&names[1], &names[4]);
-    let [seq, acked] = [&push[1], &look[2]].map(|it| it.parse::<u64>().unwrap());
-    assert!(push[0] == look[0] && seq <= acked, "{names:?}");
-}
-
-#[test]
-fn a_move_is_finished_once_its_user_may_write_again() {
-    for refused_from in 1..4 {
-        let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| {
-            match earlier.len().checked_sub(refused_from) {
-                Some(0..3) => "-NOPERM",
-                _ if request.starts_with("SETTLE") => "*0",
-                _ => JOB,
-            }
-            .into()
-        });
-        rig.connect().ask("LMOVE jobs taken LEFT RIGHT", 1);
-        // The put-back or the deletion is made again.
-        let began = Instant::now();
-        while !rig.seen()[refused_from..]
-            .iter()
-            .skip(3)
-            .any(|it| it.starts_with("ONCE"))
-        {
-            assert!(began.elapsed() < LONG_TIMEOUT / 2, "{:?}", rig.seen());
-            sleep(Duration::from_millis(5));
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "the element is left in transit")]
-fn known_bug_a_proxy_that_dies_during_a_move_leaves_its_element_in_transit() {
-    let mut rig = Rig::new(LONG_TIMEOUT, |request, earlier| match request {
-        _ if earlier.iter().any(|it| it == "GET healed") => ":0".into(),
-        _ if request.starts_with(PUSH) => "-TRYAGAIN".into(),
-        _ => JOB.into(),
-    });
-    let mut worker = rig.connect();
-    worker.ask("LMOVE jobs taken LEFT RIGHT", 0);
-    rig.await_request(PUSH);
-    (rig.proxy, rig.proxy_life) = start_proxy(rig.node.addr, LONG_TIMEOUT, None);
-    assert_eq!(worker.0.read(&mut [0]).unwrap_or(0), 0);
-    rig.connect().ask("GET healed;LLEN jobs;LLEN taken", 3);
-    let cleared = rig.count("ONCE DEL {") + rig.count("ONCE LMOVE {");
-    assert!(cleared > 0, "the element is left in transit");
-}
-
-#[test]
-fn an_element_that_its_destination_refuses_is_put_back() {
-    for (refusal, expected) in [("-TRYAGAIN", "-UNAVAILABLE"), ("-OOM full", "-OOM")] {
-        let rig = Rig::new(TIMEOUT, move |request, _| {
-            if request.contains("RPUSH") {
-                refusal
-            } else {
-                JOB
-            }
-            .into()
-        });
-        let reply = rig.connect().ask("LMOVE jobs taken LEFT RIGHT", 1);
-        assert!(reply.starts_with(expected), "{reply}");
-        assert!(rig.seen().last().unwrap().ends_with(" jobs LEFT LEFT"));
-    }
-}
-
-#[test]
 fn a_second_copy_of_a_renamed_key_replaces_only_the_first() {
     // What the keys hold when the first deletion has failed. The first copy was of "100".
     for (old, new, expected, copies, deletions) in [
@@ -545,6 +332,7 @@ struct Node {
     /// Its own incarnation, and that of a node without slots, if the map lists one.
     incarnations: Mutex<(usize, Option<usize>)>,
     script: Box<Script>,
+    port: Port,
     seen: Mutex<Vec<String>>,
     /// The sender, `seq` and `acked` of each `ONCE`.
     names: Mutex<Vec<Vec<String>>>,
@@ -567,11 +355,7 @@ impl Rig {
     }
 
     fn with_users(script: impl Fn(&str, &[String]) -> String + Send + Sync + 'static) -> Rig {
-        let login = Login {
-            user: "proxy".into(),
-            password: b"secret".into(),
-        };
-        Rig::start(LONG_TIMEOUT, Some(login), None, Box::new(script))
+        Rig::start(LONG_TIMEOUT, Some(own_login()), None, Box::new(script))
     }
 
     fn start(
@@ -585,6 +369,7 @@ impl Rig {
             addr: listener.local_addr().unwrap(),
             incarnations: Mutex::new((1, bystander)),
             script,
+            port: Port::start(),
             seen: Mutex::default(),
             names: Mutex::default(),
             times: Mutex::default(),
@@ -618,19 +403,6 @@ impl Rig {
             .filter(|it| it.starts_with(start))
             .count()
     }
-
-    fn await_push(&self) {
-        self.await_request(PUSH);
-        assert!(self.seen().iter().any(|it| is_push(it)));
-    }
-
-    fn await_request(&self, start: &str) {
-        let began = Instant::now();
-        while self.count(start) == 0 {
-            assert!(began.elapsed() < LONG_TIMEOUT / 2, "{start} never came");
-            sleep(Duration::from_millis(5));
-        }
-    }
 }
 
 impl Node {
@@ -638,17 +410,20 @@ impl Node {
     fn serve(&self, mut stream: TcpStream) -> Option<()> {
         let (mut bytes, mut parser) = (Vec::new(), Parser::default());
         let (mut queued, mut replies) = (None::<String>, String::new());
+        let mut unrun = Vec::new();
         loop {
             while parser.parse(&mut bytes).unwrap() != Parsed::Request {
-                stream
-                    .write_all(std::mem::take(&mut replies).as_bytes())
-                    .ok()?;
+                let unsent = Vec::from_iter(replies.drain(..).map(|it| it as u8));
+                stream.write_all(&unsent).ok()?;
                 read_more(&mut stream, &mut bytes)?;
             }
             let words = parser.arguments().iter();
             let words = words.map(|it| String::from_utf8_lossy(&bytes[it.clone()]).into_owned());
             let mut words: Vec<_> = words.collect();
-            bytes.drain(..parser.finish());
+            if queued.is_none() {
+                unrun.clear();
+            }
+            unrun.extend(bytes.drain(..parser.finish()));
             let wrapper = match &*words[0] {
                 "ONCE" if words[3] == "SETTLE" => "SETTLE ",
                 "ONCE" => "ONCE ",
@@ -662,7 +437,8 @@ impl Node {
             let command = words.join(" ");
             replies += &match (&*command, &mut queued) {
                 _ if command.starts_with("CLUSTER NEXTMAP") => self.next_map(&words[2]),
-                _ if command == "PING" => "+PONG".into(),
+                ("PING", None) => "+PONG".into(),
+                _ if command.starts_with("HKEYS") => self.port.run(&unrun),
                 _ if command.starts_with("CLIENT") && command != "CLIENT ROLE" => "+OK".into(),
                 ("AUTH proxy secret" | "UNWATCH", _) => "+OK".into(),
                 ("MULTI", _) => {
@@ -671,7 +447,7 @@ impl Node {
                 }
                 ("EXEC", _) | (_, None) => {
                     let queued = queued.take().unwrap_or_default();
-                    self.answer(format!("{wrapper}{queued}{command}"))?
+                    self.answer(format!("{wrapper}{queued}{command}"), &unrun)?
                 }
                 (_, Some(queued)) => {
                     *queued += &format!("{command},");
@@ -682,12 +458,20 @@ impl Node {
         }
     }
 
-    fn answer(&self, request: String) -> Option<String> {
+    fn answer(&self, request: String, bytes: &[u8]) -> Option<String> {
         let mut seen = self.seen.lock().unwrap();
         let earlier = seen.clone();
         seen.push(request.clone());
         drop(seen);
-        let answer = (self.script)(&request, &earlier);
+        let mut answer = (self.script)(&request, &earlier);
+        if [RUN, RUN_AND_HANG_UP, RUN_AND_DIE].contains(&&*answer) {
+            let reply = self.port.run(bytes);
+            answer = match &*answer {
+                RUN_AND_HANG_UP => HANG_UP.into(),
+                RUN_AND_DIE => DIE.into(),
+                _ => reply,
+            };
+        }
         if answer == DIE || answer == DIE_WITH_ANOTHER {
             // The proxy closes the connection when it sees the new map.
             let mut incarnations = self.incarnations.lock().unwrap();
@@ -732,8 +516,11 @@ impl Connection {
     }
 }
 
-fn is_push(request: &str) -> bool {
-    request.starts_with(PUSH) && request.contains(" 2 taken {") && request.ends_with(" RPUSH job")
+fn own_login() -> Login {
+    Login {
+        user: "proxy".into(),
+        password: b"secret".into(),
+    }
 }
 
 fn start_proxy(

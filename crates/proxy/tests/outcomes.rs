@@ -381,6 +381,7 @@ fn play_node(
             }
             ("CLIENT NO-HOLD ON" | "HELLO 3" | "UNWATCH", _) => "+OK".into(),
             ("CLIENT ORDERED ON", _) => "+OK".into(),
+            (read, _) if read.ends_with("-moving-") => "*0".into(),
             (fence, _) if fence.starts_with("CLIENT FENCE ") => "+OK".into(),
             ("MULTI", _) => {
                 queued = Some(String::new());

@@ -3,7 +3,6 @@
 //! A pop goes inside `ONCE` like any write. A long wait is cut into slices with a ticket each,
 //! since a node keeps receipts only for some minutes after a request was first sent.
 
-use crate::clients::Latch;
 use crate::cluster::Cluster;
 use crate::request::{Kind, Origin, Request};
 use scatterback_client::routing::Losses;
@@ -14,7 +13,6 @@ use scatterback_resp::shape::{Keys, Timeout};
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, parse_integer};
 use std::pin::{Pin, pin};
-use std::rc::Rc;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -36,7 +34,6 @@ pub struct Blocking {
     words: Vec<Vec<u8>>,
     /// The position of the timeout among the words.
     position: usize,
-    overdue: Option<Rc<Latch>>,
 }
 
 impl Blocking {
@@ -47,7 +44,6 @@ impl Blocking {
             slot,
             kind: Kind::of(entry.writes),
             position: entry.timeout?.position_in(args)?,
-            overdue: None,
             words: args.iter().map(|word| word.to_vec()).collect(),
         })
     }
@@ -56,14 +52,6 @@ impl Blocking {
     pub fn harmless(self) -> Blocking {
         Blocking {
             kind: Kind::Read,
-            ..self
-        }
-    }
-
-    /// See [`Attempts::outlast_doubt`](crate::request::Attempts::outlast_doubt).
-    pub fn outlasting_doubt(self, overdue: &Rc<Latch>) -> Blocking {
-        Blocking {
-            overdue: Some(overdue.clone()),
             ..self
         }
     }
@@ -103,18 +91,8 @@ impl Blocking {
     ) -> Result<Option<Vec<u8>>, Error> {
         let kind = self.kind;
         let mut attempts = kind.attempts(cluster, self.slot, origin);
-        if let Some(overdue) = &self.overdue {
-            attempts.outlast_doubt(overdue);
-        }
         loop {
-            let node = match attempts.next_node().await {
-                Ok(node) => node,
-                Err(error) => {
-                    let command = self.waiting_for(SLICE_MIN);
-                    let request = Request::new(self.slot, kind, &command);
-                    return attempts.settle_if_fatal(&request, error).await.map(Some);
-                }
-            };
+            let node = attempts.next_node().await?;
             let (private, began) = (cluster.take_private(node, origin.caller), Instant::now());
             let wait = end.saturating_duration_since(began).max(SLICE_MIN);
             private.link.allow_silence(wait);

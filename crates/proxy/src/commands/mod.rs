@@ -11,5 +11,6 @@ pub mod pubsub;
 pub mod queues;
 pub mod rename;
 pub mod scripts;
+pub mod transit;
 pub mod watch;
 pub mod whole;

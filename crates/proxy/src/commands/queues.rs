@@ -2,34 +2,27 @@
 //! lone server use them.
 
 use super::blocking::Blocking;
-use crate::clients::{Client, Latch};
+use super::transit::{Steps, Transit};
+use crate::clients::Client;
 use crate::cluster::Cluster;
-use crate::replies::{self, unexpected, unless_error};
-use crate::request::{Attempts, Kind, Origin, Request};
+use crate::replies::{self, mistake, unexpected, unless_error};
+use crate::request::{Kind, Origin, Request};
+use foldhash::HashMap;
 use futures_util::future::{select_all, try_join_all};
-use scatterback_client::routing::Ticket;
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::pin::pin;
-use std::rc::Rc;
-use std::time::Duration;
+use std::rc::{Rc, Weak};
+use tokio::sync::Mutex;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 /// A client that waits for several lists takes a connection to a node for each.
 pub const LISTS_MAX: usize = 64;
-
-/// Pushes an element, and leaves a mark if that has worked.
-const PUSH: &str = "local length = redis.pcall(ARGV[1], KEYS[1], ARGV[2]) \
-    if type(length) == 'number' then redis.call('SET', KEYS[2], '') end return length";
-/// The code that says that a step may have run, but that no attempt at it can run any more.
-const FORGOTTEN: &str = "FORGOTTEN";
-/// Before a step that has failed is made anew.
-const INSIST_PAUSE: Duration = Duration::from_millis(100);
 
 /// The reply, or None if the client hung up first and nothing was popped.
 type Popped = Result<Option<Vec<u8>>, Error>;
@@ -91,214 +84,208 @@ async fn first_filled<'k>(
     Ok(filled.iter().position(|&it| it).map(|at| keys[at]))
 }
 
-/// Returns when the list has an element. Moving that to where it already is changes nothing, so
-/// this may be repeated, or dropped at any time.
+/// Returns when the list has an element.
 async fn await_element(key: &[u8], cluster: &Cluster, origin: Origin) -> Result<(), Error> {
-    let words: [&[u8]; _] = [b"BLMOVE", key, key, b"LEFT", b"LEFT", b"0"];
-    let entry = Entry::named(words[0]).ok_or_else(unexpected)?;
-    let blocking = Blocking::new(entry, Slot::of(key), &words).ok_or_else(unexpected)?;
-    let reply = blocking
-        .harmless()
-        .run(cluster, origin, std::future::pending());
+    let reply = stay_in_place(key, b"0")?.run(cluster, origin, std::future::pending());
     reply.await?.map(unless_error).transpose().map(drop)
 }
 
-/// `LMOVE` and its kin, with `--split-writes`.
+/// Moving an element to where it already is changes nothing, so this may be repeated, or dropped at
+/// any time.
+fn stay_in_place(key: &[u8], timeout: &[u8]) -> Result<Blocking, Error> {
+    let words: [&[u8]; _] = [b"BLMOVE", key, key, b"LEFT", b"LEFT", timeout];
+    let entry = Entry::named(words[0]).ok_or_else(unexpected)?;
+    let blocking = Blocking::new(entry, Slot::of(key), &words).ok_or_else(unexpected)?;
+    Ok(blocking.harmless())
+}
+
+/// For each list, the blocked moves that wait for it. Only the first waits at the node, or each new
+/// element would wake them all.
+#[derive(Default)]
+pub struct Lines(RefCell<HashMap<Vec<u8>, Weak<Mutex<()>>>>);
+
+impl Lines {
+    fn of(&self, key: &[u8]) -> Rc<Mutex<()>> {
+        let mut lines = self.0.borrow_mut();
+        if lines.len() == lines.capacity() {
+            lines.retain(|_, line| line.strong_count() > 0);
+        }
+        lines.get(key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let line = Rc::default();
+            lines.insert(key.to_vec(), Rc::downgrade(&line));
+            line
+        })
+    }
+}
+
+/// `LMOVE` and its kin, with `--split-writes`. Its steps are in [`transit`](super::transit).
 ///
-/// The element goes to a *transit list* in its own slot, is pushed onto the destination, and is then
-/// deleted from there. So no two clients get it, and it is not destroyed if the proxy dies.
-/// The push leaves a *mark* in the destination's slot, which is deleted last. These two keys tell how
-/// far the move has got, even when the nodes have forgotten the receipts of its steps.
-///
-/// A task of its own does that, so that the element leaves the transit list even if the client has
-/// gone, or has been told that the time is up.
+/// A task of its own makes them, so that the move is finished even if the client has gone.
 pub fn move_element(
     entry: &'static Entry,
     args: Args<'_>,
-    cluster: Rc<Cluster>,
+    (cluster, lines): (Rc<Cluster>, &Lines),
     client: Rc<Client>,
     origin: Origin,
-) -> impl Future<Output = Popped> + use<> {
-    let id = fastrand::u128(..);
-    let name_beside = |key| format!("{}-moving-{id:032x}", Slot::of(key).some_key());
-    let job = Move {
-        entry,
-        words: args.iter().map(|word| word.to_vec()).collect(),
-        transit: name_beside(args[1]),
-        mark: name_beside(args[2]) + "-arrived",
-        is_settled: Cell::new(false),
-        cluster,
-        origin,
-        overdue: Rc::default(),
+) -> Result<impl Future<Output = Popped> + use<>, Error> {
+    let end = |word: &[u8]| {
+        let mut ends = ["LEFT", "RIGHT"].into_iter();
+        let end = ends.find(|it| word.eq_ignore_ascii_case(it.as_bytes()));
+        end.ok_or_else(|| mistake("ERR syntax error"))
     };
-    let overdue = job.overdue.clone();
-    let task = spawn_local(async move {
-        let moved = job.run(&client).await;
-        job.is_settled.set(!matches!(moved, Err(Error::Unknown(_))));
-        moved.map_err(|error| match error {
-            Error::Unknown(why) => {
-                tracing::warn!(key = job.transit, why, "a move is given up");
-                Error::Unknown(format!("the element may be left in {}: {why}", job.transit))
-            }
-            error => error,
-        })
+    let (from, to) = match args {
+        [_, _, _, from, to, ..] => (end(from)?, end(to)?),
+        _ => ("RIGHT", "LEFT"),
+    };
+    let blocking = entry.timeout.map(|_| {
+        stay_in_place(args[1], args[args.len() - 1]).map(|wait| (wait, lines.of(args[1])))
     });
-    async move {
-        tokio::select! {
-            biased;
-            moved = task => moved.map_err(|_| Error::Unknown("the proxy is stopping".into()))?,
-            () = overdue.wait() => Err(Error::Unknown(
-                "the proxy goes on until the element is in one of the two lists".into(),
-            )),
+    let blocking = blocking.transpose()?;
+    let job = Move {
+        source: (args[1].to_vec(), from),
+        destination: (args[2].to_vec(), to),
+        cluster,
+        client,
+    };
+    let task = spawn_local(async move {
+        match blocking {
+            Some((wait, line)) => job.run_when_filled(wait, &line, origin).await,
+            None => (job.run(origin).await).map(|moved| {
+                moved.or_else(|| Some(replies::build(origin.caller.resp3, |it| it.null())))
+            }),
         }
-    }
+    });
+    Ok(async { (task.await).map_err(|_| Error::Unknown("the proxy is stopping".into()))? })
 }
 
 struct Move {
-    entry: &'static Entry,
-    words: Vec<Vec<u8>>,
-    transit: String,
-    mark: String,
-    is_settled: Cell<bool>,
+    /// Each with its end.
+    source: (Vec<u8>, &'static str),
+    destination: (Vec<u8>, &'static str),
     cluster: Rc<Cluster>,
-    origin: Origin,
-    /// A step is in doubt at its timeout, and the client waits no longer.
-    overdue: Rc<Latch>,
+    /// A proxy that is stopping waits for as long as it has clients.
+    client: Rc<Client>,
 }
 
-/// That also happens when the proxy stops.
-impl Drop for Move {
-    fn drop(&mut self) {
-        if !self.is_settled.get() {
-            let (key, mark) = (&self.transit, &self.mark);
-            tracing::warn!(key, mark, "an element may be left in transit");
-        }
-    }
+/// How an attempt at a move has ended.
+enum Moved {
+    /// With this reply.
+    Element(Vec<u8>),
+    Nothing,
+    /// It was so slow that some proxy took it for abandoned.
+    Stopped,
 }
 
 impl Move {
-    async fn run(&self, client: &Client) -> Popped {
-        let args: Vec<_> = self.words.iter().map(Vec::as_slice).collect();
-        let (source, destination) = (args[1], args[2]);
-        let reply = match self.take(&args, client).await {
-            Err(Error::Unknown(why)) if why.starts_with(FORGOTTEN) => {
-                let look = Command::read("LINDEX", &self.transit).number(0);
-                let found = self.insist(source, &look, None).await?;
-                frames::string(&found).ok_or(Error::NoEffect(why))?;
-                Some(found)
-            }
-            taken => taken?,
-        };
-        let Some(element) = reply.as_deref().and_then(frames::string) else {
-            return Ok(reply);
-        };
-        let (from, to) = match args[..] {
-            [_, _, _, from, to, ..] => (from, to),
-            _ => (&b"RIGHT"[..], &b"LEFT"[..]),
-        };
-        let is_left = to.eq_ignore_ascii_case(b"left");
-        let push = if is_left { "LPUSH" } else { "RPUSH" };
-        match self.push(push, destination, element).await {
-            Ok(()) => {
-                for key in [&self.transit, &self.mark] {
-                    let delete = Command::write("DEL", key);
-                    self.insist(key.as_bytes(), &delete, None).await?;
-                }
-                Ok(reply)
-            }
-            Err(error @ Error::Unknown(_)) => Err(error),
-            Err(refusal) => {
-                let put_back = Command::write("LMOVE", &self.transit).arg(source);
-                let put_back = put_back.arg("LEFT").arg(from);
-                self.insist(source, &put_back, None).await?;
-                Err(refusal)
-            }
+    async fn run_when_filled(&self, wait: Blocking, line: &Mutex<()>, origin: Origin) -> Popped {
+        let (cluster, ending, mut origin) = (&*self.cluster, &self.client.ending, origin);
+        let end = Instant::now() + wait.wait().unwrap_or_default();
+        if wait.wait().is_none() {
+            // The node says what is wrong with the timeout, or else does the waiting.
+            let reply = wait.run(cluster, origin, ending.wait()).await?;
+            reply.map(unless_error).transpose()?;
+            origin.arrived = Instant::now();
         }
-    }
-
-    async fn push(&self, push: &str, destination: &[u8], element: &[u8]) -> Result<(), Error> {
-        let script = Command::keyless("EVAL").arg(PUSH).number(2);
-        let script = script
-            .arg(destination)
-            .arg(&self.mark)
-            .arg(push)
-            .arg(element);
-        let request = Request::new(Slot::of(destination), Kind::Write, &script);
-        let mut attempts = self.attempts(&request, Instant::now());
-        let why = match attempts.run(&request).await.and_then(unless_error) {
-            Err(Error::Unknown(why)) => why,
-            pushed => return pushed.map(drop),
-        };
-        // The node has forgotten the push, or is too old to say what became of it. Looking under the
-        // same sender's next number keeps it from running afterwards.
-        let look = Command::read("EXISTS", &self.mark);
-        let found = self.insist(destination, &look, attempts.retries.ticket.take());
-        match frames::integer(&found.await?) {
-            Some(0) => Err(Error::NoEffect(why)),
-            _ => Ok(()),
-        }
-    }
-
-    /// Moves the element to the transit list.
-    async fn take(&self, args: Args<'_>, client: &Client) -> Popped {
-        let mut words = args.to_vec();
-        words[2] = self.transit.as_bytes();
-        let Some(blocking) = Blocking::new(self.entry, Slot::of(args[1]), &words) else {
-            let command = Command::from_words(&words);
-            let request = Request::new(Slot::of(args[1]), Kind::Write, &command);
-            let mut attempts = self.attempts(&request, self.origin.arrived);
-            return unless_error(attempts.run(&request).await?).map(Some);
-        };
-        let cancelled = async {
-            tokio::select! {
-                () = client.ending.wait() => {}
-                () = self.overdue.wait() => {}
-            }
-        };
-        let blocking = blocking.outlasting_doubt(&self.overdue);
-        blocking.run(&self.cluster, self.origin, cancelled).await
-    }
-
-    /// For a command that may run twice. It is tried again after refusals too, and through any number
-    /// of deaths. If it fails all the same, the move is in doubt.
-    async fn insist(
-        &self,
-        key: &[u8],
-        command: &Command,
-        mut earlier: Option<Ticket>,
-    ) -> Result<Vec<u8>, Error> {
-        let request = Request::new(Slot::of(key), Kind::Write, command);
         loop {
-            let mut attempts = self.attempts(&request, Instant::now());
-            (attempts.retries.in_doubt, attempts.is_innocent) = (true, true);
-            if let Some(mut ticket) = earlier {
-                ticket.renew();
-                attempts.retries.ticket = Some(ticket);
+            if let Some(reply) = self.run(origin).await? {
+                return Ok(Some(reply));
             }
-            let why = match attempts.run(&request).await.and_then(unless_error) {
-                Ok(reply) => return Ok(reply),
-                Err(Error::NoEffect(why) | Error::Unknown(why) | Error::Server(why)) => why,
+            let filled = async {
+                let blocked = cluster.counters.blocked.raise();
+                let _first = line.lock().await;
+                drop(blocked);
+                await_element(&self.source.0, cluster, origin).await
             };
-            if !why.starts_with(FORGOTTEN) && !why.starts_with("NOPERM") {
-                return Err(Error::Unknown(why));
+            tokio::select! {
+                biased;
+                () = ending.wait() => return Ok(None),
+                () = sleep_until(end) => {
+                    return Ok(Some(replies::build(origin.caller.resp3, |it| it.null_array())));
+                }
+                filled = filled => filled?,
             }
-            earlier = attempts.retries.ticket.take();
-            if let Some(ticket) = &mut earlier {
-                ticket.postdate(&why);
-            }
-            sleep(INSIST_PAUSE).await;
+            origin.arrived = Instant::now();
         }
     }
 
-    /// For a step, which is tried for as long as it is in doubt.
-    fn attempts(&self, request: &Request, arrived: Instant) -> Attempts<'_> {
-        let origin = Origin {
-            arrived,
-            ..self.origin
+    /// None if the source is empty.
+    async fn run(&self, origin: Origin) -> Result<Option<Vec<u8>>, Error> {
+        let (cluster, source) = (&*self.cluster, [&self.source.0[..]]);
+        while first_filled(&source, cluster, origin).await?.is_some() {
+            match self.try_once(origin).await? {
+                Moved::Element(reply) => return Ok(Some(reply)),
+                Moved::Nothing => break,
+                Moved::Stopped if origin.arrived.elapsed() < cluster.timeout => {}
+                Moved::Stopped => return Err(Error::NoEffect("the move took too long".into())),
+            }
+        }
+        Ok(None)
+    }
+
+    async fn try_once(&self, origin: Origin) -> Result<Moved, Error> {
+        let (cluster, transit) = (
+            &*self.cluster,
+            Transit::new(&self.source.0, &self.destination.0),
+        );
+        let steps = Steps {
+            transit,
+            cluster,
+            origin,
         };
-        let mut attempts = request.attempts(&self.cluster, origin);
-        attempts.outlast_doubt(&self.overdue);
-        attempts
+        match steps.expect().await {
+            Ok(()) => {}
+            Err(Error::Unknown(why)) => {
+                self.settle_later(transit);
+                return Err(Error::NoEffect(why));
+            }
+            Err(refusal) => return Err(refusal),
+        }
+        let taken = steps.take(&self.source.0, self.source.1).await;
+        let is_taken = (taken.as_ref()).is_ok_and(|reply| !frames::is_nil(reply));
+        let moved = match taken {
+            Ok(reply) => self.deliver(steps, reply).await,
+            Err(error) => Err(error),
+        };
+        let cleared = match &moved {
+            Err(error @ Error::Unknown(_)) => Err(error.clone()),
+            Ok(Moved::Element(_)) => steps.clear_source(true).await,
+            // The destination may have used up the time.
+            _ if is_taken => {
+                let steps = Steps::from_now(transit, cluster, origin.caller);
+                steps.clear_source(false).await
+            }
+            _ => steps.clear_source(false).await,
+        };
+        if cleared.is_err() || steps.clear_destination().await.is_err() {
+            self.settle_later(transit);
+        }
+        match cleared {
+            Err(error) if is_taken && !matches!(moved, Ok(Moved::Element(_))) => {
+                Err(Error::Unknown(format!(
+                    "the element will be in one of the two lists: {error}"
+                )))
+            }
+            _ => moved,
+        }
+    }
+
+    async fn deliver(&self, steps: Steps<'_>, taken: Vec<u8>) -> Result<Moved, Error> {
+        let Some(element) = frames::string(&taken) else {
+            return Ok(Moved::Nothing);
+        };
+        let (destination, end) = &self.destination;
+        Ok(match steps.push(destination, end, element).await? {
+            true => Moved::Element(taken),
+            false => Moved::Stopped,
+        })
+    }
+
+    fn settle_later(&self, transit: Transit) {
+        let (cluster, client) = (self.cluster.clone(), self.client.clone());
+        spawn_local(async move {
+            transit.settle_soon(&cluster).await;
+            drop(client);
+        });
     }
 }
 

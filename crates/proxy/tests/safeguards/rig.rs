@@ -210,6 +210,7 @@ impl Nodes {
                     *queued += &format!("{command},");
                     "+QUEUED".into()
                 }
+                (read, None) if read.ends_with("-moving-") => "*0".into(),
                 (_, None) => match command.strip_prefix("CLUSTER NEXTMAP ") {
                     Some(digest) => self.next_map(digest.parse().unwrap()),
                     None => self.answer(node, command, &socket),
