@@ -91,6 +91,21 @@ impl Command {
         )
     }
 
+    /// Whether it is an `EVAL` or an `EVALSHA` that declares no keys.
+    pub fn is_script_without_keys(&self) -> bool {
+        let mut rest = &self.words[..];
+        let mut next = || {
+            let header = rest.iter().position(|&byte| byte == b'\n')? + 1;
+            let length: usize = str::from_utf8(&rest[1..header - 2]).ok()?.parse().ok()?;
+            let word = &rest[header..header + length];
+            rest = &rest[header + length + 2..];
+            Some(word)
+        };
+        let is_script =
+            |it: &[u8]| it.eq_ignore_ascii_case(b"eval") || it.eq_ignore_ascii_case(b"evalsha");
+        next().is_some_and(is_script) && next().is_some() && next() == Some(b"0")
+    }
+
     /// The length of its words as they are sent.
     pub fn bytes(&self) -> usize {
         self.words.len()

@@ -66,7 +66,7 @@ pub use scatterback_protocol::Slot;
 pub mod routing {
     pub use crate::access::is_denial;
     pub use crate::connect::{Stream, dial};
-    pub use crate::once::{Senders, Ticket};
+    pub use crate::once::{Senders, Ticket, UNKNOWN_WORD};
     pub use crate::retry::{
         Departures, Losses, Redirection, Retries, Retry, error_of, is_lasting, pause,
     };

@@ -11,6 +11,11 @@ use smallvec::SmallVec;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+/// What a node of the last release answers to a word in place of `acked`.
+pub const UNKNOWN_WORD: &str = "ERR seq, acked and sent-ms must be whole numbers";
+/// How a node begins to refuse a script whose slot may differ between attempts.
+const SLOT_MAY_VARY: &str = "ERR within ONCE, a script must declare a key";
+
 /// Hands out the names under which one client sends its writes.
 #[derive(Debug)]
 pub struct Senders {
@@ -29,6 +34,9 @@ pub struct Ticket {
     /// The write is not to run any more. The node is asked what became of it instead, and answers
     /// with an array: of the saved reply, or of nothing if the write has not run and never will.
     pub is_settling: bool,
+    /// A script's first key decides where the receipt lies. Nodes of the last release may find another
+    /// slot in each attempt, so the write is sent in a form that they refuse.
+    pub is_placed_by_script: bool,
 }
 
 #[derive(Debug, Default)]
@@ -65,6 +73,7 @@ impl Senders {
             seq: senders.last_seq,
             sent_ms: now_ms().max(senders.sent_ms_min),
             is_settling: false,
+            is_placed_by_script: false,
         }
     }
 
@@ -128,6 +137,12 @@ impl Ticket {
         true
     }
 
+    /// Whether this error says that the node cannot make the write safe to repeat. Unless an earlier
+    /// attempt is in doubt, it may then be sent without a ticket.
+    pub fn is_unusable(&self, error: &str) -> bool {
+        self.is_placed_by_script && (error == UNKNOWN_WORD || error.starts_with(SLOT_MAY_VARY))
+    }
+
     /// Appends `ONCE sender seq acked sent-ms command...`. Acknowledging all before it also
     /// keeps a write that this sender gave up from taking effect after this one.
     pub fn encode(&self, command: &Command, wire: &mut Vec<u8>) {
@@ -142,6 +157,7 @@ impl Ticket {
             seq.format(self.seq),
             match self.is_settling {
                 true => "SETTLE",
+                false if self.is_placed_by_script => "EARLIER",
                 false => acked.format(self.seq - 1),
             },
             sent_ms.format(self.sent_ms),

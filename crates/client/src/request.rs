@@ -42,8 +42,12 @@ impl<'a> Request<'a> {
     }
 
     /// Uses the connections that all requests share.
-    pub async fn run(self, map: &Map) -> Result<Reply, Error> {
+    pub async fn run(mut self, map: &Map) -> Result<Reply, Error> {
         let lane = Lane::of(self.command.writes);
+        if let Some(ticket) = &mut self.attempts.ticket {
+            let mut commands = self.before.iter().chain([&self.command]);
+            ticket.is_placed_by_script = commands.any(Command::is_script_without_keys);
+        }
         self.run_over(map, |node, frames| map.send(node, lane, frames))
             .await
     }
@@ -54,6 +58,11 @@ impl<'a> Request<'a> {
         mut send: impl FnMut(SocketAddr, Frames) -> F,
     ) -> Result<Reply, Error> {
         let result = self.until_answered(map, &mut send).await;
+        if let (Err(Error::Server(why)), false) = (&result, self.attempts.in_doubt)
+            && (self.attempts.ticket.take_if(|it| it.is_unusable(why))).is_some()
+        {
+            return self.until_answered(map, &mut send).await;
+        }
         let (Err(Error::Server(why)), true) = (&result, self.attempts.in_doubt) else {
             return result;
         };

@@ -7,9 +7,8 @@ use crate::cluster::{Caller, Cluster, Lane};
 use crate::link::{Link, encode_all};
 use crate::map::Node;
 use crate::stats::Raised;
-use scatterback_client::routing::{Losses, Retries, Retry, Ticket, error_of};
+use scatterback_client::routing::{Losses, Retries, Retry, Ticket, UNKNOWN_WORD, error_of};
 use scatterback_client::{Command, Error};
-use scatterback_commands::UNREPEATABLE;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use std::time::Duration;
@@ -18,8 +17,6 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 /// An attempt gets at least this long, even if its request has used up its time in a queue.
 const ATTEMPT_MIN: Duration = Duration::from_millis(500);
 
-/// What a node of the last release answers to `SETTLE`.
-const CANNOT_SETTLE: &str = "ERR seq, acked and sent-ms must be whole numbers";
 /// Each error that any request can get without a receipt has one of these in it, unless the rules for
 /// retries know it.
 const UNSAVED: [&str; 8] = [
@@ -90,7 +87,14 @@ impl<'a> Request<'a> {
     }
 
     pub fn attempts<'c>(&self, cluster: &'c Cluster, origin: Origin) -> Attempts<'c> {
-        self.kind.attempts(cluster, self.slot, origin)
+        let mut attempts = self.kind.attempts(cluster, self.slot, origin);
+        if let (Kind::WriteAnywhere, Some(ticket)) = (self.kind, &mut attempts.retries.ticket) {
+            ticket.is_placed_by_script = match self.body {
+                Body::Command(command) => command.is_script_without_keys(),
+                Body::Transaction(commands) => commands.iter().any(Command::is_script_without_keys),
+            };
+        }
+        attempts
     }
 
     /// Makes one attempt. Its error has yet to be [weighed](Kind::weigh).
@@ -187,11 +191,9 @@ impl<'c> Attempts<'c> {
         let reply = self.until_answered(request).await?;
         let reply = self.confirm(request, reply).await?;
         // A node runs a script whose slot may vary only outside `ONCE`, so it cannot be repeated.
-        if request.kind == Kind::WriteAnywhere
-            && !self.retries.in_doubt
-            && frames::error(&reply).is_some_and(|text| text == UNREPEATABLE)
+        if let Some(why) = frames::error(&reply).filter(|_| !self.retries.in_doubt)
+            && (self.retries.ticket.take_if(|it| it.is_unusable(&why))).is_some()
         {
-            self.retries.ticket = None;
             return self.until_answered(request).await;
         }
         Ok(reply)
@@ -235,7 +237,7 @@ impl<'c> Attempts<'c> {
         ticket.is_settling = true;
         let answer = self.until_answered(request).await?;
         // The receipt's slot must be known.
-        if frames::error(&answer).is_some_and(|text| text == CANNOT_SETTLE)
+        if frames::error(&answer).is_some_and(|text| text == UNKNOWN_WORD)
             && request.kind == Kind::Write
         {
             // The script earns no error of its own. So the write's error, once more, is the saved

@@ -128,6 +128,37 @@ fn a_script_whose_slot_may_vary_runs_without_once_and_is_never_repeated() {
 }
 
 #[test]
+fn a_script_without_keys_runs_at_an_old_node_without_once_and_is_never_repeated() {
+    for (commands, count) in [("EVAL script 0", 1), ("MULTI;EVAL script 0;EXEC", 3)] {
+        for (answer, expected) in [("*1\r\n:1", "*1 :1"), (HANG_UP, "-INDOUBT")] {
+            let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| match earlier {
+                [] if request.starts_with("ONCE") => CANNOT_SETTLE.into(),
+                [_] => answer.into(),
+                _ => "*1\r\n:2".into(),
+            });
+            let reply = rig.connect().ask(commands, count);
+            assert!(reply.contains(expected), "{commands} got {reply}");
+            // An old node refuses only that word.
+            let names = rig.node.names.lock().unwrap();
+            assert!(names.len() == 1 && names[0][2] == "EARLIER", "{names:?}");
+            assert_eq!(rig.seen().len(), 2);
+        }
+    }
+}
+
+#[test]
+fn a_script_without_keys_that_a_new_node_may_have_run_is_not_run_at_an_old_one() {
+    let rig = Rig::new(LONG_TIMEOUT, |request, earlier| match earlier {
+        [] => HANG_UP.into(),
+        _ if request.starts_with("EVAL") => ":1".into(),
+        _ => CANNOT_SETTLE.into(),
+    });
+    let reply = rig.connect().ask("EVAL script 0", 1);
+    assert!(reply.starts_with("-INDOUBT"), "{reply}");
+    assert_eq!(rig.node.names.lock().unwrap()[1][2], "EARLIER");
+}
+
+#[test]
 fn a_request_rides_out_two_deaths_and_is_not_sent_again_after_a_third() {
     for command in [
         "GET a",

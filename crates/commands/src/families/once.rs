@@ -43,14 +43,16 @@ fn parse_id<'a>(request: &Request<'a>) -> Outcome<RequestId<'a>> {
         let number = parse_integer(digits).and_then(|number| u64::try_from(number).ok());
         number.ok_or(refused("ERR seq, acked and sent-ms must be whole numbers"))
     };
-    let is_settling = request.args[3].eq_ignore_ascii_case(b"settle");
+    let (seq, acked) = (number(request.args[2])?, request.args[3]);
+    let is_settling = acked.eq_ignore_ascii_case(b"settle");
     let id = RequestId {
         client: request.args[1],
-        seq: number(request.args[2])?,
-        acked: if is_settling {
-            0
-        } else {
-            number(request.args[3])?
+        seq,
+        acked: match acked {
+            _ if is_settling => 0,
+            // Only nodes that keep a script's slot repeatable know this word.
+            _ if acked.eq_ignore_ascii_case(b"earlier") => seq.saturating_sub(1),
+            _ => number(acked)?,
         },
         is_settling,
         sent_ms: number(request.args[4])?,

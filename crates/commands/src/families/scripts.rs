@@ -13,7 +13,6 @@ use crate::users::Role;
 use crate::view::STEP_WORK;
 use scatterback_lua::{Answer, Halt, Invocation, Server};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::FeatureLevel;
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script.";
 const OTHER_SLOT: Stop =
@@ -203,10 +202,7 @@ impl Gateway<'_, '_, '_> {
     fn keep_slot_repeatable(&mut self, command: &Command, has_key: bool) -> Outcome {
         let name = command.name();
         let is_first_message = name.as_str() == "publish" && self.call.publications.is_empty();
-        // Until the level is raised there may be older proxies, which cannot send it without `ONCE`.
-        let level = self.call.shared.feature_level;
-        let may_refuse = level.is_none_or(|level| level >= FeatureLevel::SAFEGUARDS);
-        if self.may_vary && may_refuse && (has_key || is_first_message) {
+        if self.may_vary && (has_key || is_first_message) {
             return Err(refused(UNREPEATABLE));
         }
         self.may_vary |= !matches!(name.as_str(), "echo" | "ping" | "publish" | "select");

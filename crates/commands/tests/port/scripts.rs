@@ -208,29 +208,7 @@ fn a_scripts_own_error_never_passes_for_a_refusal() {
 }
 
 #[test]
-fn an_older_proxys_script_may_read_the_time_before_its_first_key_until_the_level_is_raised() {
-    let refusal = format!("-{}", scatterback_commands::UNREPEATABLE);
-    for (level, expected) in [
-        (FeatureLevel::RACKS, ":1"),
-        (FeatureLevel::SAFEGUARDS, &refusal),
-    ] {
-        let mut rig = Rig::new();
-        rig.host.map.as_mut().unwrap().feature_level = level;
-        let script = "redis.call('TIME') return redis.call('INCR', 'k')";
-        send(
-            &mut rig,
-            &format!("ONCE c 1 0 {START_MS} EVAL"),
-            script,
-            "0",
-        );
-        rig.save();
-        assert_eq!(rig.read(0), expected);
-    }
-}
-
-#[test]
-#[should_panic(expected = "the script has run twice")]
-fn known_bug_a_script_without_declared_keys_can_run_twice_until_the_level_is_raised() {
+fn a_script_without_declared_keys_does_not_run_twice_before_the_level_is_raised() {
     let mut rig = Rig::new();
     rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RACKS;
     let script = "return redis.call('INCR', 'k' .. redis.call('TIME')[1])";
@@ -246,6 +224,15 @@ fn known_bug_a_script_without_declared_keys_can_run_twice_until_the_level_is_rai
         rig.wait_ms(1500);
     }
     assert!(rig.ask("DBSIZE") != ":2", "the script has run twice");
+}
+
+#[test]
+fn a_word_can_acknowledge_all_earlier_requests() {
+    let mut rig = Rig::new();
+    let mut increment = |seq| rig.ask(&format!("ONCE c {seq} EARLIER {START_MS} INCR k"));
+    assert_eq!([1, 1, 2, 2].map(&mut increment), [":1", ":1", ":2", ":2"]);
+    assert!(increment(1).starts_with("-FORGOTTEN"));
+    assert!(increment(0).starts_with("-ERR acked must be below seq"));
 }
 
 #[test]
