@@ -179,6 +179,7 @@ Someone else has reviewed this. The tests of moves are as strict: they still che
 no other key is left, where the old ones checked which commands were sent. One demand differs: after `-INDOUBT`, an element that has not arrived must now go back, where it had to be pushed later. All three scripted nodes answer the proxy's reading of the ledgers without recording it.
 
 **Not yet reviewed:** `an_older_proxys_script_may_read_the_time_before_its_first_key_until_the_level_is_raised` is gone, since it demanded the very thing that [let a script run twice](bugs/script-twice.md). The expected failure beside it now passes with the same assertion.
+The scripted node of `known_bug_an_old_node_cannot_confirm_the_error_of_a_script_without_keys` now refuses `EARLIER` too, as an old node does.
 
 The scripted node of `doubts.rs` can now also list a second node in its map, for a new test. The existing tests get the same maps as before.
 Someone else has read that change, and found the tests as strict: without the second node, the map's bytes and the effect of a death are the same, and no fault, limit or assertion differs.

@@ -17,17 +17,19 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 /// An attempt gets at least this long, even if its request has used up its time in a queue.
 const ATTEMPT_MIN: Duration = Duration::from_millis(500);
 
-/// Each error that any request can get without a receipt has one of these in it, unless the rules for
-/// retries know it.
-const UNSAVED: [&str; 8] = [
-    "NOAUTH",
-    "NOPERM",
-    "sent-ms",
-    "too large",
-    "too much",
-    "cannot be decoded",
-    "no effect",
-    "max number of clients",
+/// An error with one of these in it comes only from a command or a script that has run, and so has a
+/// receipt. An error that is missing here costs only an `-INDOUBT`, and only at an old node.
+const EARNED: [&str; 10] = [
+    "WRONGTYPE Operation",
+    "BUSYKEY Target",
+    "ERR no such key",
+    "ERR index out of range",
+    "ERR value is not",
+    "ERR hash value is not",
+    "ERR increment",
+    "ERR The ID specified",
+    "ERR syntax error",
+    "user_script",
 ];
 
 /// Who asks, and since when they have waited.
@@ -240,9 +242,8 @@ impl<'c> Attempts<'c> {
         if frames::error(&answer).is_some_and(|text| text == UNKNOWN_WORD)
             && request.kind == Kind::Write
         {
-            // The script earns no error of its own. So the write's error, once more, is the saved
-            // one, unless a node could refuse both with it.
-            let is_saved = |text: &str| text == why && !UNSAVED.iter().any(|it| text.contains(it));
+            // The script earns no error of its own. So an earned one is the write's saved reply.
+            let is_saved = |text: &str| text == why && EARNED.iter().any(|it| text.contains(it));
             return match self.settle_at_old_node().await? {
                 Some(answer) if frames::error(&answer).is_some_and(|text| !is_saved(&text)) => {
                     Err(unknown())

@@ -251,6 +251,8 @@ fn an_old_nodes_refusal_is_no_receipt_although_it_comes_twice() {
         "-ERR the request reads or writes too much at once",
         "-ERR the stored value cannot be decoded",
         "-ERR max number of clients reached",
+        "-ERR a refusal that nobody has thought of",
+        "-NEWCODE another",
     ] {
         let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| match earlier {
             _ if request.starts_with("SETTLE") => CANNOT_SETTLE.into(),
@@ -259,6 +261,35 @@ fn an_old_nodes_refusal_is_no_receipt_although_it_comes_twice() {
         });
         let reply = rig.connect().ask("INCR a", 1);
         assert!(reply.starts_with("-INDOUBT"), "{reply}");
+    }
+}
+
+#[test]
+fn an_error_that_a_write_has_earned_is_found_in_its_receipt_at_an_old_node() {
+    for command in [
+        "INCR list",
+        "RESTORE list 0 dump",
+        "LSET none 0 a",
+        "LSET list 9 a",
+        "INCR text",
+        "HINCRBY hash field 1",
+        "INCR most",
+        "XADD stream 1-1 a b",
+        "SET text a b",
+        "EVAL error() 1 text",
+    ] {
+        let rig = Rig::new(LONG_TIMEOUT, |request, earlier| match earlier {
+            _ if request.starts_with("SETTLE") => CANNOT_SETTLE.into(),
+            [] => RUN_AND_HANG_UP.into(),
+            _ => RUN.into(),
+        });
+        let port = &rig.node.port;
+        port.ask("RPUSH list a;SET text a;HSET hash field a;XADD stream 1-1 a b");
+        port.ask(&format!("SET most {}", i64::MAX));
+        let error = port.ask(command);
+        assert!(error.starts_with('-'), "{command} got {error}");
+        assert_eq!(rig.connect().ask(command, 1), error);
+        assert_eq!(rig.count("ONCE EVAL return"), 1, "{command}");
     }
 }
 
@@ -288,8 +319,8 @@ fn a_part_whose_only_key_has_left_with_a_message_is_not_settled_in_that_keys_slo
 #[should_panic(expected = "the saved error is not passed on")]
 fn known_bug_an_old_node_cannot_confirm_the_error_of_a_script_without_keys() {
     let rig = Rig::new(LONG_TIMEOUT, |request, earlier| match earlier {
-        _ if request.starts_with("SETTLE") => CANNOT_SETTLE.into(),
-        [] => HANG_UP.into(),
+        _ if !request.starts_with("EVAL") => CANNOT_SETTLE.into(),
+        [_] => HANG_UP.into(),
         _ => "-ERR saved".into(),
     });
     let reply = rig.connect().ask("EVAL script 0", 1);

@@ -63,9 +63,9 @@ impl Port {
         }
     }
 
-    /// With a space for each line's end.
+    /// For commands that are separated by semicolons. The reply has a space for each line's end.
     pub fn ask(&self, command: &str) -> String {
-        let reply = self.run(format!("{command}\r\n").as_bytes());
+        let reply = self.run(format!("{}\r\n", command.replace(';', "\r\n")).as_bytes());
         reply.replace("\r\n", " ")
     }
 }
