@@ -181,6 +181,9 @@ no other key is left, where the old ones checked which commands were sent. One d
 **Not yet reviewed:** `an_older_proxys_script_may_read_the_time_before_its_first_key_until_the_level_is_raised` is gone, since it demanded the very thing that [let a script run twice](bugs/script-twice.md). The expected failure beside it now passes with the same assertion.
 The scripted node of `known_bug_an_old_node_cannot_confirm_the_error_of_a_script_without_keys` now refuses `EARLIER` too, as an old node does.
 
+**Not yet reviewed:** in the proxy's `safeguards/messages.rs`, the scripted nodes of `is_overtaken` now hand a script's message back when `PUBSUB WITHHOLD` follows it, [as real ones do](bugs/split-script-messages.md). The `PUBLISH` that comes later is judged in its place.
+In `a_part_whose_only_key_has_left_with_a_message_is_not_settled_in_that_keys_slot`, the `SPUBLISH` now follows the script, since one that comes before a script no longer leaves its part.
+
 The scripted node of `doubts.rs` can now also list a second node in its map, for a new test. The existing tests get the same maps as before.
 Someone else has read that change, and found the tests as strict: without the second node, the map's bytes and the effect of a death are the same, and no fault, limit or assertion differs.
 

@@ -308,7 +308,7 @@ fn a_part_whose_only_key_has_left_with_a_message_is_not_settled_in_that_keys_slo
                 _ => HANG_UP.into(),
             }
         });
-        let commands = format!("MULTI;SPUBLISH a news;{script};GET b;EXEC");
+        let commands = format!("MULTI;{script};SPUBLISH a news;GET b;EXEC");
         let replies = rig.connect().ask(&commands, 5);
         let reply = replies.rsplit("+QUEUED ").next().unwrap();
         assert!(reply.starts_with(expected), "{script} got {reply}");

@@ -56,6 +56,9 @@ pub fn sunsubscribe(request: &mut Request) -> Outcome {
 
 /// Tells of this node's own subscribers, as in Redis Cluster.
 pub fn pubsub(call: &mut Call) -> Outcome {
+    if call.args.len() == 2 && call.args[1].eq_ignore_ascii_case(b"withhold") && !call.is_scripted {
+        return withhold(call);
+    }
     let (subscriptions, subcommand) = (
         call.shared.pubsub.subscriptions(),
         Keyword::new(call.args[1]),
@@ -93,6 +96,23 @@ pub fn pubsub(call: &mut Call) -> Outcome {
             .integer(subscriptions.names(Scope::Pattern).len()),
         ("numpat", _) if scope == Scope::Channel => return Err(wrong_arity("pubsub|numpat")),
         _ => return Err(unknown_subcommand(call.args)),
+    }
+    Ok(())
+}
+
+/// Takes back the messages of the transaction so far, and returns the commands that would publish
+/// them. A proxy sends those when the transaction's parts in other slots have run too.
+fn withhold(call: &mut Call) -> Outcome {
+    let withheld = std::mem::take(&mut call.publications);
+    call.reply.array(withheld.len());
+    for message in withheld {
+        let name: &[u8] = if message.is_sharded() {
+            b"SPUBLISH"
+        } else {
+            b"PUBLISH"
+        };
+        call.reply
+            .bulks(&[name, message.channel(), message.payload()]);
     }
     Ok(())
 }

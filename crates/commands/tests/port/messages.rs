@@ -142,3 +142,17 @@ fn a_new_map_costs_the_same_however_many_sharded_channels_a_slot_has() {
     rig.serve();
     assert_eq!(rig.read(1).matches("sunsubscribe").count(), 1000);
 }
+
+#[test]
+fn a_transaction_can_withhold_its_earlier_messages_but_a_script_cannot() {
+    let mut rig = Rig::new();
+    rig.send(1, "SUBSCRIBE news");
+    rig.read(1);
+    let replies =
+        rig.ask("MULTI;PUBLISH news 1;SPUBLISH news 2;PUBSUB WITHHOLD;PUBLISH news 3;EXEC");
+    let withheld = "*2 *3 $7 PUBLISH $4 news $1 1 *3 $8 SPUBLISH $4 news $1 2 :1";
+    assert!(replies.ends_with(withheld), "{replies}");
+    assert_eq!(rig.read(1), "*3 $7 message $4 news $1 3");
+    let reply = rig.ask("EVAL \"return redis.call('PUBSUB', 'WITHHOLD')\" 0");
+    assert!(reply.starts_with("-ERR"), "{reply}");
+}

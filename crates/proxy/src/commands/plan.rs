@@ -9,13 +9,15 @@ use crate::cluster::Cluster;
 use crate::replies::{self, OK, mistake, unexpected};
 use crate::request::{Body, Kind, Origin, Request};
 use foldhash::HashMap;
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
 use scatterback_resp::frames;
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
-use scatterback_resp::words::Args;
+use scatterback_resp::words::{Args, Keyword};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 /// How many parts of one plan are under way at a time.
@@ -23,6 +25,7 @@ const PARTS_AT_ONCE: usize = 256;
 
 pub const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot: give them the same hash tag, as in {user1}coins and {user1}items";
 const NEEDS_FLAG: &str = ", or start the proxy with --split-writes if it need not be atomic";
+const NEEDS_UPGRADE: &str = "ERR a transaction across slots cannot have scripts in several slots, or in the watched one, until all nodes are upgraded";
 
 pub struct Plan {
     is_transaction: bool,
@@ -35,6 +38,9 @@ pub struct Plan {
     /// Each `PUBLISH` and `SPUBLISH`, that has no script's part to go with: its position in `merges`,
     /// its channel's slot, and whether it is sharded.
     messages: Vec<(usize, Slot, bool)>,
+    /// Not all scripts can run after all other writes. So the nodes hand their messages back, and
+    /// those are published last.
+    withholds: bool,
     bytes: usize,
     /// Where a transaction without keys goes.
     any_slot: Slot,
@@ -47,6 +53,8 @@ struct Part {
     /// decides where its receipt lies.
     ties: usize,
     commands: Vec<Command>,
+    /// Each script that may write, and so may publish: its position here, and in the transaction.
+    scripts: BTreeMap<usize, usize>,
     has_effect: bool,
     /// Then it runs after the other parts, since a message must not come before its writes.
     may_publish: bool,
@@ -56,6 +64,9 @@ struct Part {
 
 /// A command of a part: the part's position, and its own.
 type Piece = (usize, usize);
+
+/// The messages that nodes have handed back, by the position of their script in the transaction.
+type Withheld = BTreeMap<usize, Vec<u8>>;
 
 /// How a command's reply is made of its pieces' replies.
 enum Merge {
@@ -89,6 +100,10 @@ pub fn needs_flag() -> Error {
     mistake(format!("{CROSS_SLOT}{NEEDS_FLAG}"))
 }
 
+fn withhold() -> Command {
+    Command::keyless("PUBSUB").arg("WITHHOLD")
+}
+
 impl Plan {
     pub fn new(is_transaction: bool, splits_writes: bool) -> Plan {
         Plan {
@@ -98,6 +113,7 @@ impl Plan {
             by_slot: HashMap::default(),
             merges: Vec::new(),
             messages: Vec::new(),
+            withholds: false,
             bytes: 0,
             any_slot: Slot::default(),
         }
@@ -119,12 +135,13 @@ impl Plan {
     /// Adds one of the client's commands. `has_effect` if repeating it could do harm.
     pub fn add(&mut self, entry: &Entry, args: Args, has_effect: bool) -> Result<(), Error> {
         let (slots, publishes) = (Slots::of(entry, args), may_publish(args));
-        let is_script = args[0].eq_ignore_ascii_case(b"eval");
-        if publishes && is_script {
-            self.prepare_for_script(match slots {
+        let is_script = matches!(Keyword::new(args[0]).as_str(), "eval" | "evalsha");
+        if is_script {
+            let slot = match slots {
                 Slots::One(slot) => Some(slot),
                 Slots::None | Slots::Several => None,
-            });
+            };
+            self.prepare_for_script(slot, publishes);
         }
         let merge = match (slots, entry.split) {
             (Slots::None, _) => Merge::Whole(self.place(None, args, has_effect)),
@@ -139,15 +156,18 @@ impl Plan {
             let is_sharded = args[0].eq_ignore_ascii_case(b"spublish");
             (self.messages).push((self.merges.len(), Slot::of(args[1]), is_sharded));
         }
+        if let (true, &Merge::Whole((part, position))) = (is_script, &merge) {
+            self.parts[part].scripts.insert(position, self.merges.len());
+        }
         self.merges.push(merge);
         Ok(())
     }
 
-    /// A script that may publish is about to be added. The earlier messages join its part, so that
+    /// A script is about to be added. The earlier messages join its part, so that
     /// its own cannot overtake them. Only the sharded ones of other slots cannot, nor need they.
-    fn prepare_for_script(&mut self, slot: Option<Slot>) {
+    fn prepare_for_script(&mut self, slot: Option<Slot>, names_publish: bool) {
         let part = self.part_for(slot);
-        self.parts[part].may_publish = true;
+        self.parts[part].may_publish |= names_publish || !self.messages.is_empty();
         self.parts[part].turn = self.parts[part].turn.min(self.merges.len());
         for message @ (merge, _, is_sharded) in std::mem::take(&mut self.messages) {
             match self.merges[merge] {
@@ -180,9 +200,34 @@ impl Plan {
         }
         match &mut self.parts[..] {
             [only] => only.may_publish |= !self.messages.is_empty(),
-            _ => self.move_messages_last(),
+            _ => {
+                self.move_messages_last();
+                self.order_scripts(watched.map(|slot| self.by_slot[&slot]));
+            }
         }
         Ok(())
+    }
+
+    /// Any script may publish, whatever its text says. After this, a [`Piece`] is a position only in
+    /// its part's reply, once the withheld messages have been taken out of that.
+    fn order_scripts(&mut self, watched_part: Option<usize>) {
+        let with_scripts = Vec::from_iter(self.parts_with_scripts());
+        self.withholds =
+            with_scripts.len() > 1 || watched_part.is_some_and(|it| with_scripts == [it]);
+        for part in with_scripts {
+            let part = &mut self.parts[part];
+            part.may_publish = true;
+            for (position, command) in std::mem::take(&mut part.commands).into_iter().enumerate() {
+                part.commands.push(command);
+                if self.withholds && part.scripts.contains_key(&position) {
+                    part.commands.push(withhold());
+                }
+            }
+        }
+    }
+
+    fn parts_with_scripts(&self) -> impl Iterator<Item = usize> {
+        (0..self.parts.len()).filter(|&part| !self.parts[part].scripts.is_empty())
     }
 
     /// Gives the messages parts of their own, in their order.
@@ -192,20 +237,66 @@ impl Plan {
             if let (true, Merge::Whole((old, _))) = (is_sharded, &self.merges[merge]) {
                 self.parts[*old].ties -= 1;
             }
-            if self.parts[first_new..]
-                .last()
-                .is_none_or(|it| it.slot != Some(slot))
-            {
-                self.parts.push(Part {
-                    slot: Some(slot),
-                    ties: 1,
-                    commands: Vec::new(),
-                    has_effect: true,
-                    may_publish: true,
-                    turn: usize::MAX,
-                });
+            let part = self.part_for_message(first_new, slot, usize::MAX);
+            self.move_message(merge, part);
+        }
+    }
+
+    /// The last part if it is in this slot, and not before `first_new`. Otherwise a new one.
+    fn part_for_message(&mut self, first_new: usize, slot: Slot, turn: usize) -> usize {
+        if (self.parts[first_new..].last()).is_none_or(|it| it.slot != Some(slot)) {
+            self.parts.push(Part {
+                slot: Some(slot),
+                ties: 1,
+                commands: Vec::new(),
+                scripts: BTreeMap::new(),
+                has_effect: true,
+                may_publish: true,
+                turn,
+            });
+        }
+        self.parts.len() - 1
+    }
+
+    /// An older node would run a script, publish its messages, and only then refuse to withhold them.
+    async fn check_nodes_withhold(&self, cluster: &Cluster, origin: Origin) -> Result<(), Error> {
+        let ask = async |part| {
+            let (slot, question) = (self.request(part).slot, withhold());
+            let question = Request::new(slot, Kind::Question, &question);
+            let answer = replies::unless_error(question.run(cluster, origin).await?);
+            answer.map_err(|why| mistake(format!("{NEEDS_UPGRADE} ({why})")))
+        };
+        try_join_all(self.parts_with_scripts().map(ask))
+            .await
+            .map(drop)
+    }
+
+    /// Takes the answers to [`withhold`] out of a part's reply.
+    fn take_withheld(&self, part: usize, reply: Vec<u8>, withheld: &mut Withheld) -> Vec<u8> {
+        let scripts = &self.parts[part].scripts;
+        if !self.withholds || scripts.is_empty() {
+            return reply;
+        }
+        let (mut items, mut kept) = (frames::items(&reply).into_iter().flatten(), Vec::new());
+        while let Some(item) = items.next() {
+            if let Some(&script) = scripts.get(&kept.len()) {
+                withheld.extend(items.next().map(|messages| (script, messages.to_vec())));
             }
-            self.move_message(merge, self.parts.len() - 1);
+            kept.push(item);
+        }
+        replies::array(&kept)
+    }
+
+    /// They go after all scripts, and before the messages that follow the last script.
+    fn add_withheld(&mut self, withheld: Withheld) {
+        let first_new = self.parts.len();
+        let messages = withheld.values().filter_map(|it| frames::items(it));
+        for message in messages.flatten().filter_map(frames::items) {
+            if let words @ [_, channel, _] = &Vec::from_iter(message.filter_map(frames::string))[..]
+            {
+                let part = self.part_for_message(first_new, Slot::of(channel), usize::MAX - 1);
+                self.parts[part].commands.push(Command::from_words(words));
+            }
         }
     }
 
@@ -235,6 +326,10 @@ impl Plan {
                 None => any_node::slot(&cluster, origin).await?,
             };
         }
+        if self.withholds {
+            self.check_nodes_withhold(&cluster, origin).await?;
+        }
+        let mut withheld = Withheld::new();
         let mut results: Vec<Option<Result<Vec<u8>, Error>>> = vec![None; self.parts.len()];
         if let Some(watch) = watch {
             let part = self.by_slot[&watch.slot];
@@ -244,13 +339,19 @@ impl Plan {
                     reply.null_array()
                 }));
             };
-            results[part] = Some(Ok(replies::unless_error(reply)?));
+            let reply = replies::unless_error(reply)?;
+            results[part] = Some(Ok(self.take_withheld(part, reply, &mut withheld)));
         }
         // A refusal means "no effect", which is true of the whole only while no part has had one.
         // After that, refused parts are tried until the deadline.
         let mut charge = Charge::new(&client, 0);
         let mut must_persist = self.may_have_effect(&results);
         loop {
+            let has_run = |part: usize| matches!(results[part], Some(Ok(_)));
+            if !withheld.is_empty() && self.parts_with_scripts().all(has_run) {
+                self.add_withheld(std::mem::take(&mut withheld));
+                results.resize(self.parts.len(), None);
+            }
             let open = self.next_parts(&results);
             if open.is_empty() {
                 break;
@@ -259,6 +360,7 @@ impl Plan {
             let mut runs = stream::iter(open).map(run).buffer_unordered(PARTS_AT_ONCE);
             while let Some((part, mut result)) = runs.next().await {
                 charge.add(result.as_ref().map_or(0, Vec::len));
+                result = result.map(|reply| self.take_withheld(part, reply, &mut withheld));
                 if client.killed.is_set() {
                     // Nobody will see the replies, but writes that have begun are completed.
                     if !self.parts.iter().any(|part| part.has_effect) {
@@ -375,6 +477,7 @@ impl Plan {
                 slot,
                 ties: 0,
                 commands: Vec::new(),
+                scripts: BTreeMap::new(),
                 has_effect: false,
                 may_publish: false,
                 turn: usize::MAX,

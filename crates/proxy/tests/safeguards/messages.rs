@@ -128,6 +128,8 @@ fn is_overtaken(commands: &str, replies: usize) -> bool {
         if it.command.contains("slow") {
             std::thread::sleep(Duration::from_millis(300));
             is_done.store(true, SeqCst);
+        } else if it.command.contains("news") && it.command.ends_with(",PUBSUB WITHHOLD,EXEC") {
+            return Some("*2\r\n:1\r\n*1\r\n*3\r\n+PUBLISH\r\n+news\r\n+1".into());
         } else if it.command.contains("news") && !is_done.load(SeqCst) {
             noted.store(true, SeqCst);
         }
@@ -149,6 +151,7 @@ fn the_message_of_a_split_transaction_waits_for_all_its_writes() {
         "PUBLISH news 1",
         "SPUBLISH news 1",
         "EVAL publish(news) 1 KEY0",
+        "EVAL concealed(news) 1 KEY0",
     ] {
         let commands = format!("MULTI;SET KEY0 1;SET KEY2 slow;{publish};EXEC");
         assert!(!is_overtaken(&commands, 5), "{publish}");
@@ -210,11 +213,37 @@ fn a_write_does_not_wait_behind_another_clients_message() {
 }
 
 #[test]
-#[should_panic(expected = "a script's message has come before a write")]
-fn known_bug_scripts_in_two_slots_of_a_split_transaction_publish_before_its_writes() {
+fn scripts_in_two_slots_of_a_split_transaction_publish_after_its_writes() {
     let commands = "MULTI;EVAL publish(news) 1 KEY0;EVAL publish(slow) 1 KEY2;EXEC";
     assert!(
         !is_overtaken(commands, 4),
         "a script's message has come before a write"
     );
+}
+
+#[test]
+fn a_script_in_the_watched_slot_publishes_after_the_writes_of_other_slots() {
+    let commands = "WATCH KEY0;MULTI;EVAL concealed(news) 1 KEY0;SET KEY2 slow;EXEC";
+    assert!(!is_overtaken(commands, 5));
+}
+
+#[test]
+fn scripts_whose_messages_an_old_node_cannot_withhold_are_refused_before_any_write() {
+    let rig = Rig::new(3, |it| {
+        (it.node == 2 && it.command == "PUBSUB WITHHOLD").then(|| "-ERR unknown subcommand".into())
+    });
+    let [new, old] = [0, 2].map(|node| rig.name_at(node));
+    let replies = rig
+        .connect()
+        .ask(&format!("MULTI;EVAL a 1 {new};EVAL b 1 {old};EXEC"), 4);
+    assert!(
+        replies.contains("until all nodes are upgraded"),
+        "{replies}"
+    );
+    assert!(rig.seen("EXEC").is_empty());
+    // One slot's scripts can simply run last.
+    let replies = rig
+        .connect()
+        .ask(&format!("MULTI;SET {new} 1;EVAL b 1 {old};EXEC"), 4);
+    assert!(replies.ends_with("*2 :1 :1"), "{replies}");
 }

@@ -233,6 +233,42 @@ fn subscriptions_are_renewed_after_their_node_dies() {
 }
 
 #[test]
+fn the_scripts_of_a_split_transaction_publish_once_and_in_order_after_all_its_writes() {
+    let fixture = Fixture::start_with_fixed_slots(Settings::default());
+    let proxy = Proxy::start(&fixture, "--split-writes");
+    let [a, b] = ["node-1", "node-2"].map(|it| format!("{{{}}}count", fixture.key_on(it).0));
+    let (mut line, mut subscriber, mut reader) =
+        (proxy.connect(), proxy.connect(), proxy.connect());
+    subscriber.ask("SUBSCRIBE news");
+    let script = "EVAL \"redis.call('pub' .. 'lish', 'news', ARGV[1]) return redis.call('INCR', KEYS[1])\" 1";
+    for round in 1..=20 {
+        let watch = if round % 2 == 0 {
+            format!("WATCH {a}")
+        } else {
+            "PING".into()
+        };
+        line.send(&format!(
+            "{watch};MULTI;PUBLISH news 1;{script} {a} 2;{script} {b} 3;PUBLISH news 4;GET {a};\
+             {script} {a} 5;PUBLISH news 6;EXEC"
+        ));
+        assert_eq!(subscriber.read(1), "*3 message news 1");
+        let (odd, even) = (2 * round - 1, 2 * round);
+        assert_eq!(
+            reader.ask(&format!("MGET {a} {b}")),
+            format!("*2 {even} {round}")
+        );
+        for number in 2..=6 {
+            assert_eq!(subscriber.read(1), format!("*3 message news {number}"));
+        }
+        line.read(9);
+        let replies = line.read(1);
+        let replies = Vec::from_iter(replies.split(' '));
+        let expected = format!("*7 :{odd} :{round} {odd} :{even}");
+        assert_eq!([0, 2, 3, 5, 6].map(|at| replies[at]).join(" "), expected);
+    }
+}
+
+#[test]
 fn a_rename_across_slots_loses_no_write() {
     let fixture = Fixture::start(Settings {
         nodes: 4,
