@@ -15,7 +15,6 @@
 **What remains.** A node stops waiting after 600 ms, so a batch that the network delays for longer can be overtaken. So can the last batch of a dead node, at a receiver that has not heard of the death.
 Waiting for ever would let one broken link between two living nodes stop every transaction and script that publishes through one of them. Dropping batches that seem late would lose messages whenever a link is merely busy.
 `known_bug_a_message_that_is_delayed_for_long_between_living_nodes_is_overtaken` shows it.
-Outside a transaction across slots, a script that builds the name of `PUBLISH` from pieces does not wait for the earlier commands of its pipeline, as the manual says.
 
 **Attacked.** With a subscriber's node paused, plain writes to healthy masters waited up to 450 ms behind other clients' transactions that publish. With links of their own for those, they waited no longer than writes to masters without publishers (`a_write_does_not_wait_behind_another_clients_message`).
 A split transaction also sent its messages out of order: a `PUBLISH` came after a later script's message, and scripts ran in the order in which their slots were first named. Both are fixed (`the_commands_and_scripts_of_a_split_transaction_publish_in_order`).

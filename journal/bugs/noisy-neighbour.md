@@ -13,4 +13,5 @@
 **The cost.** Up to two more connections to each node, if clients pipeline deeply.
 
 **What remains.** Deep pipelines share their connections, so one of slow writes or scripts still delays the others, and slow readers delay each other and readers of large values. A connection for each such client would end that, but could take thousands at each node.
+A bounded pool of connections would only raise the number of clients that it takes. The remedy for reads does not carry over: the slow writes are already sent when the first reply shows them to be slow, and closing their connection would put every other client's writes on it in doubt.
 `known_bug_a_pipeline_of_slow_writes_holds_up_other_deep_pipelines` shows it.

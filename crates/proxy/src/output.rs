@@ -219,6 +219,20 @@ impl Output {
         }
     }
 
+    /// The place that the next request will get.
+    pub fn next_place(&self) -> Place {
+        let state = self.state.borrow();
+        Place(state.first + state.pending.len() as u64)
+    }
+
+    /// Returns once all requests before this one are answered, even if the client is killed.
+    pub async fn await_earlier(&self, Place(place): Place) {
+        while self.state.borrow().first < place {
+            self.is_progress_awaited.set(true);
+            self.progress.notified().await;
+        }
+    }
+
     /// Writes replies as they become due, until the socket fails.
     pub async fn write_to(&self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
         let mut sending = Vec::new();
@@ -262,7 +276,7 @@ impl Output {
 
     fn note_progress(&self) {
         if self.is_progress_awaited.take() {
-            self.progress.notify_one();
+            self.progress.notify_waiters();
         }
     }
 }

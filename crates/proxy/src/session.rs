@@ -3,7 +3,7 @@
 //! A command on keys goes into the [`Pipeline`], and the next is read at once. A command that waits
 //! alone, such as `SCAN`, `WATCH` or `BLPOP`, begins when all earlier ones are answered, and later
 //! ones begin after it. A script or a transaction that may publish also waits for the earlier ones, so
-//! that its messages overtake none.
+//! that its messages overtake none. If a script does not look as if it did, only its messages wait.
 
 use crate::clients::{Charge, Client};
 use crate::commands::blocking::Blocking;
@@ -379,6 +379,9 @@ impl Session {
                 }
                 if origin.caller.may_publish {
                     self.await_turn().await;
+                } else if name == "eval" && self.writes(entry) && !self.is_all_answered() {
+                    let plan = Plan::around_script(entry, args)?;
+                    return self.run_plan(plan, None, origin).await;
                 }
                 let command = Command::from_words(args);
                 let (bytes, kind) = (command.bytes(), Kind::of(self.writes(entry)));
@@ -498,6 +501,10 @@ impl Session {
     /// A read-only user may run `EVAL` but not `ONCE`. [`Self::eval`] keeps its scripts from writing.
     fn writes(&self, entry: &Entry) -> bool {
         entry.writes && self.identity.role > Some(Role::ReadOnly)
+    }
+
+    fn is_all_answered(&self) -> bool {
+        self.pipeline.output.is_all_answered()
     }
 
     async fn await_turn(&self) {
@@ -621,7 +628,7 @@ impl Session {
 
     async fn run_plan(
         &mut self,
-        plan: Plan,
+        mut plan: Plan,
         watch: Option<Watch>,
         mut origin: Origin,
     ) -> Dispatched {
@@ -629,6 +636,8 @@ impl Session {
         origin.caller.may_publish = plan.may_publish();
         if origin.caller.may_publish {
             self.await_turn().await;
+        } else if !slots.is_empty() && !self.is_all_answered() {
+            plan.run_behind(&self.pipeline);
         }
         let run = plan.run(
             self.proxy.cluster.clone(),

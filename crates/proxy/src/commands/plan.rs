@@ -6,6 +6,8 @@ use super::watch::Watch;
 use crate::any_node;
 use crate::clients::{Charge, Client};
 use crate::cluster::Cluster;
+use crate::output::Place;
+use crate::pipeline::Pipeline;
 use crate::replies::{self, OK, mistake, unexpected};
 use crate::request::{Body, Kind, Origin, Request};
 use foldhash::HashMap;
@@ -41,6 +43,10 @@ pub struct Plan {
     /// Not all scripts can run after all other writes. So the nodes hand their messages back, and
     /// those are published last.
     withholds: bool,
+    /// Its place in a pipeline whose earlier commands its messages must wait for too.
+    behind: Option<(Rc<Pipeline>, Place)>,
+    /// The client has sent just the transaction's one command, and gets that one's reply.
+    is_implicit: bool,
     bytes: usize,
     /// Where a transaction without keys goes.
     any_slot: Slot,
@@ -114,9 +120,18 @@ impl Plan {
             merges: Vec::new(),
             messages: Vec::new(),
             withholds: false,
+            behind: None,
+            is_implicit: false,
             bytes: 0,
             any_slot: Slot::default(),
         }
+    }
+
+    /// A transaction of one script, so that its messages can be withheld.
+    pub fn around_script(entry: &Entry, args: Args) -> Result<Plan, Error> {
+        let mut plan = Plan::new(true, false);
+        plan.is_implicit = true;
+        plan.add(entry, args, true).map(|()| plan)
     }
 
     pub fn bytes(&self) -> usize {
@@ -208,18 +223,34 @@ impl Plan {
         Ok(())
     }
 
-    /// Any script may publish, whatever its text says. After this, a [`Piece`] is a position only in
-    /// its part's reply, once the withheld messages have been taken out of that.
+    /// Any script may publish, whatever its text says.
     fn order_scripts(&mut self, watched_part: Option<usize>) {
         let with_scripts = Vec::from_iter(self.parts_with_scripts());
-        self.withholds =
-            with_scripts.len() > 1 || watched_part.is_some_and(|it| with_scripts == [it]);
-        for part in with_scripts {
-            let part = &mut self.parts[part];
-            part.may_publish = true;
+        for &part in &with_scripts {
+            self.parts[part].may_publish = true;
+        }
+        if with_scripts.len() > 1 || watched_part.is_some_and(|it| with_scripts == [it]) {
+            self.withhold_messages();
+        }
+    }
+
+    /// For a plan that is next in this pipeline, and begins before the earlier commands have ended.
+    /// If a script publishes after all, its messages wait for those.
+    pub fn run_behind(&mut self, pipeline: &Rc<Pipeline>) {
+        if self.parts_with_scripts().next().is_some() {
+            self.withhold_messages();
+            self.behind = Some((pipeline.clone(), pipeline.output.next_place()));
+        }
+    }
+
+    /// After this, a [`Piece`] is a position only in its part's reply, once the withheld messages have
+    /// been taken out of that.
+    fn withhold_messages(&mut self) {
+        self.withholds = true;
+        for part in &mut self.parts {
             for (position, command) in std::mem::take(&mut part.commands).into_iter().enumerate() {
                 part.commands.push(command);
-                if self.withholds && part.scripts.contains_key(&position) {
+                if part.scripts.contains_key(&position) {
                     part.commands.push(withhold());
                 }
             }
@@ -317,7 +348,7 @@ impl Plan {
         mut self,
         cluster: Rc<Cluster>,
         client: Rc<Client>,
-        origin: Origin,
+        mut origin: Origin,
         watch: Option<Watch>,
     ) -> Result<Vec<u8>, Error> {
         if self.parts.iter().any(|part| part.slot.is_none()) {
@@ -326,7 +357,7 @@ impl Plan {
                 None => any_node::slot(&cluster, origin).await?,
             };
         }
-        if self.withholds {
+        if self.withholds && self.parts.len() > 1 {
             self.check_nodes_withhold(&cluster, origin).await?;
         }
         let mut withheld = Withheld::new();
@@ -350,6 +381,12 @@ impl Plan {
             let has_run = |part: usize| matches!(results[part], Some(Ok(_)));
             if !withheld.is_empty() && self.parts_with_scripts().all(has_run) {
                 self.add_withheld(std::mem::take(&mut withheld));
+                if let Some((pipeline, place)) = &self.behind
+                    && self.parts.len() > results.len()
+                {
+                    pipeline.output.await_earlier(*place).await;
+                    origin.caller.may_publish = true;
+                }
                 results.resize(self.parts.len(), None);
             }
             let open = self.next_parts(&results);
@@ -499,7 +536,7 @@ impl Plan {
         let reply_to = |&(part, command): &Piece| by_part[part].get(command).copied();
         let merged = self.merges.iter().map(|merge| merge.apply(reply_to));
         let mut merged: Vec<_> = merged.collect::<Option<_>>()?;
-        match self.is_transaction {
+        match self.is_transaction && !self.is_implicit {
             true => Some(replies::array(&merged)),
             false => merged.pop(),
         }

@@ -168,6 +168,27 @@ fn pipelined_transactions_and_scripts_publish_in_order() {
 }
 
 #[test]
+fn a_script_whose_text_hides_its_message_publishes_after_the_earlier_commands() {
+    assert!(!is_overtaken(
+        "SET KEY2 slow;EVAL concealed(news) 1 KEY0",
+        2
+    ));
+    let transaction = "SET KEY2 slow;MULTI;EVAL concealed(news) 1 KEY0;EXEC";
+    assert!(!is_overtaken(transaction, 4));
+    let several = "SET KEY2 slow;EVAL concealed(news) 1 KEY0;EVAL concealed(news) 1 other";
+    assert!(!is_overtaken(several, 3));
+}
+
+#[test]
+fn a_script_that_publishes_nothing_does_not_wait_for_the_earlier_commands() {
+    let rig = Rig::new(2, |it| it.command.contains("stuck").then(|| stay_silent()));
+    let [a, b] = [0, 1].map(|node| rig.name_at(node));
+    let mut client = rig.connect();
+    client.ask(&format!("SET {a} stuck;EVAL quiet 1 {b};GET {b}"), 0);
+    rig.await_request("GET", 0);
+}
+
+#[test]
 fn the_commands_and_scripts_of_a_split_transaction_publish_in_order() {
     for (messages, replies) in [
         ("PUBLISH news first;EVAL publish(second) 1 KEY0", 5),

@@ -266,6 +266,14 @@ fn the_scripts_of_a_split_transaction_publish_once_and_in_order_after_all_its_wr
         let expected = format!("*7 :{odd} :{round} {odd} :{even}");
         assert_eq!([0, 2, 3, 5, 6].map(|at| replies[at]).join(" "), expected);
     }
+
+    // So do the scripts of a pipeline.
+    let pipeline = (0..100).map(|it| format!("{script} count{it} {it}"));
+    let replies = line.ask(&Vec::from_iter(pipeline).join(";"));
+    assert_eq!(replies, [":1"; 100].join(" "));
+    for number in 0..100 {
+        assert_eq!(subscriber.read(1), format!("*3 message news {number}"));
+    }
 }
 
 #[test]
