@@ -16,6 +16,7 @@ use crate::parser::Parsed;
 use crate::pubsub::Subscribed;
 use crate::request::{Request, Tally};
 use crate::shared::{Config, Shared};
+use crate::stall::Writing;
 use crate::table::Command;
 use crate::users::Role;
 use crate::watches::Watched;
@@ -37,6 +38,8 @@ pub struct Connection {
     gave_up_hold: bool,
     /// It is to be closed without waiting for its replies to be sent.
     aborted: bool,
+    /// All that the client will ever send has been read.
+    has_input_ended: bool,
 }
 
 /// What commands remember about their connection.
@@ -82,7 +85,7 @@ pub struct Session {
     /// The client sends nothing more, and nothing tells whether it is still there. If it has gone, it
     /// may be writing over another connection, so its requests run at once or not at all.
     pub has_hung_up: bool,
-    /// Since it hung up, its requests have had to wait behind unsaved replies, so none may write.
+    /// It has hung up, and its requests have had to wait, so none may write.
     pub is_late: bool,
     /// Nothing more is run, and the connection ends when its replies are sent.
     pub quitting: bool,
@@ -157,6 +160,9 @@ impl Connection {
         if self.session.quitting || !has_room {
             // Only a reply that is sent would bring a reset from a client that has gone.
             self.session.is_late |= self.session.has_hung_up && self.output.first_gate().is_some();
+            if !self.output.is_full() || self.output.first_gate().is_some() {
+                self.input.note_wait(context.clock.now);
+            }
             return Step::Idle;
         }
         self.output.reply.begin();
@@ -174,7 +180,7 @@ impl Connection {
         let (outcome, tally) = match parsed {
             Ok(Parsed::Incomplete) if is_partly_parsed => return Step::Worked(WINDOW_BYTES),
             Ok(Parsed::Incomplete) => {
-                self.session.quitting = self.session.has_hung_up;
+                self.session.quitting = self.has_input_ended;
                 return Step::Idle;
             }
             Ok(Parsed::Request) => self.run(context),
@@ -244,6 +250,7 @@ impl Connection {
             Stop::Held(slot, cause) => match self.hold_until(cause, now) {
                 Some(until) => {
                     Mark::RequestHeld.hit();
+                    self.input.note_wait(now);
                     self.session.began.get_or_insert(now);
                     return Some(Step::Held(Hold {
                         slot,
@@ -335,11 +342,23 @@ impl Connection {
         (self.session.quitting, self.aborted) = (true, true);
     }
 
-    /// The requests that have arrived are still run, up to the first that blocks.
-    pub fn end_input(&mut self) {
+    /// The requests that were sent are still run, up to the first that blocks.
+    pub fn hang_up(&mut self) {
         self.session.has_hung_up = true;
         if self.session.wait.is_some() {
             self.stop_waiting();
+        }
+    }
+
+    pub fn end_input(&mut self) {
+        self.has_input_ended = true;
+    }
+
+    /// The driver has sent so many bytes of the replies.
+    pub fn advance(&mut self, sent: usize, now: Time) {
+        self.output.advance(sent);
+        if let Some(stall) = self.input.stall().filter(|_| sent > 0) {
+            stall.note_reply_sent(now);
         }
     }
 
@@ -355,7 +374,7 @@ impl Connection {
     /// A blocked client is read without end, since only that shows whether it is still there.
     pub fn wants_input(&self) -> bool {
         let has_room = self.input.has_room() || self.session.wait.is_some();
-        has_room && !self.session.quitting && !self.session.has_hung_up
+        has_room && !self.session.quitting && !self.has_input_ended
     }
 
     /// The memory that counts against [`Config::buffer_bytes_max`].
@@ -397,6 +416,14 @@ impl Connection {
                 &mut context.shared.hints,
             );
         }
+        let mut writing = Writing::Allowed;
+        if let Some(stall) = self.input.stall() {
+            self.session.is_late |= self.session.has_hung_up && stall.is_long(context.clock.now);
+            // Those who send `CLIENT NO-HOLD` reset the connections that they give up.
+            if !self.session.no_hold {
+                writing = stall.writing(!self.output.is_empty(), context.clock.now);
+            }
+        }
         let is_first_in_line =
             self.output.first_gate().is_none() || Mutant::SavedReadPassesOwnWrite.is_on();
         let mut request = Request {
@@ -408,6 +435,7 @@ impl Connection {
             reply: &mut self.output.reply,
             arena: context.arena,
             is_first_in_line,
+            writing,
             scope: None,
             tally: Tally::default(),
         };
@@ -438,6 +466,7 @@ impl Connection {
             reply: &mut self.output.reply,
             arena: context.arena,
             is_first_in_line: false,
+            writing: Writing::Allowed,
             scope: None,
             tally: Tally::default(),
         };

@@ -13,8 +13,8 @@ const ALONE: Duration = Duration::from_secs(2);
 /// Waiting for the backups or the cleaner is backpressure, which a refusal would only turn into
 /// retries.
 const FOR_BACKLOG: Duration = Duration::from_secs(30);
-/// Nothing announces that the cleaner has made room, so a write polls for it.
-const RETRY_FOR_CLEANER: Duration = Duration::from_millis(1);
+/// Nothing announces that the cleaner has made room, or that no reset has come, so a write polls.
+const POLL: Duration = Duration::from_millis(1);
 
 /// What the decision depends on.
 pub struct Situation {
@@ -39,7 +39,7 @@ impl Situation {
             // Every request waits for that, so it cannot be refused at once.
             (Cause::Unconfirmed, _) if self.has_hung_up => front + AHEAD_OF_OTHERS,
             _ if self.has_hung_up => now,
-            (Cause::Backlog | Cause::Cleaner, _) => front + FOR_BACKLOG,
+            (Cause::Backlog | Cause::Cleaner | Cause::Reset, _) => front + FOR_BACKLOG,
             (Cause::Unconfirmed, _) => front + ALONE,
             _ if self.prefers_refusal => now,
             // A refusal would help no healthy key, and would send the request to the back of the
@@ -50,7 +50,7 @@ impl Situation {
             (_, None) => front + ALONE,
         };
         (now < deadline).then(|| match self.cause {
-            Cause::Cleaner => now + RETRY_FOR_CLEANER,
+            Cause::Cleaner | Cause::Reset => now + POLL,
             _ => deadline,
         })
     }

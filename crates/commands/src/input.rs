@@ -6,6 +6,7 @@ use crate::families::once::PREFIX_ARGS;
 use crate::lookahead::{DryRuns, Finding};
 use crate::parser::{Malformed, Parsed, Parser};
 use crate::score;
+use crate::stall::Stall;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use scatterback_keyspace::read_ahead::Wanted;
@@ -48,6 +49,7 @@ struct Arrivals {
     held: VecDeque<(usize, Time)>,
     /// For [`Input::arrived`], which must never name too early a time.
     exact: VecDeque<(usize, Time)>,
+    stall: Stall,
 }
 
 /// Since when the front request has waited, and the one behind it if there is one.
@@ -200,6 +202,9 @@ impl Input {
     pub fn pop(&mut self) -> usize {
         let length = self.parser.finish();
         self.consume(length);
+        if let Some(stall) = self.stall() {
+            stall.note_request_done();
+        }
         length
     }
 
@@ -247,7 +252,21 @@ impl Input {
     pub fn forget_arrivals(&mut self) {
         if let Some(arrivals) = &mut self.arrivals {
             arrivals.held.clear();
+            arrivals.stall = Stall::default();
         }
+    }
+
+    /// Notes that what has arrived cannot be run yet.
+    pub fn note_wait(&mut self, now: Time) {
+        if self.len() > 0 {
+            let is_full = !self.has_room();
+            (self.arrivals.get_or_insert_default().stall).note_wait(is_full, now);
+        }
+    }
+
+    /// None if no request has had to wait.
+    pub fn stall(&mut self) -> Option<&mut Stall> {
+        self.arrivals.as_mut().map(|it| &mut it.stall)
     }
 
     pub fn footprint(&self) -> usize {

@@ -55,6 +55,7 @@ mod request;
 mod score;
 mod script_cache;
 mod shared;
+mod stall;
 mod stats;
 mod sweeper;
 mod table;

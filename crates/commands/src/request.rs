@@ -9,6 +9,7 @@ use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
 use crate::pubsub::{Publication, Stamp};
 use crate::reply::Reply;
 use crate::shared::Shared;
+use crate::stall::Writing;
 use crate::table::{Command, Run};
 use crate::users::Role;
 use crate::view::{Effects, FRESH_BYTE_WORK, REQUEST_WORK_MAX, STEP_WORK, View};
@@ -29,6 +30,7 @@ pub struct Request<'a> {
     pub arena: &'a Bump,
     /// No earlier reply on its connection is waiting to be saved.
     pub is_first_in_line: bool,
+    pub writing: Writing,
     /// The slots to which `INSLOTS` confines it.
     pub scope: Option<SlotRange>,
     pub tally: Tally,
@@ -387,6 +389,11 @@ impl<'a> Request<'a> {
             Writes::Open if !self.session.is_late => {}
             Writes::Open | Writes::Backlogged => return Err(Stop::Held(slot, Cause::Backlog)),
             Writes::Refused(why) => return Err(Stop::Refused(format!("TRYAGAIN {why}").into())),
+        }
+        match self.writing {
+            Writing::Allowed => {}
+            Writing::Held => return Err(Stop::Held(slot, Cause::Reset)),
+            Writing::Refused => return Err(refused("TRYAGAIN writes were backed up")),
         }
         let log = self.host.log();
         let unsaved_before = log.unsaved_bytes();

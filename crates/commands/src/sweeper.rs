@@ -7,6 +7,7 @@ use crate::outcome::Outcome;
 use crate::receipts;
 use crate::reply::Reply;
 use crate::request::{Call, Request, Tally};
+use crate::stall::Writing;
 use crate::view::LOOKUP_WORK;
 use scatterback_log::{Kind, Log, ReceiptCursor};
 use scatterback_probes::Mutant;
@@ -189,6 +190,7 @@ fn run<T>(
         reply: &mut Reply::default(),
         arena: context.arena,
         is_first_in_line: true,
+        writing: Writing::Allowed,
         scope: None,
         tally: Tally::default(),
     };

@@ -45,6 +45,8 @@ pub enum Cause {
     Backlog,
     /// The cleaner has yet to make room.
     Cleaner,
+    /// The client may have closed the connection, which a reset would soon show.
+    Reset,
     /// `CLUSTER NEXTMAP` waits for the map to change.
     SameMap,
     /// A new subscription is not known to the other nodes yet.

@@ -89,6 +89,9 @@ pub trait ClientPort {
 
     fn receive(&mut self, client: ClientId, bytes: &[u8]);
 
+    /// The client has shut down its sending side, but some of what it sent may be unread.
+    fn hang_up(&mut self, client: ClientId);
+
     /// The client sends nothing more. It may have gone, or may still read its replies.
     fn end_input(&mut self, client: ClientId);
 

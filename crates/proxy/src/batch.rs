@@ -84,7 +84,8 @@ impl Batch {
             };
             self.answer(&reply, output)
         };
-        let Err(error) = result.await else {
+        let client = output.client();
+        let Err(error) = client.unless_given_up(result).await else {
             return;
         };
         match self.may_go_one_by_one(error, &mut attempts, output).await {
@@ -93,7 +94,8 @@ impl Batch {
                 drop(attempts);
                 for (&place, command) in self.places.iter().zip(&self.commands) {
                     let request = Request::new(self.slot, Kind::Write, command);
-                    fill(place, request.run(cluster, self.origin).await);
+                    let run = request.run(cluster, self.origin);
+                    fill(place, client.unless_given_up(run).await);
                 }
             }
             Err(error) => self

@@ -6,6 +6,7 @@
 //! A disconnected client's requests stay until they end, which in an outage takes the whole timeout.
 //! While they keep the sum above the limit, the clients that hold more than a small share wait.
 
+use scatterback_client::Error;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
@@ -37,6 +38,8 @@ pub struct Client {
     pub ending: Latch,
     /// It is to close at once.
     pub killed: Latch,
+    /// It has hung up after waiting in vain, and may be writing over another connection.
+    pub has_given_up: Latch,
     bytes: Cell<usize>,
     all: Rc<Clients>,
 }
@@ -78,6 +81,7 @@ impl Clients {
             user: RefCell::default(),
             ending: Latch::default(),
             killed: Latch::default(),
+            has_given_up: Latch::default(),
             bytes: Cell::new(0),
             all: self.clone(),
         });
@@ -139,6 +143,18 @@ impl Clients {
 }
 
 impl Client {
+    /// A write that ran after its client had given up could replace that client's next one.
+    pub async fn unless_given_up<T>(
+        &self,
+        request: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        tokio::select! {
+            biased;
+            () = self.has_given_up.wait() => Err(Error::Unknown("its client has hung up".into())),
+            result = request => result,
+        }
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes.get()
     }

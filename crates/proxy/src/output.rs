@@ -6,8 +6,10 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
+use std::time::Duration;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 /// The most requests of one client that may be under way.
 const WINDOW_MAX: usize = 512;
@@ -50,6 +52,8 @@ struct State {
     /// The requests from the oldest that is unanswered on.
     pending: VecDeque<Pending>,
     first: u64,
+    /// Since when that one has been the oldest.
+    first_since: Instant,
     request_bytes: usize,
     /// The largest of the latest replies.
     reply_bytes: usize,
@@ -74,6 +78,7 @@ impl Output {
                 wanted: Wanted::All,
                 pending: VecDeque::new(),
                 first: 0,
+                first_since: Instant::now(),
                 request_bytes: 0,
                 reply_bytes: FIRST_REPLY_BYTES,
                 slow_replies: 0,
@@ -97,6 +102,9 @@ impl Output {
         let is_wanted = matches!(state.wanted, Wanted::All | Wanted::AfterSkipping(0));
         if let Wanted::AfterSkipping(count) = &mut state.wanted {
             *count = count.saturating_sub(1);
+        }
+        if state.pending.is_empty() {
+            state.first_since = Instant::now();
         }
         state
             .pending
@@ -140,6 +148,9 @@ impl Output {
                 break;
             };
             state.unsent.extend_from_slice(next);
+        }
+        if !state.pending.is_empty() {
+            state.first_since = Instant::now();
         }
         self.note_progress();
     }
@@ -197,6 +208,12 @@ impl Output {
         let others = state.pending.len().saturating_sub(1);
         state.reply_bytes > BULK_REPLY_BYTES && others * state.reply_bytes > 4 * WINDOW_BYTES
             || state.is_slow() && others > SHALLOW_MAX
+    }
+
+    /// For how long a request has kept all replies back.
+    pub fn silence(&self) -> Duration {
+        let state = self.state.borrow();
+        (state.pending.front()).map_or(Duration::ZERO, |_| state.first_since.elapsed())
     }
 
     pub fn is_all_answered(&self) -> bool {

@@ -182,7 +182,7 @@ impl Pipeline {
                 ) {
                     batch.add(next.place, next.command);
                 }
-                match owner {
+                match owner.filter(|_| !self.output.client().has_given_up.is_set()) {
                     Some(owner) => self.send_writes(batch, owner),
                     None => self.retry_writes(batch, None),
                 }
@@ -192,7 +192,13 @@ impl Pipeline {
                     return;
                 };
                 spawn_local(async move {
-                    pipeline.answer(job.place, job.run.await);
+                    let client = pipeline.output.client();
+                    // What has begun on several slots is not left half done.
+                    let result = match job.slots.len() > 1 && !client.has_given_up.is_set() {
+                        true => job.run.await,
+                        false => client.unless_given_up(job.run).await,
+                    };
+                    pipeline.answer(job.place, result);
                     job.slots
                         .into_iter()
                         .for_each(|slot| pipeline.release(slot));

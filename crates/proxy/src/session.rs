@@ -28,8 +28,9 @@ use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
-use scatterback_runtime::unacknowledged_bytes;
+use scatterback_runtime::{has_hung_up, unacknowledged_bytes};
 use smallvec::SmallVec;
+use std::cell::Cell;
 use std::os::fd::RawFd;
 use std::pin::pin;
 use std::rc::Rc;
@@ -45,6 +46,11 @@ pub const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(10);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a connection that has ended is checked for replies that have not arrived.
 const LINGER_POLL: Duration = Duration::from_millis(20);
+/// How often a connection that is not being read is checked for a close.
+const HANG_UP_POLL: Duration = Duration::from_millis(50);
+/// A client that hangs up after so long without a reply has given up. One that hangs up sooner may
+/// be waiting for its replies, or may never have wanted any.
+const GIVEN_UP_AFTER: Duration = Duration::from_millis(250);
 
 /// The reply, or None if the pipeline gives it later.
 type Dispatched = Result<Option<Vec<u8>>, Error>;
@@ -54,6 +60,8 @@ struct Session {
     client: Rc<Client>,
     pipeline: Rc<Pipeline>,
     input: Input,
+    tcp: Option<RawFd>,
+    has_hung_up: Cell<bool>,
     identity: Identity,
     transaction: Option<Transaction>,
     watch: Option<Watch>,
@@ -69,8 +77,8 @@ struct Transaction {
     charge: Charge,
 }
 
-/// Returns when the connection has ended. Commands that have begun are still carried out. `tcp` is
-/// the socket beneath the stream, unless that is a Unix socket.
+/// Returns when the connection has ended. Commands that have begun are still carried out, unless
+/// the client has given up. `tcp` is the socket beneath the stream, unless that is a Unix socket.
 pub async fn serve(
     proxy: Rc<Proxy>,
     client: Rc<Client>,
@@ -82,6 +90,8 @@ pub async fn serve(
     let pipeline = Pipeline::new(proxy.cluster.clone(), &client);
     let mut session = Session {
         input: Input::new(reader, &client),
+        tcp,
+        has_hung_up: Cell::new(false),
         identity: Identity::new(&proxy.cluster, &client),
         transaction: None,
         watch: None,
@@ -143,7 +153,10 @@ impl Session {
             let (mut arrived, mut start) = (Instant::now(), 0);
             loop {
                 if !self.pipeline.output.has_room() {
-                    self.pipeline.output.until(Output::has_room).await;
+                    Box::pin(self.await_output(Output::has_room)).await;
+                    if self.client.has_given_up.is_set() {
+                        return;
+                    }
                     arrived = Instant::now();
                 }
                 let parsed = parser.parse(&mut buffer[start..]);
@@ -195,6 +208,26 @@ impl Session {
             if buffer.is_empty() {
                 buffer.shrink_to(crate::link::SPARE_BYTES / 4);
                 charge.set(0);
+            }
+        }
+        if !self.client.ending.is_set() {
+            self.note_hang_up();
+        }
+    }
+
+    fn note_hang_up(&self) {
+        if !self.has_hung_up.replace(true) && self.pipeline.output.silence() >= GIVEN_UP_AFTER {
+            self.client.has_given_up.set();
+            self.client.ending.set();
+        }
+    }
+
+    /// Nothing is read meanwhile, so only the kernel can tell of a close.
+    async fn await_output(&self, holds: fn(&Output) -> bool) {
+        let output = &self.pipeline.output;
+        while timeout(HANG_UP_POLL, output.until(holds)).await.is_err() {
+            if self.tcp.is_some_and(has_hung_up) {
+                self.note_hang_up();
             }
         }
     }
@@ -372,13 +405,13 @@ impl Session {
             Slots::None => return self.run_alone(entry, name, args, origin).await,
             Slots::One(slot) => {
                 if let Some(blocking) = Blocking::new(entry, slot, args) {
-                    self.await_turn().await;
+                    self.await_turn().await?;
                     return blocking
                         .run(&cluster, origin, self.input.await_end(&self.client))
                         .await;
                 }
                 if origin.caller.may_publish {
-                    self.await_turn().await;
+                    self.await_turn().await?;
                 } else if name == "eval" && self.writes(entry) && !self.is_all_answered() {
                     let plan = Plan::around_script(entry, args)?;
                     return self.run_plan(plan, None, origin).await;
@@ -408,13 +441,13 @@ impl Session {
                 if entry.split == Some(Split::PopFirst)
                     && entry.keys_in(args).count() <= queues::LISTS_MAX =>
             {
-                self.await_turn().await;
+                self.await_turn().await?;
                 let cancelled = self.input.await_end(&self.client);
                 return queues::pop_first(entry, args, &cluster, origin, cancelled).await;
             }
             Slots::Several if entry.split == Some(Split::Move) => {
                 splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
-                self.await_turn().await;
+                self.await_turn().await?;
                 let (shared, client) = ((cluster, &self.proxy.lines), self.client.clone());
                 let mut moved = pin!(queues::move_element(entry, args, shared, client, origin)?);
                 return tokio::select! {
@@ -439,7 +472,7 @@ impl Session {
         args: Args<'_>,
         origin: Origin,
     ) -> Dispatched {
-        self.await_turn().await;
+        self.await_turn().await?;
         let proxy = self.proxy.clone();
         let (cluster, subcommand) = (
             &*proxy.cluster,
@@ -507,8 +540,13 @@ impl Session {
         self.pipeline.output.is_all_answered()
     }
 
-    async fn await_turn(&self) {
-        self.pipeline.output.until(Output::is_all_answered).await;
+    /// Fails if the client gives up meanwhile.
+    async fn await_turn(&self) -> Result<(), Error> {
+        self.await_output(Output::is_all_answered).await;
+        match self.client.has_given_up.is_set() {
+            true => Err(Error::NoEffect("its client has hung up".into())),
+            false => Ok(()),
+        }
     }
 
     /// A script whose text is known goes as `EVAL`, so that no node need have seen it.
@@ -635,7 +673,7 @@ impl Session {
         let (slots, bytes) = (plan.slots(), plan.bytes());
         origin.caller.may_publish = plan.may_publish();
         if origin.caller.may_publish {
-            self.await_turn().await;
+            self.await_turn().await?;
         } else if !slots.is_empty() && !self.is_all_answered() {
             plan.run_behind(&self.pipeline);
         }
@@ -646,7 +684,7 @@ impl Session {
             watch,
         );
         if slots.is_empty() {
-            self.await_turn().await;
+            self.await_turn().await?;
             return run.await.map(Some);
         }
         self.pipeline.submit_job(slots, bytes, run);
@@ -664,7 +702,7 @@ impl Session {
     }
 
     async fn reset(&mut self) -> Vec<u8> {
-        self.await_turn().await;
+        self.await_output(Output::is_all_answered).await;
         self.unwatch();
         self.pipeline.output.want(Wanted::All);
         self.transaction = None;

@@ -44,6 +44,8 @@ struct Socket {
     stream: Stream,
     readiness: Readiness,
     broken: bool,
+    /// The port knows that the client has hung up.
+    has_hung_up: bool,
     /// Whether its key is in the queue of that name already.
     in_to_read: bool,
     in_to_write: bool,
@@ -149,6 +151,7 @@ impl Clients {
                 stream: Stream::new(stream, session.map(Into::into)),
                 readiness,
                 broken: false,
+                has_hung_up: false,
                 in_to_read: false,
                 in_to_write: false,
             });
@@ -165,6 +168,9 @@ impl Clients {
             return 0;
         };
         socket.in_to_read = false;
+        if socket.readiness.ending && !std::mem::replace(&mut socket.has_hung_up, true) {
+            port.hang_up(ClientId(key));
+        }
         if !socket.broken && !port.wants_input(ClientId(key)) {
             return 0;
         }

@@ -7,7 +7,7 @@ pub struct Readiness {
     /// A read might return bytes, the end, or an error.
     pub readable: bool,
     /// The other side has closed, which only a read that returns nothing will confirm.
-    ending: bool,
+    pub ending: bool,
     /// The last write filled the socket.
     pub full: bool,
 }

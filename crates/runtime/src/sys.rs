@@ -138,3 +138,15 @@ pub fn unacknowledged_bytes(socket: std::os::fd::RawFd) -> usize {
     unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut bytes) };
     bytes as usize
 }
+
+/// Whether the other side's close or reset has arrived, however much is unread before it.
+#[expect(unsafe_code)]
+pub fn has_hung_up(socket: std::os::fd::RawFd) -> bool {
+    let mut asked = libc::pollfd {
+        fd: socket,
+        events: libc::POLLRDHUP,
+        revents: 0,
+    };
+    // SAFETY: the call writes only to that one `pollfd`.
+    unsafe { libc::poll(&raw mut asked, 1, 0) > 0 }
+}

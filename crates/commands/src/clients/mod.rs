@@ -630,10 +630,15 @@ impl ClientPort for Clients {
         }
     }
 
-    fn end_input(&mut self, client: ClientId) {
+    fn hang_up(&mut self, client: ClientId) {
         self.shared.waiters.remove(client);
-        self.update(client, Connection::end_input);
+        self.update(client, Connection::hang_up);
         self.schedule(client);
+    }
+
+    fn end_input(&mut self, client: ClientId) {
+        self.hang_up(client);
+        self.update(client, Connection::end_input);
     }
 
     fn close(&mut self, client: ClientId) {
@@ -665,7 +670,8 @@ impl ClientPort for Clients {
 
     fn advance(&mut self, client: ClientId, sent: usize) -> bool {
         self.shared.stats.output_bytes += sent as u64;
-        self.update(client, |connection| connection.output.advance(sent))
+        let now = self.now;
+        self.update(client, |connection| connection.advance(sent, now))
     }
 
     fn is_finished(&self, client: ClientId) -> bool {

@@ -182,8 +182,7 @@ fn nor_does_a_write_that_waited_for_its_clients_earlier_ones_to_be_saved() {
 
 /// As the driver does, it reads only while the port wants input, and finds the close after the rest.
 #[test]
-#[should_panic(expected = "a closed client's write has replaced a later one")]
-fn known_bug_a_write_runs_late_if_the_close_is_behind_many_waiting_requests() {
+fn no_write_runs_late_if_the_close_is_behind_many_waiting_requests() {
     let (mut rig, closed) = (Rig::new(), ClientId(1));
     let sent = [&b"SET k old\r\n"[..], &b"PING\r\n".repeat(15_000)].concat();
     let mut unread = sent.chunks(4096);
@@ -204,6 +203,66 @@ fn known_bug_a_write_runs_late_if_the_close_is_behind_many_waiting_requests() {
     read_on(&mut rig);
     let is_kept = rig.ask("GET k") == "$3 new";
     assert!(is_kept, "a closed client's write has replaced a later one");
+}
+
+/// Client 1 sends more writes than the port reads ahead, and they wait for so long.
+fn stall_deep_pipeline(rig: &mut Rig, ms: u64) {
+    rig.host.writes = Writes::Backlogged;
+    rig.send_bytes(1, &b"INCR n\r\n".repeat(10_000));
+    assert!(!rig.clients.wants_input(ClientId(1)));
+    rig.wait_ms(ms);
+}
+
+#[test]
+fn no_write_runs_once_the_kernel_has_told_of_a_close_that_came_during_a_wait() {
+    let mut rig = Rig::new();
+    stall_deep_pipeline(&mut rig, 200);
+    rig.clients.hang_up(ClientId(1));
+    rig.host.writes = Writes::Open;
+    assert_eq!(rig.ask("EXISTS n"), ":0");
+    assert!(rig.clients.wants_input(ClientId(1)) && !rig.is_closed(1));
+    rig.send(1, "INCR n");
+    rig.clients.end_input(ClientId(1));
+    rig.serve();
+    assert_eq!(rig.read(1).matches("-TRYAGAIN").count(), 10_001);
+    assert!(rig.is_closed(1));
+}
+
+#[test]
+fn after_a_long_silence_a_deep_pipeline_writes_only_when_a_reply_has_brought_no_reset() {
+    for has_earlier_write in [false, true] {
+        let mut rig = Rig::new();
+        if has_earlier_write {
+            rig.send(1, "SET k 1");
+        }
+        stall_deep_pipeline(&mut rig, 1000);
+        rig.host.writes = Writes::Open;
+        rig.wait_ms(500);
+        assert_eq!(rig.ask("EXISTS n"), ":0");
+        let reply = ["-TRYAGAIN writes were backed up", "+OK"][usize::from(has_earlier_write)];
+        assert_eq!(rig.read(1), reply);
+        rig.wait_ms(99);
+        assert_eq!(rig.ask("EXISTS n"), ":0");
+        rig.wait_ms(1);
+        rig.save();
+        assert!(rig.read(1).starts_with(":1 :2 :3"));
+    }
+}
+
+#[test]
+fn a_silence_counts_from_the_last_reply() {
+    for (silent_ms, first) in [(999, ":1 "), (1000, "-TRYAGAIN")] {
+        let mut rig = Rig::new();
+        rig.send(1, "SET k 1");
+        stall_deep_pipeline(&mut rig, 500);
+        rig.save();
+        assert_eq!(rig.read(1), "+OK");
+        rig.wait_ms(silent_ms);
+        rig.host.writes = Writes::Open;
+        rig.serve();
+        rig.save();
+        assert!(rig.read(1).starts_with(first));
+    }
 }
 
 #[test]

@@ -2,6 +2,9 @@
 
 use crate::rig::{Rig, stay_silent};
 use std::io::{ErrorKind, Read, Write};
+use std::net::Shutdown;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -40,6 +43,66 @@ fn a_proxy_that_stops_answers_a_client_that_writes_all_before_it_reads() {
     assert!(idle.is_closed_by_the_proxy());
     client.0.write_all(&b"PING\r\n".repeat(8 << 20)).unwrap();
     assert!(client.read(1).len() > 8 << 20);
+}
+
+/// The client gives up while its first write is refused again and again, and then that ends.
+/// Returns how many writes the node gets afterwards.
+fn writes_after_giving_up(commands: &str) -> usize {
+    let is_back = Arc::new(AtomicBool::new(false));
+    let is_ready = is_back.clone();
+    let rig = Rig::new(1, move |it| {
+        (it.command.contains("old") && !is_ready.load(SeqCst)).then(|| "-TRYAGAIN later".into())
+    });
+    let mut client = rig.connect();
+    client.ask(commands, 0);
+    rig.await_request("old", 0);
+    sleep(Duration::from_millis(500));
+    client.0.shutdown(Shutdown::Write).unwrap();
+    // The proxy ends the connection once it has given the requests up, or else at their timeout.
+    let patience = Some(Duration::from_secs(5));
+    client.0.set_read_timeout(patience).unwrap();
+    let _ = client.0.read_to_end(&mut Vec::new());
+    // It follows any attempt that is under way on the link.
+    rig.connect().ask("SET k new", 0);
+    rig.await_request("new", 0);
+    sleep(Duration::from_millis(200));
+    let before = rig.seen("old").len();
+    is_back.store(true, SeqCst);
+    sleep(Duration::from_secs(1));
+    rig.seen("old").len() - before
+}
+
+#[test]
+fn a_write_is_not_sent_again_once_its_client_has_given_up() {
+    assert_eq!(writes_after_giving_up("SET k old;DEL k old"), 0);
+}
+
+#[test]
+fn nor_is_a_transaction_or_what_waits_behind_it() {
+    assert_eq!(
+        writes_after_giving_up("MULTI;SET k old;EXEC;PUBLISH c old"),
+        0
+    );
+}
+
+#[test]
+fn nor_are_more_writes_than_the_proxy_reads_ahead() {
+    assert_eq!(writes_after_giving_up(&["SET k old"; 3000].join(";")), 0);
+}
+
+#[test]
+fn a_client_that_shuts_down_its_sending_side_at_once_rides_out_a_fault() {
+    let rig = Rig::new(1, |it| {
+        let is_refused = it.command.starts_with("SET") && it.repeats < 2;
+        is_refused.then(|| {
+            sleep(Duration::from_millis(300));
+            "-TRYAGAIN later".into()
+        })
+    });
+    let mut client = rig.connect();
+    client.ask("SET k 1", 0);
+    client.0.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(client.read(1), "+OK");
 }
 
 /// After a plain close, a node would still run what it had received.

@@ -58,3 +58,23 @@ fn nothing_is_popped_for_a_client_that_left_with_a_long_pipeline_behind_its_pop(
         [1, 1]
     );
 }
+
+/// A node runs 4,096 writes of a connection before it waits for their backups. The others are more
+/// than it reads ahead.
+#[test]
+fn no_write_runs_after_a_close_that_is_behind_unread_requests() {
+    let (fixture, owner, mut socket) = start();
+    let nodes = fixture.cluster.nodes().iter().map(|it| it.name.as_str());
+    let others: Vec<_> = nodes.filter(|&it| it != owner).collect();
+    (others.iter()).for_each(|it| fixture.cluster.pause(it).unwrap());
+    socket.write_all(&b"INCR {x}n\r\n".repeat(10_500)).unwrap();
+    eventually("the node waits for its backups", || {
+        let info: String = (fixture.ask(&owner, cmd("INFO").arg("commandstats"))).unwrap();
+        info.contains("incr:calls=4096,").then_some(()).ok_or(info)
+    });
+    std::thread::sleep(Duration::from_millis(200));
+    socket.shutdown(Shutdown::Write).unwrap();
+    (others.iter()).for_each(|it| fixture.cluster.resume(it).unwrap());
+    let replies = io::read_to_string(socket).unwrap();
+    assert_eq!(replies.matches("-TRYAGAIN").count(), 10_500 - 4096);
+}

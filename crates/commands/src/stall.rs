@@ -1,0 +1,73 @@
+//! Keeps a connection whose requests have been waiting from writing after its client has given up.
+//!
+//! The client may have closed the connection, and be writing over another. While the node reads
+//! nothing, TCP keeps that close behind the unread requests, perhaps on the client's machine. But a
+//! socket that is closed answers any data with a reset. So after a long silence, the node sends a
+//! reply and waits for a reset before it writes again.
+
+use scatterback_protocol::Time;
+use std::time::Duration;
+
+/// A client that hangs up after waiting for so long has probably given up.
+const GIVEN_UP_AFTER: Duration = Duration::from_millis(100);
+/// After so long without a reply, a close that is hidden is looked for.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// How long a reset may take to come back.
+const RESET_WAIT: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Stall {
+    /// The front request has had to wait.
+    is_waiting: bool,
+    /// When a request first had to wait, since the last reply was sent.
+    since: Option<Time>,
+    /// Input has been left unread since then.
+    may_hide_close: bool,
+    reset_due: Time,
+}
+
+/// What becomes of a request that wants to write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Writing {
+    Allowed,
+    /// A reply will show whether the client is still there.
+    Held,
+    /// There is no other reply to send for that purpose.
+    Refused,
+}
+
+impl Stall {
+    pub fn note_wait(&mut self, is_input_full: bool, now: Time) {
+        self.is_waiting = true;
+        self.since.get_or_insert(now);
+        self.may_hide_close |= is_input_full;
+    }
+
+    pub fn note_request_done(&mut self) {
+        self.is_waiting = false;
+    }
+
+    pub fn note_reply_sent(&mut self, now: Time) {
+        if self.is_in_doubt(now) {
+            self.reset_due = now + RESET_WAIT;
+        }
+        self.since = self.is_waiting.then_some(now);
+        self.may_hide_close &= self.is_waiting;
+    }
+
+    pub fn is_long(&self, now: Time) -> bool {
+        self.since.is_some_and(|it| now >= it + GIVEN_UP_AFTER)
+    }
+
+    pub fn writing(&self, has_unsent_reply: bool, now: Time) -> Writing {
+        match self.is_in_doubt(now) {
+            true if !has_unsent_reply => Writing::Refused,
+            false if now >= self.reset_due => Writing::Allowed,
+            _ => Writing::Held,
+        }
+    }
+
+    fn is_in_doubt(&self, now: Time) -> bool {
+        self.may_hide_close && self.since.is_some_and(|it| now >= it + SILENCE_MAX)
+    }
+}
