@@ -2,82 +2,164 @@
 //!
 //! Such a client misses a slot that moves from a master that it has yet to visit to one that it has
 //! visited. So the node has the balancer put off its moves. If its slots change all the same, it
-//! ends the walks that have begun here with an error.
+//! ends the walks that have begun here with an error. If it loses slots while the coordinator knows
+//! of walks on any node, each client that comes afterwards gets that error once too.
 
+use crate::connection::Session;
 use crate::host::Host;
-use crate::outcome::{NO_MAP, Outcome};
+use crate::outcome::{Outcome, error};
+use scatterback_log::PLACE_STEP;
 use scatterback_protocol::{AssignmentId, LogId, SlotRange, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 
-/// A cursor has a slot and a place in it in its lower bits, and a stamp above those.
-const STAMP_SHIFT: u32 = 46;
-/// A stamp is this plus the remainder of the map's version. So a cursor, less the bits that are zero
-/// in every place, fits the double in which JavaScript may keep it.
-const VERSIONS: u64 = 1 << 14;
-
-/// Tells whether a cursor is from the time in which this node has had its present slots.
-#[derive(Clone, Copy)]
-pub struct Stamp {
-    version: u64,
-    /// For so many versions of the map before that one, the slots were the same.
-    age: u64,
-}
+/// A client's cursor is a number that stands for a slot, times this, plus a place in that slot.
+const PLACES: u64 = (1 << 32) / PLACE_STEP as u64;
+/// A process begins somewhere in these numbers. With lower ones, the last release's cursors would pass.
+const FIRST_NUMBERS: std::ops::Range<u64> = 1 << 22..1 << 28;
+/// JavaScript may keep a cursor in a double.
+const NUMBERS_END: u64 = (1 << 53) / PLACES;
+/// A client from any further address gets the error each time.
+const TOLD_ADDRESSES_MAX: usize = 100_000;
 
 #[derive(Default)]
 pub struct Walks {
     /// When a walk last took a step here.
     pub last_step: Option<Time>,
-    /// This node's log and the map's version, as of that step.
+    /// This node's log and the map's version, when they were last looked at.
     of: Option<(LogId, u64)>,
     /// The slots that it had then, with their slot epochs, which are new for each stay.
     slots: Vec<(SlotRange, AssignmentId)>,
-    /// The map's version when a step first found them so.
-    since: u64,
+    /// How often they have changed.
+    pub changes: u64,
+    cursors: Cursors,
+    loss: Option<Loss>,
+    /// The coordinator has known of walks from this version of the map on. That lapses at the time.
+    in_cluster: Option<(u64, Time)>,
+}
+
+/// The last time that this node lost slots, or began a new log.
+struct Loss {
+    version: u64,
+    /// The connections that were open then have this id at most.
+    last_connection: u64,
+    told_addresses: BTreeSet<Option<IpAddr>>,
+    told_connections: BTreeSet<u64>,
+}
+
+/// The numbers that stand for slots in the cursors that were given out for the present slots. No
+/// number is used twice, so an older cursor is never taken for one of these.
+#[derive(Default)]
+struct Cursors {
+    first: u64,
+    slots: Vec<u16>,
+    numbers: BTreeMap<u16, u64>,
 }
 
 impl Walks {
-    /// Notes a step of a walk, and returns the stamp of this node's present slots.
-    pub fn step(&mut self, host: &dyn Host, now: Time) -> Outcome<Stamp> {
-        self.last_step = Some(now);
-        let (map, myself) = host.map().zip(host.myself()).ok_or(NO_MAP)?;
-        let of = Some((myself.log, map.version));
-        let before = std::mem::replace(&mut self.of, of);
-        if before != of {
-            let mut slots: Vec<(SlotRange, AssignmentId)> = Vec::new();
-            for it in map.assignments().filter(|it| it.log == myself.log) {
-                match slots.last_mut() {
-                    // The map joins these too, when their sources are dropped.
-                    Some((last, epoch))
-                        if *epoch == it.epoch
-                            && last.last.index() + 1 == it.slots.first.index() =>
-                    {
-                        last.last = it.slots.last;
-                    }
-                    _ => slots.push((it.slots, it.epoch)),
-                }
-            }
-            if slots != self.slots || before.is_none_or(|(log, _)| log != myself.log) {
-                self.since = map.version;
-            }
-            self.slots = slots;
+    /// Notes whether this node's slots have changed. `last_connection` is the newest one's id.
+    pub fn follow(&mut self, host: &dyn Host, last_connection: u64) {
+        let Some((map, myself)) = host.map().zip(host.myself()) else {
+            return;
+        };
+        let before = self.of.replace((myself.log, map.version));
+        if before == self.of {
+            return;
         }
-        Ok(Stamp {
-            version: map.version,
-            age: map.version.saturating_sub(self.since),
-        })
+        let mut slots: Vec<(SlotRange, AssignmentId)> = Vec::new();
+        for it in map.assignments().filter(|it| it.log == myself.log) {
+            match slots.last_mut() {
+                // The map joins these too, when their sources are dropped.
+                Some((last, epoch))
+                    if *epoch == it.epoch && last.last.index() + 1 == it.slots.first.index() =>
+                {
+                    last.last = it.slots.last;
+                }
+                _ => slots.push((it.slots, it.epoch)),
+            }
+        }
+        let is_new_log = before.is_none_or(|(log, _)| log != myself.log);
+        if !is_new_log && slots == self.slots {
+            return;
+        }
+        if is_new_log || !self.slots.iter().all(|old| is_within(old, &slots)) {
+            self.loss = Some(Loss {
+                version: map.version,
+                last_connection,
+                told_addresses: BTreeSet::new(),
+                told_connections: BTreeSet::new(),
+            });
+        }
+        let first = match before {
+            Some(_) => self.cursors.first + self.cursors.slots.len() as u64,
+            None => fastrand::Rng::with_seed(myself.log.0 ^ myself.nonce).u64(FIRST_NUMBERS),
+        };
+        self.cursors = Cursors {
+            first,
+            ..Cursors::default()
+        };
+        (self.slots, self.changes) = (slots, self.changes + 1);
+    }
+
+    /// Some client may have been walking when this version of the map was made.
+    pub fn hear(&mut self, version: u64, now: Time, until: Time) {
+        let standing = self.in_cluster.filter(|&(_, until)| now < until);
+        let since = standing.map_or(version, |(since, _)| since.min(version));
+        self.in_cluster = Some((since, until));
+    }
+
+    /// Notes a step of a walk. Returns whether the client must be told to begin again, because it may
+    /// have visited other masters before they got slots of this one.
+    pub fn step(&mut self, session: &Session, now: Time) -> bool {
+        self.last_step = Some(now);
+        let (Some(loss), Some((since, until))) = (&mut self.loss, self.in_cluster) else {
+            return false;
+        };
+        if loss.version < since || now >= until {
+            return false;
+        }
+        let address = session.origin.addr.map(|it| it.ip());
+        let is_new_address = !loss.told_addresses.contains(&address);
+        if loss.told_addresses.len() < TOLD_ADDRESSES_MAX {
+            loss.told_addresses.insert(address);
+        }
+        let is_old_connection =
+            session.id <= loss.last_connection && loss.told_connections.insert(session.id);
+        is_new_address || is_old_connection
+    }
+
+    /// What a client is given for a cursor that has its slot above the lower 32 bits.
+    pub fn give_out(&mut self, cursor: u64) -> Outcome<u64> {
+        let Cursors {
+            first,
+            slots,
+            numbers,
+        } = &mut self.cursors;
+        let slot = (cursor >> 32) as u16;
+        let number = *numbers.entry(slot).or_insert_with(|| {
+            slots.push(slot);
+            *first + slots.len() as u64 - 1
+        });
+        if number >= NUMBERS_END {
+            return Err(error("ERR this node has no cursors left: restart it"));
+        }
+        Ok(number * PLACES + u64::from(cursor as u32 / PLACE_STEP))
+    }
+
+    /// The reverse. None unless it is the first cursor, or was given out for the present slots.
+    pub fn take_back(&self, cursor: u64) -> Option<u64> {
+        if cursor == 0 {
+            return Some(0);
+        }
+        let position = (cursor / PLACES).checked_sub(self.cursors.first)?;
+        let slot = *self.cursors.slots.get(position as usize)?;
+        Some((u64::from(slot) << 32) + cursor % PLACES * u64::from(PLACE_STEP))
     }
 }
 
-impl Stamp {
-    pub fn put_on(self, cursor: u64) -> u64 {
-        (VERSIONS + self.version % VERSIONS) << STAMP_SHIFT | cursor
-    }
-
-    /// The cursor without its stamp, or None unless it was given out for the present slots. Only
-    /// the first cursor needs no stamp.
-    pub fn take_off(self, cursor: u64) -> Option<u64> {
-        let stamp = cursor >> STAMP_SHIFT;
-        let age = self.version.wrapping_sub(stamp) % VERSIONS;
-        (cursor == 0 || stamp / VERSIONS == 1 && age <= self.age)
-            .then_some(cursor % (1 << STAMP_SHIFT))
-    }
+/// Whether these slots are all among those, in the same stay.
+fn is_within(old: &(SlotRange, AssignmentId), all: &[(SlotRange, AssignmentId)]) -> bool {
+    let at = all.partition_point(|(slots, _)| slots.last < old.0.last);
+    all.get(at)
+        .is_some_and(|(slots, epoch)| slots.first <= old.0.first && *epoch == old.1)
 }

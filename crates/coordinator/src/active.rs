@@ -229,7 +229,8 @@ impl Active {
         }
         if !map_changes.is_empty() {
             let map = &self.store.committed().map;
-            self.publisher.publish(map, since, &map_changes, turn.out);
+            let is_walked = self.detector.is_walked(turn);
+            (self.publisher).publish(map, since, &map_changes, is_walked, turn.out);
             self.follow_map(turn);
         }
     }

@@ -21,6 +21,7 @@ impl Publisher {
                 since: 0,
                 version: map.version,
                 changes: encode(&map.to_changes()),
+                is_walked: false,
             };
             (map.version, message)
         });
@@ -34,6 +35,7 @@ impl Publisher {
         map: &ClusterMap,
         since: u64,
         changes: &[MapChange],
+        is_walked: bool,
         out: &mut Outbox,
     ) {
         if !map.is_formed() {
@@ -48,13 +50,17 @@ impl Publisher {
             since,
             version: map.version,
             changes: encode(&changes),
+            is_walked,
         };
         for member in map.up() {
-            let message = if since == 0 || newcomers.contains(&member.log) {
+            let mut message = if since == 0 || newcomers.contains(&member.log) {
                 self.whole_map(map)
             } else {
                 update.clone()
             };
+            if let ToNode::Map { is_walked: it, .. } = &mut message {
+                *it = is_walked;
+            }
             out.send(member.profile.peer_addr, message);
         }
     }
@@ -70,7 +76,7 @@ mod tests {
     fn only_a_member_whose_entry_changed_gets_the_whole_map() {
         let (store, mut out) = (testing::store(3), Outbox::default());
         let changes = [MapChange::Member(member(2))];
-        Publisher::default().publish(&store.committed().map, 7, &changes, &mut out);
+        Publisher::default().publish(&store.committed().map, 7, &changes, false, &mut out);
         let since = out.messages.iter().map(|(_, message)| match message {
             Message::Node(ToNode::Map { since, .. }) => *since,
             other => panic!("{other:?}"),

@@ -52,6 +52,7 @@ impl Update {
             since: self.since,
             version: self.version,
             changes: self.encoded.clone(),
+            is_walked: false,
         }
     }
 }

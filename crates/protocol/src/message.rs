@@ -67,6 +67,9 @@ pub enum ToNode {
         /// share.
         #[cbor(n(2), with = "blob")]
         changes: Bytes,
+        /// When the coordinator made this version, some node had lately been scanned or flushed.
+        #[cbor(n(3), default)]
+        is_walked: bool,
     },
     /// From a coordinator. `counter` is the store's.
     #[n(1)]
@@ -86,6 +89,9 @@ pub enum ToNode {
         /// How far writes may take this log's [`Health::grown_bytes`] (rule: room-for-failures).
         #[n(5)]
         grown_bytes_max: Option<(LogId, i64)>,
+        /// Some node has lately been scanned or flushed.
+        #[cbor(n(6), default)]
+        is_walked: bool,
     },
     /// The coordinator cannot reach this peer, and wants this node to probe it.
     #[n(2)]

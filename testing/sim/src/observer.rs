@@ -218,6 +218,7 @@ impl Observer {
                 since,
                 version,
                 changes,
+                ..
             }) if (*since..*version).contains(&self.map.version) => {
                 let changes: Vec<MapChange> = decode(changes).expect("a coordinator encoded them");
                 changes.iter().for_each(|change| self.apply(change));

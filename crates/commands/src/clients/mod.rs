@@ -112,6 +112,7 @@ impl Clients {
         if let Some(map) = host.map() {
             self.shared.feature_level = Some(map.feature_level);
         }
+        (self.shared.walks).follow(host, self.shared.connections_ever);
         ended::forget(&mut self.shared, &self.connections, SERVE_WORK);
         self.release_saved(host);
         self.end_moved_shards(host);
@@ -190,6 +191,12 @@ impl Clients {
     /// When a client last ran a step of `SCAN`, `KEYS` or `FLUSHALL` on whatever slots are here.
     pub fn last_walked(&self) -> Option<Time> {
         self.shared.walks.last_step
+    }
+
+    /// The coordinator knew of such a command on some node when it made this version of the map. That
+    /// stands `until` then.
+    pub fn hear_of_walks(&mut self, version: u64, now: Time, until: Time) {
+        self.shared.walks.hear(version, now, until);
     }
 
     /// When a write was last refused for lack of memory.

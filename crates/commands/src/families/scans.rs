@@ -1,16 +1,15 @@
-//! Commands on all keys of this node. A cursor has a place in a slot in its lower 32 bits, that
-//! slot above those, and then a [`Stamp`]. A stamped cursor of `SCAN` leaves out the bits of the
-//! place that are always zero.
+//! Commands on all keys of this node. A cursor has a place in a slot in its lower 32 bits, and that
+//! slot above those. Outside `INSLOTS`, a client gets it in a form that holds only for as long as the
+//! node's slots stay the same.
 
 use super::cluster::my_slots;
 use crate::arguments::{Args, Keyword, excerpt, integer};
 use crate::glob;
-use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from};
+use crate::outcome::{NO_MAP, Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from};
 use crate::request::Request;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, check_work};
-use crate::walks::Stamp;
 use scatterback_keyspace::collection::Type;
-use scatterback_log::{Kind, PLACE_STEP};
+use scatterback_log::Kind;
 use scatterback_protocol::{Slot, SlotRange};
 
 /// `COUNT` is a hint, and no more than this is taken.
@@ -106,11 +105,9 @@ pub fn dbsize(request: &mut Request) -> Outcome {
 pub fn scan(request: &mut Request) -> Outcome {
     let cursor = Scan::cursor(request.args[1])?;
     let scan = Scan::parse(&request.args[2..], Subject::Keys)?;
-    let stamp = begin_step(request)?;
-    let step = u64::from(PLACE_STEP);
-    let cursor = stamp.map_or(Some(cursor), |it| it.take_off(cursor.checked_mul(step)?));
-    let (found, next) = walk(request, cursor.ok_or(SCAN_OUTRUN)?, scan.count, Some(&scan))?;
-    let next = next.map(|next| stamp.map_or(next, |it| it.put_on(next) / step));
+    let cursor = begin_step(request, cursor)?.ok_or(SCAN_OUTRUN)?;
+    let (found, next) = walk(request, cursor, scan.count, Some(&scan))?;
+    let next = next.map(|next| give_out(request, next)).transpose()?;
     let keys = select(request, found, &scan)?;
     request.reply.array(2);
     request.reply.bulk(next.unwrap_or(0).to_string());
@@ -148,7 +145,7 @@ pub fn randomkey(request: &mut Request) -> Outcome {
 }
 
 pub fn keys(request: &mut Request) -> Outcome {
-    begin_step(request)?;
+    begin_step(request, 0)?.ok_or(SCAN_OUTRUN)?;
     let (found, None) = walk(request, 0, KEYS_ENTRIES_MAX, None)? else {
         return Err(error("ERR this node has too many keys for KEYS: use SCAN"));
     };
@@ -174,27 +171,27 @@ pub fn flushall(request: &mut Request) -> Outcome {
             "ERR flushing is disabled: start the node with --allow-flush",
         ));
     }
-    let stamp = begin_step(request)?;
-    let stamped = |cursor| stamp.map_or(cursor, |it| it.put_on(cursor));
+    let cursor = begin_step(request, request.session.flush_cursor.unwrap_or(0))?;
     let cursor = match request.session.flush_cursor {
-        None => Ok(0),
         // It would delete what the client goes on to write over another connection.
         Some(_) if request.session.has_hung_up => Err(FLUSH_GIVEN_UP),
-        Some(cursor) => (stamp.map_or(Some(cursor), |it| it.take_off(cursor))).ok_or(FLUSH_OUTRUN),
+        _ => cursor.ok_or(FLUSH_OUTRUN),
     };
     let cursor = cursor.inspect_err(|_| {
         request.session.flush_cursor = None;
         request.tally.shown = request.host.log().last_seq();
     })?;
     let (found, next) = walk(request, cursor, FLUSH_ENTRIES_PER_STEP, None)?;
+    let next = next.map(|next| give_out(request, next)).transpose()?;
+    let this = request.session.flush_cursor.unwrap_or(0);
     for Found { slot, key, .. } in found {
         request.on_slot(Some(slot), |call| {
             call.keys.delete(key);
             Ok(())
         })?;
-        request.session.flush_cursor = Some(stamped(cursor));
+        request.session.flush_cursor = Some(this);
     }
-    request.session.flush_cursor = next.map(stamped);
+    request.session.flush_cursor = next;
     if next.is_some() {
         return Err(Stop::Unfinished);
     }
@@ -286,15 +283,22 @@ fn known_type(name: &[u8]) -> Outcome<Keyword> {
     }
 }
 
-/// Within `INSLOTS` the client follows the slots itself, so moves do it no harm.
-fn begin_step(request: &mut Request) -> Outcome<Option<Stamp>> {
+/// Returns where to go on from a client's cursor, or None if the client must begin again. Within
+/// `INSLOTS` the client follows the slots itself, so moves do it no harm.
+fn begin_step(request: &mut Request, cursor: u64) -> Outcome<Option<u64>> {
+    if request.scope.is_some() {
+        return Ok(Some(cursor));
+    }
+    request.host.map().ok_or(NO_MAP)?;
+    let walks = &mut request.shared.walks;
+    let is_outrun = walks.step(request.session, request.clock.now);
+    Ok(walks.take_back(cursor).filter(|_| !is_outrun))
+}
+
+fn give_out(request: &mut Request, cursor: u64) -> Outcome<u64> {
     match request.scope {
-        Some(_) => Ok(None),
-        None => request
-            .shared
-            .walks
-            .step(request.host, request.clock.now)
-            .map(Some),
+        Some(_) => Ok(cursor),
+        None => request.shared.walks.give_out(cursor),
     }
 }
 

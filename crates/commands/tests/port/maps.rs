@@ -196,8 +196,7 @@ fn a_scan_ends_with_an_error_after_many_changes_of_slots() {
 }
 
 #[test]
-#[should_panic(expected = "a cursor of other slots was taken")]
-fn known_bug_a_cursor_passes_again_after_16384_changes_of_the_map() {
+fn a_cursor_does_not_pass_again_after_16384_changes_of_the_map() {
     let is_taken = takes_cursor_after_changes(16_384);
     assert!(!is_taken, "a cursor of other slots was taken");
 }
@@ -222,6 +221,53 @@ fn a_cursor_of_an_earlier_process_or_release_is_refused() {
     }
     let unstamped = format!("SCAN {}", 9000u64 << 32);
     assert!(rig.ask(&unstamped).starts_with("-ERR this node's"));
+}
+
+/// The coordinator knows of walks when it makes the next version of the map.
+fn hear_of_walks(rig: &mut Rig) {
+    let (next, now) = (rig.host.map.as_ref().unwrap().version + 1, rig.clock.now);
+    (rig.clients).hear_of_walks(next, now, now + std::time::Duration::from_secs(30));
+}
+
+fn is_outrun(rig: &mut Rig, client: usize, command: &str) -> bool {
+    rig.send(client, command);
+    rig.save();
+    (rig.read(client)).starts_with("-ERR this node's slots have changed")
+}
+
+#[test]
+fn after_a_loss_of_slots_during_walks_each_address_and_each_older_connection_is_told_once() {
+    for command in ["SCAN 0", "KEYS *", "FLUSHALL"] {
+        let mut rig = Rig::new();
+        rig.serve();
+        hear_of_walks(&mut rig);
+        assert!(!is_outrun(&mut rig, 0, command));
+        let moved = [MapChange::Member(member(2)), assignment(2, 0, 9)];
+        change(&mut rig, moved);
+        assert!(!is_outrun(&mut rig, 0, &format!("INSLOTS 10 19 {command}")));
+        for (client, host, is_told) in [(0, 1, true), (1, 1, true), (4, 1, false), (5, 2, true)] {
+            if client > 3 {
+                rig.clients.open(ClientId(client));
+            }
+            (rig.clients).set_address(ClientId(client), ([10, 0, 0, host], 9).into());
+            assert_eq!(is_outrun(&mut rig, client, command), is_told);
+            assert!(!is_outrun(&mut rig, client, command));
+        }
+        rig.wait_ms(30_000);
+        assert!(!is_outrun(&mut rig, 2, command));
+    }
+}
+
+#[test]
+fn nobody_is_told_of_a_gain_or_of_a_loss_before_the_walks() {
+    let mut rig = Rig::new();
+    let moved = [MapChange::Member(member(2)), assignment(2, 0, 9)];
+    change(&mut rig, moved);
+    rig.serve();
+    hear_of_walks(&mut rig);
+    assert!(!is_outrun(&mut rig, 0, "SCAN 0"));
+    change(&mut rig, [assignment(1, 0, 9)]);
+    assert!(!is_outrun(&mut rig, 1, "SCAN 0"));
 }
 
 #[test]

@@ -37,6 +37,8 @@ pub struct Detector {
     reserve: Option<Reserve>,
     /// Each ping also tells its node whether the store answers.
     can_record: bool,
+    /// A node's report that it has been scanned or flushed stands until the next is overdue.
+    walked_until: Ticks,
 }
 
 #[derive(Default)]
@@ -75,6 +77,7 @@ impl Detector {
             slow_answers: BTreeMap::new(),
             reserve: None,
             can_record: true,
+            walked_until: 0,
         }
     }
 
@@ -90,6 +93,11 @@ impl Detector {
     pub fn has_all_healths(&self) -> bool {
         let mut contacts = self.contacts.values();
         contacts.all(|contact| contact.health.is_some() || contact.is_overdue)
+    }
+
+    /// Whether a client may be scanning or flushing the masters one by one.
+    pub fn is_walked(&self, turn: &Turn) -> bool {
+        turn.ticks < self.walked_until
     }
 
     /// Whether some node is being probed, and so may be declared dead at any moment.
@@ -189,6 +197,9 @@ impl Detector {
         }
         (contact.asked, contact.is_overdue, contact.last_answer) = (None, false, self.answers);
         contact.figures = figures;
+        if incarnation.is_some_and(|(_, health)| health.is_walked) {
+            self.walked_until = turn.ticks + 2 * turn.config.ticks_in(Timing::heartbeat);
+        }
         (contact.health, contact.is_rejoining) =
             (incarnation.map(|(_, health)| health), incarnation.is_none());
         if self.probes.remove(&node).is_some() {
@@ -398,6 +409,7 @@ impl Detector {
             growth_limit: limit.map(|it| it.live_bytes_max),
             can_record,
             grown_bytes_max: limit.map(|it| (contact.log, it.grown_bytes_max)),
+            is_walked: turn.ticks < self.walked_until,
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);
@@ -436,6 +448,7 @@ fn ping_the_dead(state: &State, turn: &mut Turn) {
             growth_limit: None,
             can_record: false,
             grown_bytes_max: None,
+            is_walked: false,
         };
         turn.out.send(dead.profile.peer_addr, ping);
     }

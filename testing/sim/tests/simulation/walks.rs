@@ -21,10 +21,14 @@ fn ask(world: &mut World, node: Id, command: &str) -> Option<Reply> {
     world.try_at(node, request)
 }
 
-fn scan(world: &mut World, node: Id) -> Vec<Vec<u8>> {
+/// None if the node says to begin again.
+fn scan(world: &mut World, node: Id) -> Option<Vec<Vec<u8>>> {
     let (mut cursor, mut keys) = ("0".to_owned(), Vec::new());
     loop {
         let reply = ask(world, node, &format!("SCAN {cursor} COUNT 100"));
+        if (reply.as_ref()).is_some_and(|it| it.is_error("ERR this node's slots have changed")) {
+            return None;
+        }
         let Some(Reply::Array(parts)) = &reply else {
             panic!("SCAN got {reply:?}");
         };
@@ -37,7 +41,7 @@ fn scan(world: &mut World, node: Id) -> Vec<Vec<u8>> {
         }));
         cursor = String::from_utf8_lossy(next).into();
         if cursor == "0" {
-            return keys;
+            return Some(keys);
         }
     }
 }
@@ -50,9 +54,14 @@ fn slots_of(world: &World, node: Id) -> usize {
 
 /// Scans each master, lets `between` act on what it found, and demands that no cold key is missed.
 fn scan_each_master(world: &mut World, between: impl Fn(&mut World, Id, &[Vec<u8>])) {
+    try_each_master(world, between).expect("no scan is told to begin again");
+}
+
+/// The same, but None if a master says to begin again.
+fn try_each_master(world: &mut World, between: impl Fn(&mut World, Id, &[Vec<u8>])) -> Option<()> {
     let mut met = BTreeSet::new();
     for node in world.nodes() {
-        let keys = scan(world, node);
+        let keys = scan(world, node)?;
         between(world, node, &keys);
         met.extend(keys);
     }
@@ -61,6 +70,7 @@ fn scan_each_master(world: &mut World, between: impl Fn(&mut World, Id, &[Vec<u8
     if !cold.all(|it| met.contains(it.name.as_bytes())) {
         Promise::RightAnswers.fail("a scan of each master has missed keys");
     }
+    Some(())
 }
 
 /// Scans this node now and then, for so many seconds.
@@ -140,15 +150,51 @@ fn a_client_that_scans_for_ever_does_not_keep_a_node_out_of_memory() {
     });
 }
 
-/// The node that is drained cannot know that the client has visited the others before.
+/// The last master loses its slots just before it is visited. The client must be told, and its next
+/// scan must find every key.
+fn scan_again_after(world: &mut World, loss: impl Fn(&mut World, Id)) {
+    world.run_for(SECOND * 20);
+    let first = try_each_master(world, |world, node, _| {
+        if node + 2 == world.nodes().end {
+            loss(world, node + 1);
+        }
+    });
+    assert!(first.is_none());
+    scan_each_master(world, |_, _, _| {});
+}
+
+fn drain(world: &mut World, node: Id) {
+    world.operator().drain(node, false);
+    world.run_for(SECOND * 20);
+}
+
+#[test]
+fn a_drain_between_the_visits_to_two_masters_hides_no_keys_from_a_scan() {
+    play_with(setup, |world| scan_again_after(world, drain));
+}
+
+#[test]
+fn nor_does_a_master_that_has_crashed_and_returned() {
+    play_with(setup, |world| {
+        scan_again_after(world, |world, node| {
+            world.run_for(SECOND / 10);
+            world.kill(node);
+            world.run_for(SECOND * 3);
+            world.start(node);
+            world.run_for(SECOND * 10);
+        })
+    });
+}
+
+/// To the drained node, the second scan looks like the first one's next try.
 #[test]
 #[should_panic(expected = "a scan of each master has missed keys")]
-fn known_bug_a_drain_between_the_visits_to_two_masters_hides_keys_from_a_scan() {
+fn known_bug_a_scan_from_the_same_address_as_one_that_was_told_misses_a_drained_masters_keys() {
     play_with(setup, |world| {
-        scan_each_master(world, |world, node, _| {
+        try_each_master(world, |world, node, _| {
             if node + 2 == world.nodes().end {
-                world.operator().drain(node + 1, false);
-                world.run_for(SECOND * 20);
+                drain(world, node + 1);
+                assert!(scan(world, node + 1).is_none());
             }
         });
     });
