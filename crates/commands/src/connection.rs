@@ -4,6 +4,7 @@ use crate::blocking::Wait;
 use crate::families::auth::{UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX};
 use crate::families::channels::ANNOUNCING_MAX;
 use crate::families::client::{Fence, Inquiry};
+use crate::families::scans::Listing;
 use crate::families::slowlog;
 use crate::families::transactions::{self, Transaction};
 use crate::hold::Situation;
@@ -72,6 +73,7 @@ pub struct Session {
     pub inquiry: Option<Box<Inquiry>>,
     /// How far an unfinished `FLUSHALL` has come.
     pub flush_cursor: Option<u64>,
+    pub listing: Option<Box<Listing>>,
     /// Since when `CLUSTER NEXTMAP` has been waiting.
     pub awaits_map_since: Option<Time>,
     /// How many requests it has finished.
@@ -297,6 +299,7 @@ impl Connection {
                 .consider(args, &self.session, began, context.clock);
         }
         (self.session.requests, self.session.wait) = (self.session.requests + 1, None);
+        self.session.listing = None;
         self.input.pop()
     }
 
@@ -339,6 +342,7 @@ impl Connection {
         self.input = Input::default();
         (self.session.transaction, self.session.flush_cursor) = (None, None);
         (self.session.wait, self.session.inquiry) = (None, None);
+        self.session.listing = None;
         (self.session.quitting, self.aborted) = (true, true);
     }
 
@@ -387,6 +391,7 @@ impl Connection {
         self.input.footprint()
             + self.output.footprint()
             + queued
+            + self.session.listing.as_ref().map_or(0, |it| it.footprint())
             + self.session.watched.footprint()
             + self.session.subscribed.footprint()
             + self.session.wait.as_ref().map_or(0, |wait| wait.footprint)

@@ -47,6 +47,7 @@ mod host;
 mod input;
 mod latency;
 mod lookahead;
+mod new_keys;
 mod next_map;
 mod output;
 mod pubsub;

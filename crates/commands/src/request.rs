@@ -419,6 +419,7 @@ impl<'a> Request<'a> {
         self.tally.appended_bytes += self.host.log().unsaved_bytes() - unsaved_before;
         self.shared.watches.note(writes);
         self.shared.waiters.note(writes);
+        self.shared.new_keys.note(writes, self.clock.now);
         self.shared.pages_written += writes.iter().filter(|it| it.kind == Kind::Page).count();
         Ok(seq)
     }

@@ -4,6 +4,7 @@ use crate::blocking::Waiters;
 use crate::families::cluster::MapReplies;
 use crate::families::slowlog::Slowlog;
 use crate::latency::Latencies;
+use crate::new_keys::NewKeys;
 use crate::next_map::EncodedMap;
 use crate::parser::Parser;
 use crate::pubsub::{PubSub, Subscribed};
@@ -72,6 +73,7 @@ pub struct Shared {
     /// Likewise, how many requests within `ONCE` found no receipts of their client in their slot.
     pub receipts_begun: usize,
     pub walks: Walks,
+    pub new_keys: NewKeys,
     /// When a write was last refused for lack of memory.
     pub last_out_of_memory: Option<Time>,
 }

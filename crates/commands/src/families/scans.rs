@@ -8,14 +8,18 @@ use crate::glob;
 use crate::outcome::{NO_MAP, Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from};
 use crate::request::Request;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, check_work};
+use bumpalo::Bump;
 use scatterback_keyspace::collection::Type;
-use scatterback_log::Kind;
+use scatterback_log::{Entry, Kind};
 use scatterback_protocol::{Slot, SlotRange};
+use std::collections::BTreeSet;
 
 /// `COUNT` is a hint, and no more than this is taken.
 const COUNT_MAX: usize = 10_000;
-/// On a node with more entries, `KEYS` is refused.
+/// `KEYS` looks at so many entries in a turn. On a node with more keys, it is refused.
 const KEYS_ENTRIES_MAX: usize = 30_000;
+/// For the names that one request finds.
+const KEY_BYTES_MAX: usize = REQUEST_WORK_MAX / 8;
 /// So many hidden entries, such as the pages of collections, count as one.
 const HIDDEN_PER_ENTRY: usize = 64;
 /// So many tombstones count as one entry. They are small, and are not copied or matched.
@@ -27,6 +31,7 @@ const MATCH_WORK: usize = 4;
 /// A scan goes no further once matching what it has found may cost this much.
 pub const MATCHING_WORK_MAX: usize = REQUEST_WORK_MAX / 4;
 
+const TOO_MANY_KEYS: Stop = error("ERR this node has too many keys for KEYS: use SCAN");
 const SCAN_OUTRUN: Stop =
     error("ERR this node's slots have changed during the scan: begin again, on every master");
 const FLUSH_OUTRUN: Stop = error(
@@ -57,6 +62,19 @@ struct Pattern<'a> {
 pub enum Subject {
     Keys,
     Items(Type),
+}
+
+/// How far an unfinished `KEYS` has come.
+#[derive(Default)]
+pub struct Listing {
+    /// None once the walk has ended.
+    cursor: Option<u64>,
+    /// How often the node's slots had changed. After another change it begins again.
+    changes: u64,
+    new_keys_from: u64,
+    /// Of the keys that the walk has met, and those that were written meanwhile.
+    names: BTreeSet<Box<[u8]>>,
+    name_bytes: usize,
 }
 
 struct Found<'a> {
@@ -144,10 +162,26 @@ pub fn randomkey(request: &mut Request) -> Outcome {
     Ok(())
 }
 
+/// It takes one turn, unless it has to pass very many tombstones or hidden entries. Then it first
+/// collects names, and its last turn looks them all up. So it always shows one instant.
 pub fn keys(request: &mut Request) -> Outcome {
     begin_step(request, 0)?.ok_or(SCAN_OUTRUN)?;
-    let (found, None) = walk(request, 0, KEYS_ENTRIES_MAX, None)? else {
-        return Err(error("ERR this node has too many keys for KEYS: use SCAN"));
+    let changes = request.shared.walks.changes;
+    let earlier = request.session.listing.take();
+    let found = match earlier.filter(|it| it.changes == changes) {
+        None => match walk(request, 0, KEYS_ENTRIES_MAX, None)? {
+            (found, None) => found,
+            (found, next) => return Listing::default().go_on(request, found, next),
+        },
+        Some(mut listing) => {
+            let new_keys = request.shared.new_keys.since(listing.new_keys_from);
+            listing.add(new_keys.ok_or(TOO_MANY_KEYS)?)?;
+            if let Some(cursor) = listing.cursor {
+                let (found, next) = walk(request, cursor, KEYS_ENTRIES_MAX, None)?;
+                return listing.go_on(request, found, next);
+            }
+            listing.look_up(request)?
+        }
     };
     let scan = Scan {
         pattern: Some(Pattern::new(request.args[1])),
@@ -262,6 +296,78 @@ impl<'a> Scan<'a> {
     }
 }
 
+impl Listing {
+    pub fn footprint(&self) -> usize {
+        self.name_bytes + self.names.len() * 2 * size_of::<Box<[u8]>>()
+    }
+
+    fn add<'n>(&mut self, names: impl Iterator<Item = &'n [u8]>) -> Outcome {
+        for name in names {
+            if self.names.insert(name.into()) {
+                self.name_bytes += name.len();
+            }
+            if self.names.len() > KEYS_ENTRIES_MAX || self.name_bytes > KEY_BYTES_MAX {
+                return Err(TOO_MANY_KEYS);
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps what a step has found for the next turn.
+    fn go_on(mut self, request: &mut Request, found: Vec<Found>, next: Option<u64>) -> Outcome {
+        let bytes: usize = found.iter().map(|it| it.key.len()).sum();
+        if found.len() >= KEYS_ENTRIES_MAX || bytes > KEY_BYTES_MAX {
+            return Err(TOO_MANY_KEYS);
+        }
+        self.add(found.iter().map(|it| it.key))?;
+        (self.cursor, self.changes) = (next, request.shared.walks.changes);
+        self.new_keys_from = request.shared.new_keys.follow(request.clock.now);
+        request.session.listing = Some(Box::new(self));
+        Err(Stop::Unfinished)
+    }
+
+    /// Those of its keys that are there now.
+    fn look_up<'a>(&self, request: &mut Request<'a>) -> Outcome<Vec<Found<'a>>> {
+        let ranges = my_slots(request)?;
+        for slot in ranges.iter().flat_map(|slots| slots.iter()) {
+            request.admit_whole_slot(slot)?;
+        }
+        let (mut found, mut checking) = (Vec::new(), 0);
+        for name in &self.names {
+            let slot = Slot::of(name);
+            let range = ranges.get(ranges.partition_point(|it| it.last < slot));
+            if range.is_some_and(|it| it.first <= slot)
+                && let Some(entry) = request.host.log().get(slot, name)
+                && entry.kind.is_key()
+            {
+                checking += check_work(&entry);
+                found.push(Found::of(
+                    slot,
+                    &entry,
+                    request.arena,
+                    request.clock.wall_ms,
+                ));
+            }
+            if checking > REQUEST_WORK_MAX / 2 {
+                return Err(TOO_MANY_KEYS);
+            }
+        }
+        request.tally.work += checking + self.names.len() * LOOKUP_WORK;
+        Ok(found)
+    }
+}
+
+impl<'a> Found<'a> {
+    fn of(slot: Slot, entry: &Entry, arena: &'a Bump, wall_ms: u64) -> Found<'a> {
+        Found {
+            slot,
+            key: arena.alloc_slice_copy(entry.key),
+            type_name: Type::name_of(entry.kind, entry.value),
+            is_expired: entry.expires_at_ms.is_some_and(|at| at <= wall_ms),
+        }
+    }
+}
+
 impl Pattern<'_> {
     fn new(text: &[u8]) -> Pattern<'_> {
         let retried_bytes = text.iter().skip_while(|&&byte| byte != b'*').count();
@@ -325,7 +431,7 @@ fn walk<'a>(
             let mut next = Some(cursor.saturating_sub(start) as u32);
             while let Some(from) = next {
                 if visited >= count
-                    || key_bytes > REQUEST_WORK_MAX / 8
+                    || key_bytes > KEY_BYTES_MAX
                     || checking > REQUEST_WORK_MAX / 2
                     || matching > MATCHING_WORK_MAX
                 {
@@ -355,13 +461,7 @@ fn walk<'a>(
                         if entry.kind.is_key() {
                             matching += scan.map_or(0, |it| it.matching_work(entry.key));
                             key_bytes += entry.key.len();
-                            let is_expired = entry.expires_at_ms.is_some_and(|at| at <= wall_ms);
-                            found.push(Found {
-                                slot,
-                                key: arena.alloc_slice_copy(entry.key),
-                                type_name: Type::name_of(entry.kind, entry.value),
-                                is_expired,
-                            });
+                            found.push(Found::of(slot, &entry, arena, wall_ms));
                         }
                     },
                 );

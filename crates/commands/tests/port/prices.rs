@@ -216,10 +216,37 @@ fn keys_is_answered_after_many_keys_were_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "KEYS was refused on a node with two keys")]
-fn known_bug_keys_is_refused_after_very_many_keys_of_a_slot_were_deleted() {
+fn keys_is_answered_after_very_many_keys_of_a_slot_were_deleted() {
     let is_answered = keys_after_deleting(300_000).starts_with("*2 ");
     assert!(is_answered, "KEYS was refused on a node with two keys");
+}
+
+#[test]
+fn keys_that_takes_several_turns_gives_each_key_once_and_keeps_its_limit() {
+    let (mut rig, names) = (Rig::new(), session_keys(0..400_000));
+    for_all(&mut rig, "MSET", &names, &["1"]);
+    for_all(&mut rig, "DEL", &names[70_000..], &[]);
+    assert!(rig.ask("KEYS *").starts_with("-ERR this node has too many"));
+    for_all(&mut rig, "DEL", &names[10_000..70_000], &[]);
+    let reply = rig.ask("KEYS *");
+    let mut found = Vec::from_iter(reply.split(' ').filter(|it| it.contains("tenant")));
+    found.sort_unstable();
+    assert!(found == names[..10_000]);
+}
+
+#[test]
+fn keys_that_takes_several_turns_shows_one_instant() {
+    let (mut rig, names) = (Rig::new(), session_keys(0..300_100));
+    for_all(&mut rig, "MSET", &names, &["1"]);
+    for_all(&mut rig, "DEL", &names[100..], &[]);
+    let renames = names[..100]
+        .iter()
+        .map(|it| format!("RENAME {it} {it}-new"));
+    rig.clients.receive(ClientId(1), b"KEYS *\r\n");
+    rig.clients.serve(rig.clock, &mut rig.host);
+    assert_eq!(rig.read(1), "");
+    rig.ask(&Vec::from_iter(renames).join(";"));
+    assert!(rig.read(1).starts_with("*100 "));
 }
 
 #[test]
