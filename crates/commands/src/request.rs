@@ -231,6 +231,7 @@ impl<'a> Request<'a> {
             // It is numbered when it goes out.
             number: 0,
         });
+        publication.awaited_until = self.session.is_ordered.then_some(Time::NEVER);
         // The reply must wait as long, or the client's next message could overtake this one.
         if !self.is_first_in_line {
             self.tally.shown = self.host.log().last_seq();

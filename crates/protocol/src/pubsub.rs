@@ -60,6 +60,7 @@ pub enum PubSubMessage {
         audiences: Vec<(u64, Option<Vec<NodeId>>)>,
     },
     /// Published messages. The number rises, so that a repeated or late batch can be dropped.
+    /// Number 0 has no messages, and only asks for the receiver's clock.
     #[n(4)]
     Deliver {
         #[n(0)]
@@ -79,6 +80,14 @@ pub enum PubSubMessage {
         /// Set from [`SAFEGUARDS`](crate::FeatureLevel::SAFEGUARDS) on.
         #[cbor(n(5), default)]
         wants_confirmation: bool,
+        /// Only if it has a message of an ordered connection. The sender waits for the confirmation
+        /// at least until the monotonic clock of this incarnation of the receiver shows so much.
+        #[n(6)]
+        awaited_until: Option<(LogId, u64)>,
+        /// Likewise, the incarnations that are dead in the sender's map. Their last batches may be
+        /// on their way still, and nobody waits for those.
+        #[cbor(n(7), default)]
+        dead: Vec<(NodeId, LogId)>,
     },
     /// No later message can overtake the batch with this number at the node `by`, or any before it.
     #[n(5)]
@@ -89,5 +98,8 @@ pub enum PubSubMessage {
         publisher: LogId,
         #[n(2)]
         number: u64,
+        /// That node's incarnation, and its monotonic clock.
+        #[n(3)]
+        clock: Option<(LogId, u64)>,
     },
 }

@@ -276,10 +276,12 @@ impl Clients {
 
     fn deliver_messages(&mut self) {
         let (mut work_left, cluster) = (SERVE_WORK, self.shared.pubsub.cluster);
-        while let Some(delivery) = self.shared.pubsub.next_delivery(&mut work_left) {
+        while let Some(delivery) = self.shared.pubsub.next_delivery(&mut work_left, self.now) {
             self.close_missed();
             self.update(delivery.client, |connection| {
-                if connection.output.is_flooded() {
+                if connection.output.is_flooded()
+                    || delivery.is_too_late(&connection.session.subscribed)
+                {
                     connection.abort();
                 } else if !connection.session.quitting {
                     let (session, reply) = (&connection.session, &mut connection.output.reply);

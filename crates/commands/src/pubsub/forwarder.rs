@@ -2,6 +2,7 @@
 
 use super::Peers;
 use super::directory::Directory;
+use super::order::Reading;
 use super::publication::{Publication, channel_id};
 use crate::view::STEP_WORK;
 use bytes::Bytes;
@@ -29,6 +30,13 @@ pub struct Forwarder {
     /// The batches that are waited for, in the order in which they were sent.
     unconfirmed: VecDeque<Sent>,
     receivers: BTreeMap<NodeId, Receiver>,
+    /// What confirmations have told of the receivers' clocks since the last poll. Only then is the
+    /// time known to be no earlier than their arrival.
+    clocks: Vec<(NodeId, LogId, Time)>,
+    /// The batches that wait for a reading of their receiver's clock, and those behind them.
+    unsent: BTreeMap<NodeId, VecDeque<Unsent>>,
+    /// Of the messages in those.
+    unsent_bytes: usize,
 }
 
 struct Sent {
@@ -39,18 +47,30 @@ struct Sent {
     until: Time,
 }
 
+struct Unsent {
+    to: (LogId, Addr),
+    number: u64,
+    messages: Bytes,
+    numbers: Vec<u64>,
+    is_ordered: bool,
+    /// Then its confirmation is waited for no longer.
+    until: Time,
+}
+
 #[derive(Default)]
 struct Receiver {
     /// The last batch that it has confirmed.
     confirmed: u64,
-    /// It has left a batch unconfirmed, and is not waited for until then.
+    /// It has left a batch unconfirmed, and those that are sent until then are not waited for.
     excused_until: Time,
+    clock: Option<Reading>,
 }
 
 #[derive(Default)]
 struct Batch {
     frames: Vec<u8>,
     numbers: Vec<u64>,
+    is_ordered: bool,
 }
 
 enum Audience {
@@ -79,15 +99,16 @@ impl Forwarder {
             .map_or(self.forwarded, |it| it.first)
     }
 
-    pub fn confirm(&mut self, by: NodeId, batch: u64) {
+    pub fn confirm(&mut self, by: NodeId, batch: u64, clock: Option<(LogId, u64)>) {
         if let Some(receiver) = self.receivers.get_mut(&by) {
             receiver.confirmed = receiver.confirmed.max(batch);
             receiver.excused_until = Time(0);
+            (self.clocks).extend(clock.map(|(log, at)| (by, log, Time(at))));
         }
     }
 
     pub fn queued_bytes(&self) -> usize {
-        self.queued_bytes
+        self.queued_bytes + self.unsent_bytes
     }
 
     pub fn learn(&mut self, audiences: Vec<(u64, Option<Vec<NodeId>>)>) {
@@ -100,8 +121,9 @@ impl Forwarder {
     }
 
     pub fn poll(&mut self, peers: &mut Peers, directory: &Directory) -> Time {
+        self.read_clocks(peers.now);
         if self.queued_bytes == 0 {
-            return self.settle(peers);
+            return self.send_due(peers).min(self.settle(peers));
         }
         self.ask(peers, directory);
         self.forward(peers, directory);
@@ -111,7 +133,32 @@ impl Forwarder {
             Some(_) => peers.now,
             None => Time::NEVER,
         };
-        wake.min(self.settle(peers))
+        wake.min(self.send_due(peers)).min(self.settle(peers))
+    }
+
+    fn read_clocks(&mut self, ours: Time) {
+        for (node, of, theirs) in self.clocks.drain(..) {
+            let clock = &mut self.receivers.entry(node).or_default().clock;
+            // A confirmation that was delayed says less than an earlier one.
+            let known = clock.filter(|it| it.of == of).map(|it| it.at(ours));
+            let theirs = known.unwrap_or_default().max(theirs);
+            *clock = Some(Reading { of, theirs, ours });
+        }
+    }
+
+    /// Sends the batches that need not wait for a clock, and returns when the next one waits no more.
+    fn send_due(&mut self, peers: &mut Peers) -> Time {
+        let (now, mut wake) = (peers.now, Time::NEVER);
+        self.unsent.retain(|node, batches| {
+            let clock = self.receivers.get(node).and_then(|it| it.clock);
+            while let Some(batch) = batches.pop_front_if(|it| !it.awaits_clock(clock, now)) {
+                self.unsent_bytes -= batch.messages.len();
+                batch.send(clock, peers);
+            }
+            wake = wake.min(batches.front().map_or(Time::NEVER, |it| it.until));
+            !batches.is_empty()
+        });
+        wake
     }
 
     /// Drops the batches that need no more waiting for, and returns when the next one is overdue.
@@ -119,14 +166,13 @@ impl Forwarder {
         while let Some(sent) = self.unconfirmed.front() {
             let (node, incarnation) = sent.to;
             let receiver = self.receivers.entry(node).or_default();
-            if receiver.confirmed < sent.batch
-                && receiver.excused_until <= peers.now
-                && !peers.knows_dead(node, incarnation)
-            {
+            if receiver.confirmed < sent.batch && !peers.knows_dead(node, incarnation) {
                 if peers.now < sent.until {
                     return sent.until;
                 }
-                receiver.excused_until = peers.now + peers.timing.delivery_pause();
+                if receiver.excused_until <= peers.now {
+                    receiver.excused_until = peers.now + peers.timing.delivery_pause();
+                }
             }
             self.unconfirmed.pop_front();
         }
@@ -177,57 +223,110 @@ impl Forwarder {
             self.forwarded += 1;
             self.queued_bytes -= publication.footprint();
             let by_pattern = directory.pattern_audience(publication.channel(), now, &mut work);
-            let frame = publication.frame();
+            let (frame, is_ordered) = (publication.frame(), publication.awaited_until.is_some());
             for receiver in receivers(audience, by_pattern, peers) {
                 if frame.len() <= BATCHED_BYTES_MAX {
                     let entry = batches.entry(receiver.id);
                     let (_, batch) = entry.or_insert((receiver, Batch::default()));
                     batch.frames.extend_from_slice(frame);
                     batch.numbers.push(number);
+                    batch.is_ordered |= is_ordered;
                 } else {
                     if let Some((_, it)) = batches.remove(&receiver.id) {
-                        self.send(receiver, it.frames.into(), it.numbers, first, peers);
+                        self.queue(receiver, it.into_parts(), first, peers);
                     }
-                    self.send(receiver, frame.clone(), vec![number], first, peers);
+                    self.queue(
+                        receiver,
+                        (frame.clone(), vec![number], is_ordered),
+                        first,
+                        peers,
+                    );
                 }
                 work += STEP_WORK + frame.len();
             }
             work += STEP_WORK;
         }
         for (to, batch) in batches.into_values() {
-            self.send(to, batch.frames.into(), batch.numbers, first, peers);
+            self.queue(to, batch.into_parts(), first, peers);
         }
     }
 
     /// `first` is the number of this turn's first message.
-    fn send(
+    fn queue(
         &mut self,
         to: &Member,
-        messages: Bytes,
-        numbers: Vec<u64>,
+        (messages, numbers, is_ordered): (Bytes, Vec<u64>, bool),
         first: u64,
         peers: &mut Peers,
     ) {
         self.batches_sent += 1;
-        let wants_confirmation = peers.map.feature_level >= FeatureLevel::SAFEGUARDS;
-        if wants_confirmation {
+        let receiver = self.receivers.entry(to.id).or_default();
+        let is_awaited = peers.map.feature_level >= FeatureLevel::SAFEGUARDS;
+        let until = match receiver.excused_until <= peers.now {
+            true => peers.now + peers.timing.delivery(),
+            false => peers.now,
+        };
+        if is_awaited && until > peers.now {
             self.unconfirmed.push_back(Sent {
                 to: (to.id, to.log),
                 batch: self.batches_sent,
                 first,
-                until: peers.now + peers.timing.delivery(),
+                until,
             });
-            self.receivers.entry(to.id).or_default();
         }
-        let message = PubSubMessage::Deliver {
-            node: peers.myself.id,
-            publisher: peers.myself.log,
+        let batch = Unsent {
+            to: (to.log, to.profile.peer_addr),
             number: self.batches_sent,
             messages,
             numbers,
-            wants_confirmation,
+            is_ordered: is_ordered && is_awaited,
+            until,
         };
-        peers.out.send(to.profile.peer_addr, message);
+        if batch.awaits_clock(receiver.clock, peers.now) {
+            let question = Unsent {
+                number: 0,
+                messages: Bytes::new(),
+                numbers: Vec::new(),
+                ..batch
+            };
+            question.send(None, peers);
+        } else if !self.unsent.contains_key(&to.id) {
+            return batch.send(receiver.clock, peers);
+        }
+        self.unsent_bytes += batch.messages.len();
+        self.unsent.entry(to.id).or_default().push_back(batch);
+    }
+}
+
+impl Batch {
+    fn into_parts(self) -> (Bytes, Vec<u64>, bool) {
+        (self.frames.into(), self.numbers, self.is_ordered)
+    }
+}
+
+impl Unsent {
+    fn awaits_clock(&self, clock: Option<Reading>, now: Time) -> bool {
+        let is_known = clock.is_some_and(|it| it.of == self.to.0 && it.is_fresh(now));
+        self.is_ordered && !is_known && now < self.until
+    }
+
+    fn send(self, clock: Option<Reading>, peers: &mut Peers) {
+        let awaited_until = clock.map_or((self.to.0, 0), |it| (it.of, it.at(self.until).0));
+        let dead = peers.map.members.values().filter(|it| !it.up);
+        let message = PubSubMessage::Deliver {
+            node: peers.myself.id,
+            publisher: peers.myself.log,
+            number: self.number,
+            messages: self.messages,
+            numbers: self.numbers,
+            wants_confirmation: peers.map.feature_level >= FeatureLevel::SAFEGUARDS,
+            awaited_until: self.is_ordered.then_some(awaited_until),
+            dead: match self.is_ordered {
+                true => dead.map(|it| (it.id, it.log)).collect(),
+                false => Vec::new(),
+            },
+        };
+        peers.out.send(self.to.1, message);
     }
 }
 

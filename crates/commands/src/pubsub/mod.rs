@@ -19,7 +19,7 @@
 //! to another. So after `CLIENT ORDERED ON`, a request that publishes is answered only when the
 //! receiving nodes have confirmed its messages, and each message comes with its [`Stamp`].
 //!
-//! A node never skips a subscriber. One that cannot be given a message has its connection closed.
+//! A node never skips a subscriber. One that cannot be given a message, or not in order, has its connection closed.
 //!
 //! A sharded channel is used only at its home, and needs none of this.
 //!
@@ -29,10 +29,12 @@
 //! | `announcer` | telling other nodes of them |
 //! | `directory` | what other nodes have told this one |
 //! | `forwarder` | sending what is published here to other nodes |
+//! | `order` | finding the messages that may have been overtaken |
 
 mod announcer;
 mod directory;
 mod forwarder;
+mod order;
 mod publication;
 mod subscriptions;
 
@@ -43,6 +45,7 @@ use announcer::Announcer;
 use bytes::Bytes;
 use directory::Directory;
 use forwarder::Forwarder;
+use order::Deliveries;
 use scatterback_log::Log;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::machine::{ClientId, Outbox};
@@ -78,10 +81,13 @@ pub struct PubSub {
     addressing: Option<Addressing>,
     /// Who has yet to get the message that was last taken from the inbox.
     deliveries: VecDeque<Delivery>,
+    delivered: Deliveries,
     /// Of `unsaved` and `inbox`.
     queued_bytes: usize,
     /// The last batch from each node.
     received: BTreeMap<NodeId, (LogId, u64)>,
+    /// For each node, the last incarnation that another has said is dead.
+    said_dead: BTreeMap<NodeId, LogId>,
     /// The subscriptions that have missed a message, whose connections must be closed.
     missed: BTreeSet<Subscription>,
     /// Replies that wait for the messages before them, while those wait for the log. The key is as
@@ -249,12 +255,13 @@ impl PubSub {
     }
 
     /// The next message for one of this node's subscribers, if it can be found within `work_left`.
-    pub fn next_delivery(&mut self, work_left: &mut usize) -> Option<Delivery> {
+    pub fn next_delivery(&mut self, work_left: &mut usize, now: Time) -> Option<Delivery> {
         while self.deliveries.is_empty() && *work_left > 0 {
             let addressing = self.addressing.take().or_else(|| {
                 let publication = self.inbox.pop_front()?;
                 self.queued_bytes -= publication.footprint();
-                Some(Addressing::new(publication))
+                let is_overtaken = !self.delivered.admit(&publication, now);
+                Some(Addressing::new(publication, is_overtaken))
             })?;
             let (deliveries, missed) = (&mut self.deliveries, &mut self.missed);
             self.addressing =
@@ -323,8 +330,16 @@ impl PubSub {
                 messages,
                 numbers,
                 wants_confirmation,
+                awaited_until,
+                dead,
             } => {
-                if peers.knows_dead(node, publisher) {
+                for (node, incarnation) in dead {
+                    let last = self.said_dead.entry(node).or_default();
+                    *last = incarnation.max(*last);
+                }
+                if peers.knows_dead(node, publisher)
+                    || self.said_dead.get(&node) >= Some(&publisher)
+                {
                     return;
                 }
                 if wants_confirmation {
@@ -333,8 +348,12 @@ impl PubSub {
                         by,
                         publisher,
                         number,
+                        clock: Some((peers.myself.log, peers.now.0)),
                     };
                     peers.out.send(from, confirmation);
+                }
+                if messages.is_empty() {
+                    return;
                 }
                 let last = self.received.entry(node).or_insert((LogId(0), 0));
                 if (publisher, number) <= *last && !Mutant::DeliverRepeats.is_on() {
@@ -346,23 +365,30 @@ impl PubSub {
                     incarnation: publisher,
                     number,
                 });
-                self.receive(messages, stamps);
+                let by_this_clock = |(log, at)| Time(if log == peers.myself.log { at } else { 0 });
+                self.receive(messages, stamps, awaited_until.map(by_this_clock));
             }
             PubSubMessage::Delivered {
                 by,
                 publisher,
                 number,
-            } if publisher == peers.myself.log => self.forwarder.confirm(by, number),
+                clock,
+            } if publisher == peers.myself.log => self.forwarder.confirm(by, number, clock),
             PubSubMessage::Delivered { .. } => {}
         }
     }
 
     /// With no room for a message there is no time to match it either, so every subscriber to a
     /// pattern may have missed it.
-    fn receive(&mut self, mut messages: Bytes, mut stamps: impl Iterator<Item = Stamp>) {
+    fn receive(
+        &mut self,
+        mut messages: Bytes,
+        mut stamps: impl Iterator<Item = Stamp>,
+        awaited_until: Option<Time>,
+    ) {
         let mut dropped = BTreeSet::new();
         while let Some(mut publication) = Publication::split_off(&mut messages) {
-            publication.stamp = stamps.next();
+            (publication.stamp, publication.awaited_until) = (stamps.next(), awaited_until);
             if self.queued_bytes < RECEIVED_BYTES_MAX {
                 self.queued_bytes += publication.footprint();
                 self.inbox.push_back(publication);

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use scatterback_protocol::pubsub::ChannelId;
-use scatterback_protocol::{ClusterId, LogId, NodeId, Slot};
+use scatterback_protocol::{ClusterId, LogId, NodeId, Slot, Time};
 use siphasher::sip::SipHasher13;
 
 /// The two lengths that begin a frame.
@@ -19,6 +19,9 @@ pub struct Publication {
     is_sharded: bool,
     /// None for a sharded message, which only one node delivers, and for one from an older build.
     pub stamp: Option<Stamp>,
+    /// Only for a message of an ordered connection. Its publisher gets no answer before this time,
+    /// unless the message has reached this node.
+    pub awaited_until: Option<Time>,
 }
 
 /// Names a message on every node that delivers it.
@@ -39,6 +42,7 @@ impl Publication {
             channel_bytes: channel.len(),
             is_sharded,
             stamp: None,
+            awaited_until: None,
         }
     }
 
@@ -53,6 +57,7 @@ impl Publication {
             channel_bytes,
             is_sharded: false,
             stamp: None,
+            awaited_until: None,
         })
     }
 

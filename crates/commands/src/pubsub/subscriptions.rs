@@ -47,6 +47,7 @@ pub(super) struct Addressing {
     publication: Publication,
     /// The last pattern that it has been matched against.
     after: Option<Bytes>,
+    is_overtaken: bool,
 }
 
 /// One connection's subscriptions.
@@ -59,6 +60,8 @@ pub struct Subscribed {
 /// A message for one client, by one of its subscriptions.
 pub struct Delivery {
     pub client: ClientId,
+    /// A later message may have been delivered already.
+    is_overtaken: bool,
     scope: Scope,
     name: Bytes,
     publication: Publication,
@@ -151,6 +154,7 @@ impl Subscriptions {
         let mut deliver = |scope, name: &Bytes, subscribers: &Subscribers| {
             deliveries.extend(subscribers.clients.iter().map(|&client| Delivery {
                 client,
+                is_overtaken: addressing.is_overtaken,
                 scope,
                 name: name.clone(),
                 publication: publication.clone(),
@@ -233,9 +237,12 @@ impl Subscriptions {
 }
 
 impl Addressing {
-    pub(super) fn new(publication: Publication) -> Addressing {
-        let after = None;
-        Addressing { publication, after }
+    pub(super) fn new(publication: Publication, is_overtaken: bool) -> Addressing {
+        Addressing {
+            publication,
+            after: None,
+            is_overtaken,
+        }
     }
 }
 
@@ -286,6 +293,11 @@ impl Subscribed {
 impl Delivery {
     pub fn work(&self) -> usize {
         4 * STEP_WORK + self.name.len() + self.publication.footprint()
+    }
+
+    /// Whether the client would get it out of order, so that its connection must be closed instead.
+    pub fn is_too_late(&self, subscribed: &Subscribed) -> bool {
+        self.is_overtaken && subscribed.contains(self.scope, &self.name)
     }
 
     /// Writes the message, unless the client has unsubscribed since it was addressed.

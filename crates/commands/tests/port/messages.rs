@@ -104,6 +104,8 @@ fn the_subscribers_of_a_message_that_finds_no_room_are_closed() {
             messages: frame.into(),
             numbers: vec![number],
             wants_confirmation: false,
+            awaited_until: None,
+            dead: Vec::new(),
         };
         let mut peers = Peers {
             now: rig.clock.now,

@@ -10,6 +10,8 @@ use std::collections::BTreeSet;
 
 pub(crate) struct Listener {
     socket: usize,
+    /// The node has closed the connection.
+    pub is_closed: bool,
     received: Vec<u8>,
     replies: Vec<Reply>,
     /// The accounts and totals that it has been told of.
@@ -20,6 +22,7 @@ impl Listener {
     pub fn connect(around: &mut Surroundings, index: usize, node: Id) -> Listener {
         Listener {
             socket: around.connect(Caller::Listener(index), node),
+            is_closed: false,
             received: Vec::new(),
             replies: Vec::new(),
             totals: BTreeSet::new(),

@@ -1,9 +1,10 @@
 //! Publish and subscribe across nodes.
 
+use crate::exits::watched;
 use crate::races::setup;
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
 use scatterback_protocol::Slot;
-use scatterback_protocol::message::{Message, ToBackup};
+use scatterback_protocol::message::{Message, ToBackup, ToNode};
 use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
@@ -12,6 +13,8 @@ use scatterback_sim::world::process::Step;
 use scatterback_sim::{Promise, Setup, World};
 use std::collections::BTreeSet;
 use std::time::Duration;
+
+const ORDERED: &str = "CLIENT ORDERED ON";
 
 #[test]
 fn messages_keep_their_order_and_go_only_to_nodes_that_want_them() {
@@ -105,11 +108,100 @@ fn a_fence_is_answered_after_the_messages_of_the_connection_that_it_closes() {
 }
 
 #[test]
-#[should_panic(expected = "a subscriber heard [\"2\", \"1\"], not [\"1\", \"2\"]")]
-fn known_bug_a_message_that_is_delayed_for_long_between_living_nodes_is_overtaken() {
+fn a_subscriber_is_closed_rather_than_given_a_message_that_was_overtaken() {
     play_with(setup, |world| {
-        publish_through_two_nodes(world, SECOND * 2, false)
+        let listener = delay_first_of_two_messages(world, SECOND * 2, false);
+        expect_messages(world, listener, [2]);
+        assert!(world.was_hung_up_on(listener));
     });
+}
+
+/// The later message is published at the subscriber's own node.
+#[test]
+fn so_it_is_if_the_nodes_know_each_others_clocks_and_if_the_sender_has_stopped_waiting() {
+    for delayed in [1, 2] {
+        play_with(setup, |world| {
+            world.run_for(world.setup.timing.resubscription());
+            let [_, subscriber, other] = cast(world);
+            let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+            let bystander = subscribe(world, subscriber, "SUBSCRIBE other");
+            let [first, second] = [other, subscriber].map(|it| subscribe(world, it, ORDERED));
+            publish(world, first, "news 0");
+            if delayed == 2 {
+                world.obstruct(Fate::Lost, SECOND / 2, is_delivery);
+                publish(world, first, "other 0");
+            }
+            world.obstruct(Fate::Held, SECOND * 4 / 5 / delayed, is_delivery);
+            publish(world, first, "news 1");
+            publish(world, second, "news 2");
+            expect_messages(world, listener, [0, 2]);
+            assert!(world.was_hung_up_on(listener) && !world.was_hung_up_on(bystander));
+        });
+    }
+}
+
+#[test]
+fn no_subscriber_is_closed_for_messages_side_by_side_or_for_a_late_one_that_nothing_has_passed() {
+    play_with(setup, |world| {
+        world.run_for(world.setup.timing.resubscription());
+        let [home, subscriber, other] = cast(world);
+        let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+        let [first, second] = [other, home].map(|it| subscribe(world, it, ORDERED));
+        let is_firsts = move |it: &Packet| it.from == other && is_delivery(it);
+        for [early, late] in [[1, 2], [3, 4], [5, 6]] {
+            world.obstruct(Fate::Held, SECOND * 2 / 5, is_firsts);
+            world.say(first, &format!("PUBLISH news {late}"));
+            publish(world, second, &format!("news {early}"));
+            world.run_for(SECOND * early);
+        }
+        world.obstruct(Fate::Held, SECOND * 2, is_firsts);
+        publish(world, first, "news 7");
+        world.run_for(SECOND * 2);
+        expect_messages(world, listener, 1..=7);
+        assert!(!world.was_hung_up_on(listener));
+    });
+}
+
+/// A node dies while its last message is delayed, and the next is published at the channel's home.
+fn publish_after_a_death(world: &mut World, is_home_told: bool) {
+    world.run_for(world.setup.timing.resubscription());
+    let [home, subscriber, other] = cast(world);
+    let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+    let [first, second] = [other, home].map(|it| subscribe(world, it, ORDERED));
+    publish(world, first, "news 0");
+    world.obstruct(Fate::Lost, SECOND * 2, move |it| {
+        (it.to == subscriber || it.to == home && !is_home_told)
+            && matches!(it.message, Message::Node(ToNode::Map { .. }))
+    });
+    world.obstruct(Fate::Held, SECOND * 3 / 2, move |it| {
+        it.from == other && is_delivery(it)
+    });
+    world.say(first, "PUBLISH news 1");
+    assert!(
+        world
+            .run_until_sent(SECOND, |it| it.from == other && is_delivery(it))
+            .is_some()
+    );
+    world.kill(other);
+    assert!(
+        world.run_until(SECOND, |world| world.observer.map.up().count()
+            < world.setup.nodes)
+    );
+    world.run_for(SECOND / 50);
+    publish(world, second, "news 2");
+    world.run_for(SECOND);
+    expect_messages(world, listener, [0, 2]);
+}
+
+#[test]
+fn a_dead_nodes_last_message_is_dropped_by_a_node_that_has_no_new_map() {
+    play_with(watched, |world| publish_after_a_death(world, true));
+}
+
+#[test]
+#[should_panic(expected = "a subscriber heard [\"0\", \"2\", \"1\"]")]
+fn known_bug_a_dead_nodes_last_message_is_overtaken_between_nodes_that_have_no_new_map() {
+    play_with(watched, |world| publish_after_a_death(world, false));
 }
 
 #[test]
@@ -149,9 +241,21 @@ fn a_message_has_the_same_stamp_on_every_node() {
     });
 }
 
-/// The first node's messages are delayed. Message 2 is published at another as soon as the first has
-/// answered, on the connection of message 1 or on one that fences it.
 fn publish_through_two_nodes(world: &mut World, delay: Duration, is_fenced: bool) {
+    let listener = delay_first_of_two_messages(world, delay, is_fenced);
+    expect_messages(world, listener, [1, 2]);
+}
+
+/// Returns when the publisher has its answer.
+fn publish(world: &mut World, publisher: usize, words: &str) {
+    let before = world.heard(publisher).len();
+    world.say(publisher, &format!("PUBLISH {words}"));
+    assert!(world.run_until(SECOND, |world| world.heard(publisher).len() > before));
+}
+
+/// The first node's messages are delayed. Message 2 is published at another as soon as the first has
+/// answered, on the connection of message 1 or on one that fences it. Returns the subscriber.
+fn delay_first_of_two_messages(world: &mut World, delay: Duration, is_fenced: bool) -> usize {
     world.run_for(world.setup.timing.resubscription());
     let [home, subscriber, other] = cast(world);
     let listener = subscribe(world, subscriber, "SUBSCRIBE news");
@@ -174,7 +278,7 @@ fn publish_through_two_nodes(world: &mut World, delay: Duration, is_fenced: bool
     assert!(world.run_until(SECOND, |world| world.heard(first).len() == 2));
     world.say(second, "PUBLISH news 2");
     world.run_for(delay);
-    expect_messages(world, listener, [1, 2]);
+    listener
 }
 
 #[test]
