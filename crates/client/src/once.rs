@@ -143,15 +143,21 @@ impl Ticket {
         self.is_placed_by_script && (error == UNKNOWN_WORD || error.starts_with(SLOT_MAY_VARY))
     }
 
-    /// Appends `ONCE sender seq acked sent-ms command...`. Acknowledging all before it also
-    /// keeps a write that this sender gave up from taking effect after this one.
-    pub fn encode(&self, command: &Command, wire: &mut Vec<u8>) {
+    /// The sender's name and the write's number, as a node knows them.
+    pub fn id(&self) -> ([u8; 18], i64) {
         // Each slot has its own numbers. So the name holds the slot, in case the write turns out to
         // be on another one, as a script's can.
         let mut name = [0; 18];
         name[..12].copy_from_slice(&self.senders.identity);
         name[12..16].copy_from_slice(&self.sender.to_le_bytes());
         name[16..].copy_from_slice(&u16::from(self.slot).to_le_bytes());
+        (name, self.seq)
+    }
+
+    /// Appends `ONCE sender seq acked sent-ms command...`. Acknowledging all before it also
+    /// keeps a write that this sender gave up from taking effect after this one.
+    pub fn encode(&self, command: &Command, wire: &mut Vec<u8>) {
+        let (name, _) = self.id();
         let [mut seq, mut acked, mut sent_ms] = [itoa::Buffer::new(); 3];
         let numbers = [
             seq.format(self.seq),

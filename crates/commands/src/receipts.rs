@@ -20,6 +20,7 @@ use scatterback_log::Kind;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::Slot;
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeSet, VecDeque};
 
 const REPLIES_MAX: usize = 512;
 /// The most that the encoding adds to a list of replies, and to each of them.
@@ -29,6 +30,32 @@ const REPLY_OVERHEAD_BYTES: usize = 14;
 const GIVEN_UP: &[u8] = b"-ERR this request was given up before it had run\r\n";
 /// A request that runs this long after it was first sent has that time noted in its receipt.
 const LATE_MS: u64 = 10_000;
+const WITHDRAWN_MAX: usize = 1 << 16;
+
+/// The requests that were last named in `CLIENT WITHDRAW`. They may be waiting on any connection.
+/// Settling one would be a write, and would wait for the same backlog.
+#[derive(Default)]
+pub struct Withdrawn {
+    ids: BTreeSet<(Vec<u8>, u64)>,
+    oldest_first: VecDeque<(Vec<u8>, u64)>,
+}
+
+impl Withdrawn {
+    pub fn add(&mut self, client: &[u8], seq: u64) {
+        if self.ids.insert((client.to_vec(), seq)) {
+            self.oldest_first.push_back((client.to_vec(), seq));
+        }
+        if self.ids.len() > WITHDRAWN_MAX
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            self.ids.remove(&oldest);
+        }
+    }
+
+    fn contains(&self, id: RequestId) -> bool {
+        !self.ids.is_empty() && self.ids.contains(&(id.client.to_vec(), id.seq))
+    }
+}
 
 /// The arguments of `ONCE`.
 #[derive(Clone, Copy)]
@@ -131,6 +158,8 @@ pub fn run_once<'a, 'log>(
     let reply = if id.is_settling {
         answer_settling(call, GIVEN_UP);
         GIVEN_UP
+    } else if call.shared.withdrawn.contains(id) {
+        return Err(refused("TRYAGAIN this request was withdrawn"));
     } else {
         body(call)?;
         call.reply.written()

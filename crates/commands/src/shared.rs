@@ -8,6 +8,7 @@ use crate::new_keys::NewKeys;
 use crate::next_map::EncodedMap;
 use crate::parser::Parser;
 use crate::pubsub::{PubSub, Subscribed};
+use crate::receipts::Withdrawn;
 use crate::script_cache::ScriptCache;
 use crate::stats::Stats;
 use crate::timer::{TimeLimit, Timer};
@@ -72,6 +73,7 @@ pub struct Shared {
     pub pages_written: usize,
     /// Likewise, how many requests within `ONCE` found no receipts of their client in their slot.
     pub receipts_begun: usize,
+    pub withdrawn: Withdrawn,
     pub walks: Walks,
     pub new_keys: NewKeys,
     /// When a write was last refused for lack of memory.

@@ -6,7 +6,7 @@ use crate::link::Outcome;
 use crate::map::Node;
 use crate::output::{Output, Place};
 use crate::replies;
-use crate::request::{Attempts, Body, Kind, Origin, Request, refusal, refusal_of_time};
+use crate::request::{Attempts, Body, Kind, Origin, Request, Unanswered, refusal, refusal_of_time};
 use scatterback_client::routing::{Ticket, is_lasting};
 use scatterback_client::{Command, Error};
 use scatterback_resp::frames;
@@ -39,6 +39,11 @@ impl Batch {
 
     pub fn caller(&self) -> Caller {
         self.origin.caller
+    }
+
+    /// What its first attempt will be until the node answers.
+    pub fn unanswered_at(&self, node: Node) -> Option<Unanswered> {
+        (self.ticket.as_ref()).map(|it| Unanswered::new(node, self.caller(), it))
     }
 
     pub fn has_room_for(&self, command: &Command) -> bool {

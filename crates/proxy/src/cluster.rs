@@ -2,6 +2,7 @@
 
 use crate::link::{Dial, Link, SILENCE_MAX};
 use crate::map::{Map, Node};
+use crate::request::Unanswered;
 use crate::stats::Counters;
 use crate::{Access, Config};
 use foldhash::HashMap;
@@ -27,6 +28,8 @@ pub struct Cluster {
     /// The node that last answered a question that any node could.
     pub answerer: Cell<Option<Node>>,
     pub departures: RefCell<Departures<Node>>,
+    /// The attempts that nobody waits for any more, until they are withdrawn.
+    pub abandoned: RefCell<Vec<Unanswered>>,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
     id: u128,
     generation: Cell<i64>,
@@ -90,6 +93,7 @@ impl Cluster {
             counters: Counters::default(),
             answerer: Cell::new(None),
             departures: RefCell::default(),
+            abandoned: RefCell::default(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),
             generation: Cell::new(0),
             access: config.access.clone(),

@@ -16,7 +16,7 @@ use crate::link::{Link, Outcome, encode_all};
 use crate::map::Node;
 use crate::output::{Output, Place};
 use crate::replies;
-use crate::request::{Kind, Origin, Request, refusal};
+use crate::request::{Kind, Origin, Request, Unanswered, refusal};
 use foldhash::HashMap;
 use futures_util::future::LocalBoxFuture;
 use scatterback_client::routing::Losses;
@@ -40,6 +40,8 @@ pub struct Pipeline {
 struct Turns {
     /// None while something other than reads has the slot.
     reads: Option<Reads>,
+    /// The first attempt at the writes that have the slot, or that had it last.
+    first_attempt: Option<Unanswered>,
     waiting: VecDeque<Work>,
 }
 
@@ -119,6 +121,19 @@ impl Pipeline {
         }
     }
 
+    /// The client has given up, so its writes are not to run any more.
+    pub fn give_up(&self) {
+        self.output.client().has_given_up.set();
+        let slots = self.slots.borrow();
+        let attempts = slots.values().filter_map(|it| it.first_attempt);
+        attempts.for_each(|it| it.withdraw(&self.cluster));
+    }
+
+    fn withdraw_abandoned(&self) {
+        let attempts = self.cluster.abandoned.take().into_iter();
+        attempts.for_each(|it| it.withdraw(&self.cluster));
+    }
+
     fn enqueue(self: &Rc<Pipeline>, slot: Slot, work: Work) {
         match self.slots.borrow_mut().entry(slot) {
             Entry::Vacant(free) => self.begin(slot, free.insert(Turns::default()), work),
@@ -127,6 +142,7 @@ impl Pipeline {
                     Turns {
                         reads: Some(reads),
                         waiting,
+                        ..
                     },
                     Work::Read(read),
                 ) if waiting.is_empty() && reads.to_repeat.is_empty() => {
@@ -183,7 +199,10 @@ impl Pipeline {
                     batch.add(next.place, next.command);
                 }
                 match owner.filter(|_| !self.output.client().has_given_up.is_set()) {
-                    Some(owner) => self.send_writes(batch, owner),
+                    Some(owner) => {
+                        turns.first_attempt = batch.unanswered_at(owner);
+                        self.send_writes(batch, owner)
+                    }
                     None => self.retry_writes(batch, None),
                 }
             }
@@ -198,6 +217,7 @@ impl Pipeline {
                         true => job.run.await,
                         false => client.unless_given_up(job.run).await,
                     };
+                    pipeline.withdraw_abandoned();
                     pipeline.answer(job.place, result);
                     job.slots
                         .into_iter()
@@ -287,6 +307,7 @@ impl Pipeline {
             batch
                 .finish(first_attempt, &pipeline.cluster, &pipeline.output)
                 .await;
+            pipeline.withdraw_abandoned();
             pipeline.release(slot);
         });
     }

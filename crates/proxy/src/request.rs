@@ -64,6 +64,14 @@ pub enum Body<'a> {
     Transaction(&'a [Command]),
 }
 
+/// An attempt at a write that a node has not answered.
+#[derive(Clone, Copy)]
+pub struct Unanswered {
+    node: Node,
+    caller: Caller,
+    id: ([u8; 18], i64),
+}
+
 /// Says where each attempt at a request goes, and makes the pauses between them.
 pub struct Attempts<'c> {
     cluster: &'c Cluster,
@@ -75,6 +83,30 @@ pub struct Attempts<'c> {
     /// cannot send later requests to a dead one.
     redirected: Option<Node>,
     waiting: Option<Raised<'c>>,
+    unanswered: Option<Unanswered>,
+}
+
+impl Unanswered {
+    pub fn new(node: Node, caller: Caller, ticket: &Ticket) -> Unanswered {
+        let id = ticket.id();
+        Unanswered { node, caller, id }
+    }
+
+    /// Has the node refuse it, if it is still waiting there.
+    pub fn withdraw(self, cluster: &Cluster) {
+        if !cluster.map().has_lost(self.node) {
+            let command = Command::keyless("CLIENT").arg("WITHDRAW");
+            let command = command.arg(&self.id.0[..]).number(self.id.1);
+            let link = cluster.link(self.node, self.caller, Lane::Other);
+            drop(link.ask(&[command]));
+        }
+    }
+}
+
+impl Drop for Attempts<'_> {
+    fn drop(&mut self) {
+        (self.cluster.abandoned.borrow_mut()).extend(self.unanswered);
+    }
 }
 
 impl<'a> Request<'a> {
@@ -185,6 +217,7 @@ impl<'c> Attempts<'c> {
             losses: Losses::default(),
             redirected: None,
             waiting: None,
+            unanswered: None,
         }
     }
 
@@ -207,7 +240,10 @@ impl<'c> Attempts<'c> {
             let node = self.next_node().await?;
             let link = self.cluster.link(node, self.caller, request.kind.lane());
             let sent = request.send(&link, self.retries.ticket.as_ref());
+            self.unanswered =
+                (self.retries.ticket.as_ref()).map(|it| Unanswered::new(node, self.caller, it));
             let outcome = self.in_time(sent).await;
+            self.unanswered = None;
             match outcome.and_then(|reply| self.unless_too_late(reply)) {
                 Ok(reply) => return Ok(reply),
                 Err(error) => {

@@ -217,7 +217,7 @@ impl Session {
 
     fn note_hang_up(&self) {
         if !self.has_hung_up.replace(true) && self.pipeline.output.silence() >= GIVEN_UP_AFTER {
-            self.client.has_given_up.set();
+            self.pipeline.give_up();
             self.client.ending.set();
         }
     }

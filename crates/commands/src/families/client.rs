@@ -1,5 +1,6 @@
 //! `CLIENT`.
 
+use super::once::CLIENT_BYTES_MAX;
 use super::session::checked_name;
 use crate::arguments::{Args, Keyword, excerpt, integer, parse_integer, unknown_subcommand};
 use crate::connection::{Connection, Session};
@@ -96,6 +97,15 @@ pub fn client(request: &mut Request) -> Outcome {
                 fenced_by: Some(fence),
                 ..Inquiry::default()
             }));
+        }
+        ("withdraw", [client, seq]) if client.len() <= CLIENT_BYTES_MAX => {
+            if session.role <= Some(Role::ReadOnly) {
+                return Err(refused(
+                    "NOPERM only a user who may write can withdraw a write",
+                ));
+            }
+            request.shared.withdrawn.add(client, integer(seq)? as u64);
+            reply.ok();
         }
         // No key is ever evicted.
         ("no-evict" | "no-touch", [switch]) => is_on(switch).map(|_| reply.ok())?,

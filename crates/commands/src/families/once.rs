@@ -10,7 +10,7 @@ use crate::table::{Command, Run};
 
 /// How many arguments come before the wrapped command.
 pub const PREFIX_ARGS: usize = scatterback_resp::shape::ONCE_PREFIX_ARGS;
-const CLIENT_BYTES_MAX: usize = 64;
+pub const CLIENT_BYTES_MAX: usize = 64;
 const NOT_WRAPPABLE: Stop = refused("ERR ONCE wraps only EXEC, or a command with keys");
 
 pub fn once(request: &mut Request) -> Outcome {

@@ -250,6 +250,25 @@ fn after_a_long_silence_a_deep_pipeline_writes_only_when_a_reply_has_brought_no_
 }
 
 #[test]
+fn a_held_write_that_is_withdrawn_does_not_run() {
+    let (mut rig, once) = (
+        Rig::new(),
+        format!("ONCE proxy 1 0 {}", crate::rig::START_MS),
+    );
+    assert_eq!(
+        rig.ask(&format!("{once} INCR n;CLIENT WITHDRAW proxy 1")),
+        ":1 +OK"
+    );
+    assert_eq!(rig.ask(&format!("{once} INCR n")), ":1");
+    rig.host.writes = Writes::Backlogged;
+    rig.send(1, &format!("{} INCR n", once.replace("1 0", "2 1")));
+    assert_eq!(rig.ask("CLIENT WITHDRAW proxy 2"), "+OK");
+    rig.host.writes = Writes::Open;
+    assert_eq!(rig.ask("GET n"), "$1 1");
+    assert!(rig.read(1).starts_with("-TRYAGAIN"));
+}
+
+#[test]
 fn a_silence_counts_from_the_last_reply() {
     for (silent_ms, first) in [(999, ":1 "), (1000, "-TRYAGAIN")] {
         let mut rig = Rig::new();
