@@ -10,7 +10,7 @@ use scatterback_client::Error;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 pub struct Clients {
@@ -40,6 +40,8 @@ pub struct Client {
     pub killed: Latch,
     /// It has hung up after waiting in vain, and may be writing over another connection.
     pub has_given_up: Latch,
+    /// Its next reply will show whether it has. Until then, none of its writes begins.
+    pub may_have_left: watch::Sender<bool>,
     bytes: Cell<usize>,
     all: Rc<Clients>,
 }
@@ -82,6 +84,7 @@ impl Clients {
             ending: Latch::default(),
             killed: Latch::default(),
             has_given_up: Latch::default(),
+            may_have_left: watch::Sender::new(false),
             bytes: Cell::new(0),
             all: self.clone(),
         });
@@ -143,6 +146,17 @@ impl Clients {
 }
 
 impl Client {
+    pub fn may_begin_write(&self) -> bool {
+        !self.has_given_up.is_set() && !*self.may_have_left.borrow()
+    }
+
+    /// Returns once it is known whether the client has given up.
+    pub async fn await_certainty(&self) {
+        if *self.may_have_left.borrow() {
+            drop(self.may_have_left.subscribe().wait_for(|&it| !it).await);
+        }
+    }
+
     /// A write that ran after its client had given up could replace that client's next one.
     pub async fn unless_given_up<T>(
         &self,

@@ -210,6 +210,11 @@ impl Output {
             || state.is_slow() && others > SHALLOW_MAX
     }
 
+    /// How many requests come before the oldest that is unanswered.
+    pub fn answered(&self) -> u64 {
+        self.state.borrow().first
+    }
+
     /// For how long a request has kept all replies back.
     pub fn silence(&self) -> Duration {
         let state = self.state.borrow();

@@ -123,7 +123,10 @@ impl Pipeline {
 
     /// The client has given up, so its writes are not to run any more.
     pub fn give_up(&self) {
-        self.output.client().has_given_up.set();
+        let client = self.output.client();
+        client.has_given_up.set();
+        client.may_have_left.send_replace(false);
+        client.ending.set();
         let slots = self.slots.borrow();
         let attempts = slots.values().filter_map(|it| it.first_attempt);
         attempts.for_each(|it| it.withdraw(&self.cluster));
@@ -198,7 +201,7 @@ impl Pipeline {
                 ) {
                     batch.add(next.place, next.command);
                 }
-                match owner.filter(|_| !self.output.client().has_given_up.is_set()) {
+                match owner.filter(|_| self.output.client().may_begin_write()) {
                     Some(owner) => {
                         turns.first_attempt = batch.unanswered_at(owner);
                         self.send_writes(batch, owner)
@@ -212,6 +215,7 @@ impl Pipeline {
                 };
                 spawn_local(async move {
                     let client = pipeline.output.client();
+                    client.await_certainty().await;
                     // What has begun on several slots is not left half done.
                     let result = match job.slots.len() > 1 && !client.has_given_up.is_set() {
                         true => job.run.await,
@@ -304,6 +308,9 @@ impl Pipeline {
         let pipeline = self.clone();
         spawn_local(async move {
             let slot = batch.slot;
+            if first_attempt.is_none() {
+                pipeline.output.client().await_certainty().await;
+            }
             batch
                 .finish(first_attempt, &pipeline.cluster, &pipeline.output)
                 .await;

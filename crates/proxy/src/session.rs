@@ -51,6 +51,10 @@ const HANG_UP_POLL: Duration = Duration::from_millis(50);
 /// A client that hangs up after so long without a reply has given up. One that hangs up sooner may
 /// be waiting for its replies, or may never have wanted any.
 const GIVEN_UP_AFTER: Duration = Duration::from_millis(250);
+/// After so long without a reply, a close that is behind unread requests is looked for.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// How long a reset may take to come back.
+const RESET_WAIT: Duration = Duration::from_millis(100);
 
 /// The reply, or None if the pipeline gives it later.
 type Dispatched = Result<Option<Vec<u8>>, Error>;
@@ -120,6 +124,9 @@ pub async fn serve(
         _ = pipeline.output.write_to(&mut writer) => None,
         () = client.killed.wait() => None,
     };
+    if *client.may_have_left.borrow() {
+        pipeline.give_up();
+    }
     client.kill();
     pipeline.output.discard();
     let _ = timeout(CLOSE_TIMEOUT, writer.shutdown()).await;
@@ -218,16 +225,31 @@ impl Session {
     fn note_hang_up(&self) {
         if !self.has_hung_up.replace(true) && self.pipeline.output.silence() >= GIVEN_UP_AFTER {
             self.pipeline.give_up();
-            self.client.ending.set();
         }
     }
 
-    /// Nothing is read meanwhile, so only the kernel can tell of a close.
+    /// Nothing is read meanwhile, so only the kernel can tell of a close. One that is still on the
+    /// client's machine shows only by the reset that the next reply brings.
     async fn await_output(&self, holds: fn(&Output) -> bool) {
-        let output = &self.pipeline.output;
-        while timeout(HANG_UP_POLL, output.until(holds)).await.is_err() {
+        let (output, mut answered_before_doubt) = (&self.pipeline.output, None);
+        loop {
+            let is_over = timeout(HANG_UP_POLL, output.until(holds)).await.is_ok();
+            if answered_before_doubt.is_some_and(|it| is_over || it < output.answered()) {
+                sleep(RESET_WAIT).await;
+                if self.tcp.is_some_and(has_hung_up) {
+                    self.pipeline.give_up();
+                }
+                self.client.may_have_left.send_replace(false);
+                answered_before_doubt = None;
+            }
+            if is_over {
+                return;
+            }
             if self.tcp.is_some_and(has_hung_up) {
                 self.note_hang_up();
+            } else if self.tcp.is_some() && output.silence() >= SILENCE_MAX && !output.has_room() {
+                self.client.may_have_left.send_replace(true);
+                answered_before_doubt = Some(output.answered());
             }
         }
     }

@@ -180,9 +180,20 @@ fn nor_does_a_write_that_waited_for_its_clients_earlier_ones_to_be_saved() {
     }
 }
 
-/// As the driver does, it reads only while the port wants input, and finds the close after the rest.
 #[test]
 fn no_write_runs_late_if_the_close_is_behind_many_waiting_requests() {
+    close_behind_waiting_requests(1000);
+}
+
+#[test]
+#[should_panic(expected = "a closed client's write has replaced a later one")]
+fn known_bug_a_write_runs_late_if_a_close_stays_on_the_clients_machine_for_under_a_second() {
+    close_behind_waiting_requests(900);
+}
+
+/// The close does not reach the kernel. As the driver does, it reads only while the port wants input,
+/// and finds the close after the rest.
+fn close_behind_waiting_requests(backlog_ms: u64) {
     let (mut rig, closed) = (Rig::new(), ClientId(1));
     let sent = [&b"SET k old\r\n"[..], &b"PING\r\n".repeat(15_000)].concat();
     let mut unread = sent.chunks(4096);
@@ -196,7 +207,7 @@ fn no_write_runs_late_if_the_close_is_behind_many_waiting_requests() {
     };
     rig.host.writes = Writes::Backlogged;
     read_on(&mut rig);
-    rig.wait_ms(1000);
+    rig.wait_ms(backlog_ms);
     rig.send(0, "SET k new");
     rig.host.writes = Writes::Open;
     assert_eq!(rig.ask("PING"), "+OK +PONG");

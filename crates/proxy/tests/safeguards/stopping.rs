@@ -90,6 +90,64 @@ fn nor_are_more_writes_than_the_proxy_reads_ahead() {
     assert_eq!(writes_after_giving_up(&["SET k old"; 3000].join(";")), 0);
 }
 
+/// A client sends more than the sockets take, and closes, while its first write is refused again and
+/// again. Returns how many requests with this text the node gets once that has ended.
+fn requests_after_hidden_close(text: &str) -> usize {
+    let is_back = Arc::new(AtomicBool::new(false));
+    let is_ready = is_back.clone();
+    let rig = Rig::with(
+        1,
+        |it| it.timeout *= 10,
+        move |it| {
+            (it.command.starts_with("SET") && !is_ready.load(SeqCst))
+                .then(|| "-TRYAGAIN later".into())
+        },
+    );
+    let mut client = rig.connect();
+    client.ask("SET k first", 0);
+    rig.await_request("first", 0);
+    let patience = Some(Duration::from_secs(2));
+    client.0.set_write_timeout(patience).unwrap();
+    while (client.0.write_all(&b"SET k later\r\n".repeat(10_000))).is_ok() {}
+    drop(client);
+    sleep(Duration::from_millis(500));
+    let before = rig.seen(text).len();
+    is_back.store(true, SeqCst);
+    let began = std::time::Instant::now();
+    while rig.stats().clients > 0 {
+        assert!(began.elapsed().as_secs() < 60);
+        sleep(Duration::from_millis(10));
+    }
+    rig.seen(text).len() - before
+}
+
+#[test]
+fn no_further_write_begins_if_the_close_is_still_on_the_clients_machine() {
+    assert_eq!(requests_after_hidden_close("later"), 0);
+}
+
+#[test]
+#[should_panic(expected = "a closed client's write was sent again")]
+fn known_bug_a_write_is_sent_again_while_the_close_is_still_on_the_clients_machine() {
+    let count = requests_after_hidden_close("first");
+    assert!(count == 0, "a closed client's write was sent again");
+}
+
+#[test]
+fn a_deep_pipeline_goes_on_after_a_long_silence() {
+    let rig = Rig::new(1, |it| {
+        if it.command == "SET k first" {
+            sleep(Duration::from_millis(1300));
+        }
+        None
+    });
+    let mut client = rig.connect();
+    client.ask("SET k first", 0);
+    rig.await_request("first", 0);
+    let replies = client.ask(&["SET k later"; 2000].join(";"), 2001);
+    assert!(!replies.contains('-'), "{replies}");
+}
+
 #[test]
 fn a_write_that_a_node_is_holding_is_withdrawn_once_its_client_has_given_up() {
     for commands in ["SET k old", "MULTI;SET k old;EXEC"] {
