@@ -6,10 +6,10 @@
 
 **Cause.** As with [scans](scan-outrun.md): the flush itself set off the balancer, which moved slots to the masters that were flushed already.
 
-**Fix.** The same. Moves that can wait are put off, and a flush during which the node's slots change ends with an error that says to flush every master again. It does not close the connection, because clients would then repeat the command on that node alone.
+**Fix.** The same. Moves that can wait are put off, and a flush during which the node's slots change ends with an error that says to flush every master again. So does the next flush of a node that has lost slots since another was flushed. It does not close the connection, because clients would then repeat the command on that node alone.
 
 **Tests.** `a_flush_whose_slots_change_does_not_say_ok` in the tests of the client port, and `walks.rs` in the simulator's scripts for the moves that are put off.
 
-**Cost, and what remains.** As for [scans](scan-outrun.md). A move that cannot wait, and that falls between the flushes of its two masters, leaves that slot's keys.
+**Cost, and what remains.** As for [scans](scan-outrun.md).
 
 **Attacked.** By reading, the cursor of a flush had the same short stamp as [that of a scan](scan-outrun.md). It has the new one now.

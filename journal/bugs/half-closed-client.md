@@ -17,7 +17,7 @@ The proxy and the Rust client reset the connections that they give up.
 **Attacked.** The first fix let a closed client's work go on for up to 30 s. On real processes, a `FLUSHALL` whose client had closed deleted a key that was written and acknowledged afterwards.
 In the port's tests, a write that was held for a backlog, or that waited behind its connection's unsaved writes, replaced the client's next write. Now nothing waits once the input has ended, but for 100 ms
 for `confirm-lease`, and a flush stops with an error. `a_flush_whose_client_has_left_deletes_no_later_write`, `a_write_that_was_held_when_its_client_left_...` and `nor_does_a_write_that_waited_...` failed before.
-`a_connection_that_is_given_up_is_reset` covers the reset. As before, a close behind more than 64 kB of requests is seen only when those have been read.
+`a_connection_that_is_given_up_is_reset` covers the reset.
 Over TLS, on real processes, 20,000 requests were all answered after each kind of half-close. But a client that ended only its TLS session, and not its socket, never saw the connection close.
 The end of a session now ends the input (`the_end_of_the_session_ends_the_input_although_the_socket_stays_open`).
 
@@ -25,5 +25,25 @@ A second attack found that a write could still wait behind 8 MB of replies that 
 `no_write_runs_late_behind_large_replies_that_waited_to_be_saved` fails without the fix; we did not try it on real processes. Nine kinds of odd input, piled up behind a blocked request, did not make the parser spin
 (`odd_input_that_has_piled_up_is_parsed_to_its_end`). By reading only, we found nothing in the end of a TLS session.
 
-**What remains.** A write can still run late if the close is behind more than 64 kB of waiting requests (`known_bug_a_write_runs_late_if_the_close_is_behind_many_waiting_requests`).
-Asking the kernel whether the peer has closed would not be enough, since TCP sends the close only after all of the data. We have not tried a fix.
+**A close behind unread requests.** A node reads only 64 kB ahead, and so found such a close late. The proxy went on retrying a closed client's writes for 30 s, however few they were.
+On real processes of 3f21284, with the backups paused, the closed client's `SET` replaced its next one in all six cases: at a node with and without TLS, and at the proxy, each with 130 kB and with full sockets.
+
+- The driver now tells the port as soon as the kernel has the close (`EPOLLRDHUP`). If the connection has had no reply for 100 ms while a request waited, none of its writes runs.
+- A close can also be stuck on the client's machine, behind data for which the node's socket has no room. But a closed socket answers any data with a reset. So after a second without a reply, a connection with unread input
+  writes again only 100 ms after its next reply. If it has none to send, its first write gets `-TRYAGAIN` ([`stall.rs`](../../crates/commands/src/stall.rs)).
+- The proxy takes a client that hangs up after 250 ms without a reply to have given up. It begins and repeats none of its writes, and has the nodes refuse those that they hold (`CLIENT WITHDRAW`). It waits for a reset as a node does.
+  Only a command that has begun on several slots is finished.
+
+The tests are `no_write_runs_late_if_the_close_is_behind_many_waiting_requests` and those after it in the port's `blocking.rs`, `no_write_runs_after_a_close_that_is_behind_unread_requests` on real processes, and `stopping.rs` of the proxy.
+With the fix, the new value was kept in all six cases.
+
+It costs a deep pipeline a pause of 100 ms after each stall of over a second, and at a node perhaps one `-TRYAGAIN`. A client that shuts down its sending side during a stall has its remaining writes refused, and they may be megabytes.
+At the proxy, that includes a client that wanted no replies. A node of the last release does not know `CLIENT WITHDRAW`, and may still run the one attempt that it holds.
+
+**What remains, and why.** Take a client that has filled both sockets while its first write waits. In one history it goes on waiting, and in the other it closes. The close is queued behind its data, so the server's machine gets the same packets in both.
+They part only if the server reads all that was sent, for which no amount of memory is enough, or sends data, which can only be a reply. A reply to the first write either follows its effect, or refuses it.
+So a server that never runs the write late in the second history must refuse it in the first, whenever a deep pipeline has waited at all, and that would end backpressure. A node draws the line at one second. The proxy promises not to refuse, so it goes on with the writes that have begun.
+The tests are `known_bug_a_write_runs_late_if_a_close_stays_on_the_clients_machine_for_under_a_second` and `known_bug_a_write_is_sent_again_while_the_close_is_still_on_the_clients_machine`.
+A close that comes at once looks like a half-close, whose requests must be served. So does any close to a server whose own process was paused. A reset or a withdrawal takes time to arrive.
+
+None of this breaks linearizability, under which a request without an answer may take effect at any later time. Valkey does the same: when we stopped its process, closed a client with 110 kB of `SET`s and wrote the key over another connection, the closed client's value was the one that stayed. Under `CLIENT PAUSE`, during which it reads on, the new one stayed.

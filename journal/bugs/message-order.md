@@ -12,10 +12,17 @@
 
 **The cost.** A new message at feature level 4. Publishing through the proxy takes up to two more round trips between nodes. While a subscriber's node is silent, it waits for the verdict or for 600 ms. Scripts and transactions that publish have links of their own, so that other writes do not wait with them. Pipelined scripts and transactions that publish run one at a time.
 
-**What remains.** A node stops waiting after 600 ms, so a batch that the network delays for longer can be overtaken. So can the last batch of a dead node, at a receiver that has not heard of the death.
-Waiting for ever would let one broken link between two living nodes stop every transaction and script that publishes through one of them. Dropping batches that seem late would lose messages whenever a link is merely busy.
-`known_bug_a_message_that_is_delayed_for_long_between_living_nodes_is_overtaken` shows it.
+**Late messages.** A node stops waiting after 600 ms, since one broken link would otherwise stop every transaction that publishes through it. A batch that was delayed for longer was overtaken. Now each batch says until when its sender waits,
+by the receiver's own monotonic clock, which the sender reads from the confirmations. If the receiver has delivered another node's message in the channel's slot after that time, it closes the late message's subscribers instead
+([`order.rs`](../../crates/commands/src/pubsub/order.rs)). A late message that nothing has passed is delivered. Each batch also names the dead nodes of its sender's map, whose last batches are then dropped. All this is only for the proxy's messages.
+The tests are `a_subscriber_is_closed_rather_than_given_a_message_that_was_overtaken` and the three after it.
+
+That costs three more fields, and one more round trip for the first message to a node after 4 s without any. If a subscriber's node stalls for over 600 ms while several nodes publish in one slot, its subscribers can be closed although no order was at stake.
+
+**What remains.** The proxy goes on as soon as it hears that a node is dead. If neither the next publisher's node nor the subscriber's has heard that, they see just what they would see if the node lived and its message were concurrent, which must be delivered.
+The same holds if the node has already returned in the map of the first, and the second still has the map from before its death. Only the proxy knows better. It would have to pass that on with each message, which we have not built.
+`known_bug_a_dead_nodes_last_message_is_overtaken_between_nodes_that_have_no_new_map` shows it.
 
 **Attacked.** With a subscriber's node paused, plain writes to healthy masters waited up to 450 ms behind other clients' transactions that publish. With links of their own for those, they waited no longer than writes to masters without publishers (`a_write_does_not_wait_behind_another_clients_message`).
 A split transaction also sent its messages out of order: a `PUBLISH` came after a later script's message, and scripts ran in the order in which their slots were first named. Both are fixed (`the_commands_and_scripts_of_a_split_transaction_publish_in_order`).
-[The messages of scripts in several slots](split-script-messages.md) were fixed later. The delay of over 600 ms was only read, and no cure was found beyond those above.
+[The messages of scripts in several slots](split-script-messages.md) were fixed later.

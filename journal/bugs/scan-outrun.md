@@ -6,24 +6,29 @@
 
 **Cause.** The masters that the job had cleaned were the emptiest, so the balancer moved slots to them from masters that it had yet to visit. Each step of a scan took the node's slots as they were at that moment.
 
-**Fix.** There are two parts ([`walks.rs`](../../crates/commands/src/walks.rs)).
+**Fix.** There are three parts ([`walks.rs`](../../crates/commands/src/walks.rs)).
 
 1. A node tells the coordinator at once when a client uses `SCAN`, `KEYS` or `FLUSHALL` outside `INSLOTS`. Until 30 s after the last such step on any node, the coordinator makes no move for balance, and no failback.
    Drains, clean stops and recoveries go ahead. So does balancing while some node refuses writes for lack of memory, or a takeover has no room, because a client that scans for ever must not keep the cluster in that state.
-2. A cursor has a stamp of the node's slots. If they have changed, the next step gets an error.
+2. A cursor holds only for the slots that the node had when it gave it out. If they have changed, the next step gets an error. It names its slot by a number that the process never uses again.
+3. The coordinator says with each change of the map, and in its pings, whether any node has lately been walked. A node that loses slots at such a time, or begins a new log, gives that error once to each client address, and once to each
+   connection that was open then. It stops a minute after the last step of a walk on any node. The client's next try passes, so a scan can always be finished, and no move waits for it.
 
-**Tests.** `walks.rs` in the simulator's scripts, and `a_scan_ends_with_an_error_if_slots_leave_arrive_or_leave_and_return` in the tests of the client port.
+**Tests.** `walks.rs` in the simulator's scripts, among them `a_drain_between_the_visits_to_two_masters_hides_no_keys_from_a_scan`, and `maps.rs` in the tests of the client port.
 
 **Cost.** A direct client that scans more often than every 30 s keeps new and returned nodes empty, and busy slots where they are, until memory runs short. `status` says so. A scan gets an error
-for any change of the node's slots, even one that would have hidden nothing. A node's report has three new fields, which the last release ignores.
+for any change of the node's slots, even one that would have hidden nothing. After a loss, a scan that began later gets the error too, if walks have not paused since.
+A node's report has three new fields, and the map's message and the ping have one each, all of which the last release ignores.
 
-**What remains.** A move that cannot wait may take a slot from a master that the client has not begun to scan, to one that it has finished. The first master sees only `SCAN 0`, which is the same request
-whether the client began a minute ago or now, and the second is not asked again. To refuse every `SCAN 0` after a move would never let a scan begin. The same holds for a move that was decided in the milliseconds before the coordinator heard of the scan.
-`known_bug_a_drain_between_the_visits_to_two_masters_hides_keys_from_a_scan` shows it. The proxy's `SCAN` follows the slots, and has no such limit.
+**What remains, and why.** Master B loses slots to A. In one history, client X is told so at B, begins again at A, and comes to B on a new connection. In the other, X is told and goes away, another process of its machine starts a scan at A,
+and that connection to B is from Y, of the same machine, which had finished A before the move. Every node sees the same requests from the same addresses. B must answer in the first history, or no scan could ever end, and so Y misses keys in the second.
+`known_bug_a_scan_from_the_same_address_as_one_that_was_told_misses_a_drained_masters_keys` shows it.
 
-A cursor must fit a double, so its stamp has only the lowest 14 bits of the map's version. If the map changes 16,384 times between two steps of one scan, a cursor of other slots can pass.
-`known_bug_a_cursor_passes_again_after_16384_changes_of_the_map` shows it.
+Nor can a node tell a client that leaves it out, because it has read the map anew or has passed over a dead node. A client that pauses for over 30 s looks like one that has ended and another that begins.
+A move that is decided in the milliseconds before the coordinator hears of the first step is not marked. The proxy's `SCAN` follows the slots, and has no such limits.
+
+A process begins its cursors' numbers at random, so a cursor of an earlier process passes with a chance of one in 260 million for each slot in which the new one has given out a cursor. The third part covers that too, unless the client has paused.
 
 **Attacked.** The first stamp counted changes in seven bits. It took a cursor after exactly 127 changes, one in 127 from before a restart, and any that an earlier release had given out.
-`a_scan_ends_with_an_error_after_many_changes_of_slots` and `a_cursor_of_an_earlier_process_or_release_is_refused` failed with it. A stamp is now the map's version at the last step, and it must not be older than the node's present slots.
-The index stops a scan only at multiples of 256, which frees the bits for that without repeating a key. The cost is that a cursor which the client has made up gets the error too.
+`a_scan_ends_with_an_error_after_many_changes_of_slots` and `a_cursor_of_an_earlier_process_or_release_is_refused` failed with it. The second, the lowest 14 bits of the map's version, came round as well (`a_cursor_does_not_pass_again_after_16384_changes_of_the_map`).
+The index stops a scan only at multiples of 256, which frees the bits for the numbers without repeating a key. The cost is that a cursor which the client has made up gets the error too, unless it falls in a slot for which one was given out.
