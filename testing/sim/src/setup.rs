@@ -63,7 +63,8 @@ pub struct Setup {
     pub drifting_clocks: bool,
     /// Masters have their leases confirmed for each request.
     pub confirm_lease: bool,
-    /// Clients also shut down their sending sides, and settle requests that got no answer.
+    /// Clients also shut down their sending sides, and settle requests that got no answer. Nodes
+    /// differ in their settings, and there are more kinds of fault.
     pub wide: bool,
 }
 
@@ -130,6 +131,14 @@ impl Setup {
             crowded: false,
             mixed_builds: false,
             ..setup
+        }
+    }
+
+    pub fn widened(self) -> Setup {
+        Setup {
+            wide: true,
+            confirm_lease: self.seed % 13 > 8,
+            ..self
         }
     }
 

@@ -27,6 +27,8 @@ pub struct Workload {
     texts: Vec<String>,
     value_bytes_max: usize,
     expiry_ms_max: u64,
+    /// Some values are to live for so long that no small error of a clock excuses their expiry.
+    has_long_lives: bool,
 }
 
 pub struct Key {
@@ -119,6 +121,7 @@ pub struct Tally {
 }
 
 const FIELDS: u8 = 4;
+const LONG_LIFE_MS: u64 = 1_800_000;
 pub const TOTALS_CHANNEL: &str = "totals";
 
 /// It writes its first key before it reads the second, which it has not declared. It would catch
@@ -169,6 +172,7 @@ impl Workload {
             texts: Vec::new(),
             value_bytes_max: setup.value_bytes_max,
             expiry_ms_max: setup.timing.failure_timeout.as_millis() as u64 * 4,
+            has_long_lives: setup.wide,
         }
     }
 
@@ -235,6 +239,9 @@ impl Workload {
             (Command::Set(_), 1..4) if kind == KeyKind::Cold => Command::Delete,
             (Command::Set(_) | Command::SetField(..), 0) => Command::Delete,
             (Command::Set(value), 1) => Command::SetIfAbsent(value),
+            (Command::Set(value), 2..5) if kind == KeyKind::Expiring && self.has_long_lives => {
+                Command::SetExpiring(value, LONG_LIFE_MS)
+            }
             (Command::Set(value), 2..7) if kind == KeyKind::Expiring => {
                 Command::SetExpiring(value, rng.u64(1..=self.expiry_ms_max) >> rng.u8(..4) | 1)
             }
