@@ -18,6 +18,18 @@ pub struct Manifest {
     /// An operator has accepted the loss of some of the log's segments, or of its end.
     #[cbor(n(2), default)]
     pub has_gap: bool,
+    /// The highest number that the log had with the first end that was recorded. New owners number
+    /// their writes above it, and ignore higher entries (rule: writes-outrank-sources).
+    #[n(3)]
+    pub seq_max: Option<Seq>,
+}
+
+impl Manifest {
+    /// The highest number of any entry that counts. Earlier releases record no `seq_max`.
+    pub fn highest_seq(&self) -> Seq {
+        let listed = || self.segments.iter().map(|it| it.info.highest_seq).max();
+        self.seq_max.or_else(listed).unwrap_or_default()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

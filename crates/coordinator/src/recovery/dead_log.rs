@@ -26,7 +26,9 @@ use scatterback_protocol::map::Assignment;
 use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
-use scatterback_protocol::{Addr, AssignmentId, LogId, Retry, SegmentId, Slot, SlotRange, Time};
+use scatterback_protocol::{
+    Addr, AssignmentId, LogId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
+};
 use std::time::Duration;
 
 /// So many of the segments that lack a copy are considered for repair, until the next walk.
@@ -167,6 +169,14 @@ impl Recovery {
 
     pub fn size_of(&self, slot: Slot) -> Option<Size> {
         self.digests.size_of(slot)
+    }
+
+    /// The highest number in the log, if it has this end and that end's digest is at hand.
+    pub fn highest_seq(&self, end: &End) -> Option<Seq> {
+        let head = end.head?;
+        let known = self.digests.latest().filter(|it| it.head == head.id)?;
+        let segments = known.digest.segments.iter().chain([&head]);
+        segments.map(|it| it.highest_seq).max()
     }
 
     pub fn accept_loss(&mut self, consent: Consent) {
@@ -512,7 +522,8 @@ impl Recovery {
             segments.retain(|segment| segment.length > 0);
             self.report.segments = segments.len();
             self.report.log_bytes = segments.iter().map(|it| u64::from(it.length)).sum();
-            self.locator = Some(Locator::new(segments, end.is_guess));
+            let seq_max = view.state.logs[&self.log].seq_max;
+            self.locator = Some(Locator::new(segments, end.is_guess, seq_max));
         }
         let is_early = turn.now < self.declared + turn.config.timing.failure_timeout;
         let locator = self.locator.as_mut().expect("it has just been made");

@@ -13,7 +13,7 @@ use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::message::encode;
 use scatterback_protocol::segment::{ReplicaState, SegmentInfo};
 use scatterback_protocol::takeover::{LocatedSegment, Manifest};
-use scatterback_protocol::{COPIES, NodeId, SegmentId, Time};
+use scatterback_protocol::{COPIES, NodeId, SegmentId, Seq, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A larger log is walked less often: once in a beat for every so many of its segments.
@@ -23,6 +23,7 @@ pub struct Locator {
     segments: Vec<SegmentInfo>,
     given_up: BTreeSet<SegmentId>,
     is_end_guessed: bool,
+    seq_max: Option<Seq>,
     walk: Option<Walk>,
     located: Option<Located>,
     /// The replica map's revision when the last walk began, unless segments were given up since.
@@ -66,11 +67,12 @@ struct Backup {
 }
 
 impl Locator {
-    pub fn new(segments: Vec<SegmentInfo>, is_end_guessed: bool) -> Locator {
+    pub fn new(segments: Vec<SegmentInfo>, is_end_guessed: bool, seq_max: Option<Seq>) -> Locator {
         Locator {
             segments,
             given_up: BTreeSet::new(),
             is_end_guessed,
+            seq_max,
             walk: None,
             located: None,
             revision: None,
@@ -129,6 +131,7 @@ impl Locator {
         }
         if let Some(mut walk) = self.walk.take_if(|walk| walk.next == self.segments.len()) {
             walk.manifest.has_gap = self.is_end_guessed || !self.given_up.is_empty();
+            walk.manifest.seq_max = self.seq_max;
             (self.located, self.walked_at) = (Some(walk.finish()), turn.now);
         }
     }

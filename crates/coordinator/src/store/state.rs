@@ -7,7 +7,7 @@ use scatterback_protocol::history::History;
 use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::{decode, encode_into};
 use scatterback_protocol::segment::{DurableMark, ReadOnly, SegmentInfo};
-use scatterback_protocol::{AssignmentId, ClusterId, FeatureLevels, LogId, NodeId, SegmentId};
+use scatterback_protocol::{AssignmentId, ClusterId, FeatureLevels, LogId, NodeId, SegmentId, Seq};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -47,6 +47,10 @@ pub struct LogRecord {
     /// gone, and only spares an operator a question.
     #[cbor(n(6), default)]
     pub has_successor: bool,
+    /// The highest number in the log, as its first end had it. It stays if an operator gives up that
+    /// end, since new owners may have numbered writes just above it.
+    #[n(7)]
+    pub seq_max: Option<Seq>,
 }
 
 /// What is known of the process that writes a log.
@@ -160,6 +164,7 @@ impl LogRecord {
             end: None,
             process,
             has_successor: false,
+            seq_max: None,
         }
     }
 

@@ -527,15 +527,15 @@ impl Log {
     /// An entry is kept, under its slot's present assignment, if it is newer than what the log has
     /// for its key. Entries of slots that are not adopted are skipped.
     pub fn replay(&mut self, entries: &[u8], bytes_max: usize) -> Result<usize, ReplayError> {
-        self.replay_only(entries, bytes_max, |_, _| true)
+        self.replay_only(entries, bytes_max, |_, _, _| true)
     }
 
-    /// As [`Self::replay`], but skips the entries whose slot and slot epoch are not `wanted`.
+    /// As [`Self::replay`], but skips the entries whose slot, slot epoch and number are not `wanted`.
     pub fn replay_only(
         &mut self,
         entries: &[u8],
         bytes_max: usize,
-        wanted: impl Fn(Slot, AssignmentId) -> bool,
+        wanted: impl Fn(Slot, AssignmentId, Seq) -> bool,
     ) -> Result<usize, ReplayError> {
         let consumed = self.with_replay(|it, to| it.replay(to, entries, bytes_max, wanted))?;
         if consumed > 0 {

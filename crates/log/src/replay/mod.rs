@@ -133,7 +133,7 @@ impl Replay {
         target: &mut Target,
         entries: &[u8],
         bytes_max: usize,
-        wanted: impl Fn(Slot, AssignmentId) -> bool,
+        wanted: impl Fn(Slot, AssignmentId, Seq) -> bool,
     ) -> Result<usize, ReplayError> {
         (self.is_unfinished, self.was_active) = (true, true);
         let (goal, mut consumed) = (bytes_max.max(1).min(entries.len()), 0);
@@ -243,7 +243,7 @@ impl Replay {
         &mut self,
         target: &mut Target,
         (entries, goal): (&[u8], usize),
-        wanted: impl Fn(Slot, AssignmentId) -> bool,
+        wanted: impl Fn(Slot, AssignmentId, Seq) -> bool,
         consumed: &mut usize,
     ) -> Result<(), ReplayError> {
         let mut batch = Vec::with_capacity(BATCH_ENTRIES);
@@ -259,7 +259,7 @@ impl Replay {
                 offset += entry.len();
             }
             for &(entry, hash) in &batch[..self.count_sound(target.store, &batch)] {
-                if wanted(entry.slot(), entry.assignment()) {
+                if wanted(entry.slot(), entry.assignment(), entry.seq()) {
                     let verdict = self.settled.get(hash, entry.key());
                     self.is_contradicted |= verdict.is_some_and(|it| it.seq < entry.seq());
                     self.add(target, entry, hash)?;
@@ -387,7 +387,9 @@ mod tests {
         it: &mut Fixture,
         bytes: &[u8],
     ) -> Result<usize, ReplayError> {
-        with_target(it, |to| replay.replay(to, bytes, usize::MAX, |_, _| true))
+        with_target(it, |to| {
+            replay.replay(to, bytes, usize::MAX, |_, _, _| true)
+        })
     }
 
     #[test]

@@ -37,7 +37,8 @@ pub struct DeadLog {
     /// The slots, in order, each with the slot epoch that it had in this log.
     slots: Vec<(SlotRange, AssignmentId)>,
     manifest_checksum: u32,
-    /// The highest sequence number in the first manifest, above which writes are numbered.
+    /// The highest sequence number in the first manifest, above which writes are numbered. A later
+    /// end may have higher entries, which are ignored (rule: writes-outrank-sources).
     highest_seq: Seq,
     /// Newest first, by highest sequence number (rule: newest-segment-first). Ids would not do,
     /// since the cleaner puts old entries into new segments.
@@ -131,7 +132,7 @@ impl DeadLog {
             ticket,
             slots,
             manifest_checksum: 0,
-            highest_seq: (infos.iter().map(|it| it.highest_seq).max()).unwrap_or_default(),
+            highest_seq: manifest.highest_seq(),
             segments: infos.iter().map(segment).collect(),
             positions: infos.iter().map(|info| info.id).zip(0..).collect(),
             first_unreplayed: 0,
@@ -168,7 +169,13 @@ impl DeadLog {
     /// No entry above this can be replaced by one that is still to be replayed.
     pub fn final_above(&self) -> Seq {
         let newest = self.segments.get(self.first_unreplayed);
-        newest.map_or(Seq(0), |segment| segment.info.highest_seq)
+        newest.map_or(Seq(0), |it| it.info.highest_seq.min(self.highest_seq))
+    }
+
+    /// Whether this segment has entries that were not in the log's first end.
+    pub fn ignores_part_of(&self, segment: SegmentId) -> bool {
+        let position = self.positions.get(&segment);
+        position.is_some_and(|&it| self.segments[it].info.highest_seq > self.highest_seq)
     }
 
     pub fn has_all_directories(&self) -> bool {
@@ -205,16 +212,11 @@ impl DeadLog {
     /// Once an operator has given up a recorded end, another digest is used, which may have the same
     /// entries in other segments. Returns whether there were such, so that positions have changed.
     pub fn take_up_new_segments(&mut self, manifest: &Manifest, now: Time, timing: Timing) -> bool {
-        // A higher entry could replace a write (rule: writes-outrank-sources).
-        let segments = manifest.segments.iter();
-        let mut readable = segments.filter(|it| it.info.highest_seq <= self.highest_seq);
-        if readable.all(|it| self.stage_of(it.info).is_some()) {
+        if (manifest.segments.iter()).all(|it| self.stage_of(it.info).is_some()) {
             return false;
         }
-        let mut manifest = manifest.clone();
-        (manifest.segments).retain(|it| it.info.highest_seq <= self.highest_seq);
         let (name, slots) = ((self.log, self.ticket), std::mem::take(&mut self.slots));
-        let old = std::mem::replace(self, DeadLog::new(name, slots, &manifest, now, timing));
+        let old = std::mem::replace(self, DeadLog::new(name, slots, manifest, now, timing));
         self.highest_seq = old.highest_seq;
         for position in 0..self.segments.len() {
             if let Some(Stage::Replayed) = old.stage_of(self.segments[position].info) {
@@ -300,7 +302,10 @@ impl DeadLog {
         self.directories.answered(position, backup, now);
         self.chunks.set_bytes(position, answer.entry_bytes as usize);
         self.segments[position].responsive = Some(backup);
-        self.set_stage(position, Stage::Listed(runs));
+        // A look-up could find an entry that is to be ignored, so it waits for the segment's replay.
+        if !self.ignores_part_of(answer.segment) {
+            self.set_stage(position, Stage::Listed(runs));
+        }
         self.pace.directory_came(answer.entry_bytes, now);
     }
 
@@ -432,7 +437,10 @@ impl DeadLog {
         while budget.bytes > 0
             && let Some((position, mut chunk)) = self.take_next_chunk()
         {
-            let wanted = |slot, epoch| self.wants(slot, epoch);
+            let counts_whole = !self.ignores_part_of(chunk.segment);
+            let wanted = |slot, epoch, seq| {
+                (counts_whole || seq <= self.highest_seq) && self.wants(slot, epoch)
+            };
             let outcome = log.replay_only(&chunk.entries, budget.bytes, wanted);
             if outcome == Err(ReplayError::Corrupt) {
                 tracing::warn!(source = %self.log, "a chunk was damaged on its way; asking again");

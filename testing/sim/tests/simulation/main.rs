@@ -29,6 +29,7 @@ mod racks;
 mod ranges;
 mod room;
 mod saturated;
+mod second_ends;
 mod stage;
 mod stranded;
 mod torn;

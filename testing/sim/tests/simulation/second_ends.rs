@@ -1,0 +1,179 @@
+//! When an operator gives up a recorded end, the next may have entries with higher numbers. Those
+//! must not replace what new owners have written (rule: writes-outrank-sources).
+
+use crate::on_demand::{ask, expect, show};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
+use scatterback_format::replica::Key;
+use scatterback_protocol::admin::AdminRequest;
+use scatterback_protocol::disk::FileName;
+use scatterback_protocol::message::{Message, ToBackup, ToCoordinator};
+use scatterback_protocol::{LogId, SegmentId};
+use scatterback_sim::world::network::Fate;
+use scatterback_sim::{Promise, Setup, World};
+
+fn setup(seed: u64) -> Setup {
+    Setup {
+        slots_used: 1,
+        masters: 1,
+        ..Setup::plain(seed, 9)
+    }
+}
+
+#[test]
+fn unsaved_writes_in_a_later_head_replace_nothing_that_a_new_owner_wrote() {
+    for writes_first in [true, false] {
+        play_with(setup, |world| {
+            let (subject, end) = die_with_a_later_head(world);
+            let write = |world: &mut World| expect_at_owner(world, "SET @key new", "OK");
+            if writes_first {
+                write(world);
+            }
+            give_up(world, subject.log, end);
+            if !writes_first {
+                write(world);
+            }
+            let owner = world.observer.owner(world.workload.keys[0].slot);
+            world.kill(owner.expect("it has just written"));
+            world.run_for(SECOND * 2);
+            expect_at_owner(world, "GET @key", "new");
+            world.heal_network();
+            world.run_for(SECOND * 5);
+            expect_at_owner(world, "GET @key", "new");
+            expect_at_owner(world, "GET @earlier", "kept");
+        });
+    }
+}
+
+/// Every replica of the earlier head has writes that are not in the first end.
+#[test]
+fn an_earlier_head_with_higher_numbers_keeps_its_saved_writes_and_loses_the_others() {
+    for kills_owner in [true, false] {
+        play_with(setup, |world| {
+            let (subject, end) = die_with_an_emptier_head(world);
+            expect_at_owner(world, "SET @key new", "OK");
+            give_up(world, subject.log, end);
+            if kills_owner {
+                let owner = world.observer.owner(world.workload.keys[0].slot);
+                world.kill(owner.expect("it has written"));
+            }
+            world.run_for(SECOND * 2);
+            let owner = world.observer.owner(world.workload.keys[0].slot).unwrap();
+            let found = show(ask(world, owner, "GET @key").as_ref());
+            if !["new", "no reply"].contains(&found.as_str()) {
+                Promise::RightAnswers.fail(format!("during the replay, the key is {found}"));
+            }
+            world.heal_network();
+            world.run_for(SECOND * 5);
+            expect_at_owner(world, "GET @key", "new");
+            expect_at_owner(world, "GET @earlier", "kept");
+        });
+    }
+}
+
+fn expect_at_owner(world: &mut World, command: &str, expected: &str) {
+    let owner = world.observer.owner(world.workload.keys[0].slot);
+    expect(world, owner.expect("it has one"), command, expected);
+}
+
+/// No replay will end, so the log stays a source.
+fn begin(world: &mut World) -> Subject {
+    let subject = world.subject();
+    (world.keys(|_| true).into_iter()).for_each(|key| world.forfeit(key));
+    world.hinder_replays(1, Fate::Lost);
+    expect_at_owner(world, "SET @earlier kept", "OK");
+    subject
+}
+
+fn head(world: &World, log: LogId) -> SegmentId {
+    world.observer.head(log).expect("it has one").open.segment
+}
+
+/// The master can close no head, and it appends these writes but saves none.
+fn write_unsaved(world: &mut World, Subject { master, log, .. }: Subject) -> SegmentId {
+    let first = head(world, log);
+    world.obstruct(Fate::Lost, FOREVER, move |it| match &it.message {
+        Message::Backup(ToBackup::Close { log: of, .. })
+        | Message::Coordinator(ToCoordinator::RaiseMinOpenSegment { log: of, .. }) => *of == log,
+        _ => false,
+    });
+    let request = world.workload.text(0, &["SET @key unsaved"; 8].join("; "));
+    world.begin_at(master, request);
+    assert!(world.run_until(SECOND * 5, |world| head(world, log) > first));
+    first
+}
+
+/// Returns the recorded end. The head after it has the unsaved writes, and was not heard of in time.
+fn die_with_a_later_head(world: &mut World) -> (Subject, SegmentId) {
+    let Subject { key, .. } = begin(world);
+    let first = world.subject_of(key);
+    world.fill_heads(first, 1);
+    world.set(key);
+    let subject @ Subject { master, log, .. } = world.subject_of(key);
+    let deaf = subject.backups[0];
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        (it.from, it.to) == (master, deaf)
+    });
+    let end = write_unsaved(world, subject);
+    let later = head(world, log);
+    world.await_sent(|it| {
+        matches!(&it.message, Message::Backup(ToBackup::Append(append))
+            if append.log == log && append.segment.id == later && append.segment.length > 0)
+    });
+    world.run_for(SECOND / 200);
+    let slow = world.subject_of(key).backups;
+    world.kill(master);
+    world.obstruct(Fate::Lost, SECOND * 3, move |it| {
+        let is_inventory = matches!(
+            it.message,
+            Message::Coordinator(ToCoordinator::Inventory(_))
+        );
+        is_inventory && slow.contains(&it.from)
+    });
+    world.run_for(SECOND * 5);
+    (subject, end)
+}
+
+/// Returns the recorded end, which is a head that has a digest and no records. All backups of the
+/// head before it have the unsaved writes.
+fn die_with_an_emptier_head(world: &mut World) -> (Subject, SegmentId) {
+    let Subject { key, .. } = begin(world);
+    let subject @ Subject { master, log, .. } = world.subject_of(key);
+    let (first, mute) = (head(world, log), subject.backups[0]);
+    world.obstruct(Fate::Lost, FOREVER, move |it| match &it.message {
+        Message::Backup(ToBackup::Append(append)) if append.log == log => append.segment.id > first,
+        _ => (it.from, it.to) == (mute, master),
+    });
+    write_unsaved(world, subject);
+    world.run_for(SECOND / 200);
+    let end = head(world, log);
+    world.kill(master);
+    world.run_for(SECOND * 5);
+    (subject, end)
+}
+
+/// The next coordinator cannot read the end's digest, and so looks for another end.
+fn give_up(world: &mut World, log: LogId, end: SegmentId) {
+    let is_lost = |name: &FileName| {
+        Key::from_file_name(name).is_some_and(|it| (it.log, it.segment) == (log, end))
+    };
+    world.coordinators().for_each(|id| world.kill(id));
+    for node in world.nodes() {
+        let disk = &mut world.processes[node].disk;
+        let names = Vec::from_iter(disk.files().map(|it| it.0.clone()).filter(is_lost));
+        names.iter().for_each(|name| disk.truncate(name, 0));
+    }
+    world.run_for(SECOND * 10);
+    world.coordinators().for_each(|id| world.start(id));
+    world.run_for(SECOND * 5);
+    let incomplete = |world: &mut World| world.operator().status().unwrap().incomplete.pop();
+    let lost = incomplete(world).expect("its end is lost");
+    assert_eq!(lost.missing_segments, [end]);
+    // A later head's digest names the lost one, which is then shown again.
+    for _ in 0..2 {
+        if let Some(lost) = incomplete(world) {
+            let request = AdminRequest::AcceptLoss(log, Some(lost.consent(true)));
+            world.operator().ask(&request);
+            world.run_for(SECOND * 2);
+        }
+    }
+}
