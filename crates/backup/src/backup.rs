@@ -532,7 +532,8 @@ impl Backup {
 
     fn poll_reads(&mut self, now: Time, out: &mut Outbox) -> Time {
         if !self.is_loaded() && self.reads.is_idle() && self.is_synced() {
-            let step = self.startup.disk_is_idle(&self.catalog, &self.journal);
+            let are_marked = self.checkpoints.has_marked_all();
+            let step = (self.startup).disk_is_idle(&self.catalog, are_marked, &self.journal);
             self.take_step(now, step, out);
         }
         let listing_at = self.startup.listing_due();

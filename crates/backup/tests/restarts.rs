@@ -1,6 +1,7 @@
 //! What a backup believes of its heads when it starts on a disk with a harmed journal.
 
 use scatterback_backup::{Backup, Config, SMALL_WRITE_BYTES};
+use scatterback_format::replica::{Block, Watermark};
 use scatterback_protocol::disk::{self, DiskDone, DiskOp, DiskResult, DiskValue};
 use scatterback_protocol::disk::{Durability, FileName};
 use scatterback_protocol::machine::Outbox;
@@ -259,4 +260,19 @@ fn a_bit_that_flipped_in_a_spare_file_does_not_make_its_head_seem_closed() {
     let mut rig = Rig::start(files, SOUND);
     assert_eq!(rig.custody(), Custody::Restarted);
     assert_eq!(Rig::start(rig.files, SOUND).custody(), Custody::Restarted);
+}
+
+/// The disk fills up during start-up, after the journal's writes have been done again.
+#[test]
+fn a_journal_is_not_replaced_while_a_head_lacks_the_mark_that_it_is_complete() {
+    let fills_up: Fault = |op| match op {
+        DiskOp::Write { file, offset, .. }
+            if **file == *"journal" || *offset == Watermark::PLACE.start as u64 =>
+        {
+            Some(ErrorKind::StorageFull)
+        }
+        _ => None,
+    };
+    let files = Rig::start(after_a_crash(), fills_up).files;
+    assert_eq!(Rig::start(files, SOUND).custody(), Custody::Restarted);
 }

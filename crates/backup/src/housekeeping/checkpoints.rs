@@ -24,6 +24,7 @@ pub struct Checkpoints {
     /// How many checkpoints have begun, and how many have ended.
     begun: u64,
     ended: u64,
+    has_unwritten_watermark: bool,
 }
 
 /// The work of one checkpoint.
@@ -44,6 +45,7 @@ impl Checkpoints {
             last_began: None,
             begun: 0,
             ended: 0,
+            has_unwritten_watermark: false,
         }
     }
 
@@ -70,6 +72,15 @@ impl Checkpoints {
 
     pub fn has_ended(&self, checkpoint: u64) -> bool {
         checkpoint <= self.ended
+    }
+
+    pub fn note_unwritten_watermark(&mut self) {
+        self.has_unwritten_watermark = true;
+    }
+
+    /// Whether no checkpoint of this process has failed to write a watermark.
+    pub fn has_marked_all(&self) -> bool {
+        !self.has_unwritten_watermark
     }
 
     pub fn has_requests(&self) -> bool {

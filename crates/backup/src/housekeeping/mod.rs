@@ -66,6 +66,7 @@ struct Job {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Chore {
     SyncFile(Key),
+    WriteWatermark,
     /// Ends a checkpoint that began when the journal had so many records.
     EndCheckpoint {
         records: u64,
@@ -148,6 +149,8 @@ impl Housekeeping {
             let succeeded = results[ops.clone()].iter().all(Result::is_ok);
             match chore {
                 Chore::SyncFile(key) => unsynced.extend((!succeeded).then_some(key)),
+                Chore::WriteWatermark if succeeded => {}
+                Chore::WriteWatermark => cx.checkpoints.note_unwritten_watermark(),
                 Chore::EndCheckpoint { records } => {
                     cx.checkpoints.end(succeeded);
                     if succeeded {
@@ -218,7 +221,7 @@ fn add_checkpoint(job: &mut Job, cx: &mut Context) -> Time {
             // Without its watermark a head is as good as it was. After a failed sync, it may not be.
             match op {
                 DiskOp::Sync(_) => job.add(Chore::SyncFile(key), [op]),
-                _ => job.ops.push(op),
+                _ => job.add(Chore::WriteWatermark, [op]),
             }
         }
         let records = cx.journal.records();

@@ -213,8 +213,9 @@ impl Startup {
         }
     }
 
-    /// No file is waiting to be read or synced.
-    pub fn disk_is_idle(&mut self, catalog: &Catalog, journal: &Journal) -> Step {
+    /// No file is waiting to be read or synced. Unless the heads `are_marked` as complete, the next
+    /// process would doubt them if the journal were replaced only in part.
+    pub fn disk_is_idle(&mut self, catalog: &Catalog, are_marked: bool, journal: &Journal) -> Step {
         if !matches!(self.stage, Stage::ReadingFiles) {
             return Step::Wait;
         }
@@ -225,7 +226,7 @@ impl Startup {
             true => mark_doubtful_heads(catalog),
             false => Some(Vec::new()),
         };
-        let Some(mut ops) = marks.filter(|_| self.failed_redos < TRIES_MAX) else {
+        let Some(mut ops) = marks.filter(|_| are_marked && self.failed_redos < TRIES_MAX) else {
             return self.loaded(false);
         };
         for file in self.to_blank.iter().map(|key| key.file_name()) {
@@ -301,7 +302,7 @@ mod tests {
         let step = startup.listed(at(0), files());
         assert!(matches!(step, Step::ReadJournal(64, false)));
         startup.journal_read(at(0), Err(ReadFailed), journal);
-        startup.disk_is_idle(&catalog, journal);
+        startup.disk_is_idle(&catalog, true, journal);
         assert_eq!(startup.listing_due(), at(10));
 
         let step = startup.listed(at(10), files());
@@ -309,7 +310,7 @@ mod tests {
         startup.journal_read(at(10), Ok(vec![0; 64]), journal);
         let step = startup.listed(at(10), files());
         assert!(matches!(step, Step::ReadFiles(_)));
-        let step = startup.disk_is_idle(&catalog, journal);
+        let step = startup.disk_is_idle(&catalog, true, journal);
         assert!(matches!(step, Step::Write(_)) && startup.is_writing() && !startup.is_loaded());
         startup.written(at(11), &[], journal);
         assert!(startup.is_loaded() && journal.is_in_use());

@@ -1,0 +1,13 @@
+# A disk that filled up during start-up made the next process doubt sound heads
+
+**State:** fixed.
+
+**How it showed.** In [a wide seed](../seeds-after-the-fixes.md), one disk was wiped, another was full for a moment, and most nodes restarted. Three logs then had no provable end, and needed `accept-loss` although nothing was lost. It has no script on real processes.
+
+**The cause.** Start-up marks each open head as complete, and then replaces the journal. It went on although the marks could not be written. If the new journal could not be written either, the next process found a damaged journal and heads that [seemed to need it](lost-journal-believed.md).
+
+**The fix.** If a mark cannot be written, the old journal is kept.
+
+**The test.** `a_journal_is_not_replaced_while_a_head_lacks_the_mark_that_it_is_complete` fails without the fix.
+
+**The cost.** Such a process syncs each head by itself until it is restarted, as one does that cannot make its journal.
