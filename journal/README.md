@@ -117,6 +117,7 @@ master's keys waited until its whole log had been replayed.
 ## Checking
 
 - [simulator.md](simulator.md): whole clusters under seeded, repeatable faults
+- [seeds-after-the-fixes.md](seeds-after-the-fixes.md): the ranges of seeds, and what sweeps of them found
 - [fencing-model.md](fencing-model.md): every interleaving of the proof of a log's end, and of fencing
 - [chaos.md](chaos.md): random faults on real processes, what they find, and what they miss
 - [audit.md](audit.md): the promises, checked from outside

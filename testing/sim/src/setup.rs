@@ -135,8 +135,16 @@ impl Setup {
     }
 
     pub fn widened(self) -> Setup {
+        // Only large values meet the limits on the sizes of messages, chunks and journal records.
+        let is_large = self.seed % 23 == 22 && !self.crowded;
+        let scale = if is_large { 64 } else { 1 };
         Setup {
             wide: true,
+            segment_bytes: self.segment_bytes * scale,
+            small_write_bytes: self.small_write_bytes * scale,
+            value_bytes_max: self.value_bytes_max * scale,
+            memory_bytes: self.memory_bytes * scale as u64,
+            disk_rate: self.disk_rate * scale as u64,
             confirm_lease: self.seed % 13 > 8,
             ..self
         }
