@@ -206,3 +206,7 @@ Not yet reviewed. Three expected failures became ordinary tests in another form.
 The scan across a drain now demands the error at the drained node, and then that a second scan finds every key. Its helper `scan` returns None for that error, on which the other tests in `walks.rs` still fail. It first waits 20 s, as they do.
 The message that is delayed for 2 s was to arrive in order. Now the subscriber must get only the later one, and be closed.
 The close behind 64 kB has the same steps and assertion, in a function that the new expected failure shares.
+## Slots that every survivor has handed on
+
+The expected failure was a unit test, which demanded an owner from one call of the assigner. [The fix](bugs/all-survivors-are-sources.md) takes several steps of the whole cluster, so that demand is now made by a simulator script,
+`slots_that_every_survivor_has_handed_on_get_an_owner_and_no_other_key_freezes`. It reaches the same state with six nodes, allows 10 s, and also checks the values and the other keys. The unit test now checks the dead node's other slots. Not yet reviewed.

@@ -1,17 +1,23 @@
-# Slots that every survivor has handed on get no owner when their last owner dies
+# Slots that every survivor had handed on got no owner when their last owner died
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** Once, after `master/tombstones_never_fit`: the slot had been through every node, and its last owner was then killed. Requests got `-TRYAGAIN` until that node returned.
-[That way into this state](tombstones-never-fit.md) is closed. It remains for a takeover that every survivor gives up, for lack of memory or of a link.
+[That way into this state](tombstones-never-fit.md) is closed. It remained for a takeover that every survivor gives up.
 
 **Cause.** A node that has handed slots on keeps their newest writes under the old slot epoch, as a source. A log holds a slot under only one epoch, so that node cannot be the heir.
-The dead node's other slots wait too, because its heirs are chosen for all of them together.
+The dead node's other slots waited too, because its heirs were chosen for all of them together.
 
-**Test.** `known_bug_slots_that_every_survivor_has_handed_on_get_no_owner`.
+**Fix.** If no node can inherit all of a dead log's slots, heirs are chosen for each group that has the same living sources. For slots that still have none, the node with the least data *vacates*: its own slots move away, as in a drain.
+It is then declared dead, which freezes no key, and joins again with a new log that inherits the slots. All of that is ordinary moves and an ordinary recovery, so no proof changes.
 
-**What was considered, by reading only.**
+**Tests.** `slots_that_every_survivor_has_handed_on_get_an_owner_and_no_other_key_freezes`, and `slots_that_every_survivor_has_handed_on_do_not_hold_up_their_owners_others`.
 
-- Giving a source the slots under its old epoch. It has shed the entries that it had replayed, without noting that their values may still be on its disk. A tombstone could then be dropped too early, and a deleted key would return after a crash.
-- Giving it a new epoch. It would have to replay from its own memory, which needs a new kind of source, and room for a second copy on a node that has just shown that it has none.
-- Never handing slots to the last node that is not a source. That node may be the only one with room, so one crash would strand slots that recover today.
+**Cost.** The slots wait until one node's data has moved, which takes longer than 2 s unless there is little. The history shows a death of that node. If the others lack twice the room for its data, or fewer than four machines are left, the slots
+still wait for another node, as under [`no-room-to-take-over`](../../docs/guarantees.md#no-room-to-take-over).
+
+**What was rejected, by reading only.**
+
+- Declaring a source dead at once. That is quicker, but freezes the keys of a node that has not failed.
+- Giving a source the slots under its old epoch. It has shed the entries that it had replayed, without noting that their values may still be on its disk, so a deleted key could return after a crash.
+- Never handing slots to the last node that is not a source. That node may be the only one with room.

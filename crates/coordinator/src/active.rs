@@ -256,6 +256,9 @@ impl Active {
         self.start_recoveries(turn);
         let (assigner, store, inputs) = self.assigning();
         assigner.answer_complaints(store, inputs, turn);
+        if let Some(vacated) = assigner.review_heirless(store.draft(), inputs, turn) {
+            self.membership.declare_dead(vacated, &mut self.store);
+        }
         if turn.is_due(Timing::retry) {
             (self.membership).declare_cut_off_masters(&mut self.store, &self.detector, turn);
             self.renew_reserve(turn);

@@ -5,12 +5,14 @@
 //! |---|---|
 //! | [`outage`] | whether orphans should wait for their own nodes to return |
 //! | [`handover`] | assignments that their owners cannot replay, and where those may go |
+//! | [`heirless`] | orphans that every node is a source of, and how one gets a new log for them |
 //! | [`sizes`] | how much memory slots will need, and how much each node will have left |
 //! | [`partition`], [`division`] | cutting slots up among new owners, and proposing the result |
 //! | [`source_drops`] | the end of a takeover, when its owner has its own copies |
 
 mod division;
 mod handover;
+mod heirless;
 mod outage;
 mod partition;
 mod sizes;
@@ -25,6 +27,7 @@ use crate::store::{State, Store};
 use crate::view::View;
 use division::Division;
 use handover::Complaints;
+use heirless::Heirless;
 use outage::OutageWatch;
 use partition::{Candidate, Fit};
 use scatterback_probes::Mutant;
@@ -53,6 +56,7 @@ pub struct Assigner {
     orphaned: BTreeMap<LogId, Time>,
     outage: OutageWatch,
     complaints: Complaints,
+    heirless: Heirless,
     forecast: Forecast,
 }
 
@@ -86,10 +90,23 @@ impl Assigner {
         self.complaints.note(log, assignment, turn);
     }
 
-    /// Whether the assignment's owner cannot replay it, and it could not be handed on. Other moves
-    /// may make room for it, so they do not wait for it.
+    /// Whether the assignment's owner cannot replay it and it could not be handed on, or no node can
+    /// inherit it. Other moves may make room for it, so they do not wait for it.
     pub fn is_stranded(&self, assignment: AssignmentId, turn: &Turn) -> bool {
-        self.complaints.is_recent(assignment, turn)
+        self.complaints.is_recent(assignment, turn) || self.heirless.contains(assignment)
+    }
+
+    /// The log whose slots are to move away, so that its node can inherit orphans with a new one.
+    pub fn vacating(&self) -> Option<LogId> {
+        self.heirless.vacating()
+    }
+
+    /// Returns that log once it is to be declared dead.
+    pub fn review_heirless(&mut self, draft: &State, inputs: Inputs, turn: &Turn) -> Option<LogId> {
+        if self.orphaned.is_empty() && self.vacating().is_none() {
+            return None;
+        }
+        self.heirless.review(draft, inputs.detector, turn)
     }
 
     /// What takeovers will add to the live bytes that each node last reported.
@@ -123,13 +140,24 @@ impl Assigner {
         }
         let mut free = (self.forecast).free_bytes(Estimator::new(store.draft(), inputs));
         for (log, orphans) in orphans {
-            let draft = store.draft();
-            let dead = &draft.map.members[&draft.logs[&log].node];
-            let nodes = eligible_nodes(dead, &orphans, is_outage, store, inputs);
-            if !nodes.is_empty() {
+            let dead = store.draft().map.members[&store.draft().logs[&log].node].clone();
+            // Each orphan may have heirs of its own, although no node can inherit them all.
+            let groups = match eligible_nodes(&dead, &orphans, is_outage, store, inputs)[..] {
+                [] if is_tick && !is_outage => by_live_sources(orphans, store.draft()),
+                _ => vec![orphans],
+            };
+            let mut are_all_assigned = true;
+            for orphans in groups {
+                let nodes = eligible_nodes(&dead, &orphans, is_outage, store, inputs);
+                if nodes.is_empty() {
+                    are_all_assigned = false;
+                    continue;
+                }
                 let candidates = free.candidates(nodes, turn.rng);
-                let division = divide_orphans(dead, orphans, candidates, draft, inputs);
+                let division = divide_orphans(&dead, orphans, candidates, store.draft(), inputs);
                 division.propose(&mut free, store);
+            }
+            if are_all_assigned {
                 self.orphaned.remove(&log);
             }
         }
@@ -188,6 +216,17 @@ impl Assigner {
         }
         orphans
     }
+}
+
+/// Puts together the orphans that have the same living sources.
+fn by_live_sources(orphans: Vec<Assignment>, draft: &State) -> Vec<Vec<Assignment>> {
+    let mut groups = BTreeMap::<BTreeSet<LogId>, Vec<Assignment>>::new();
+    for orphan in orphans {
+        let sources = orphan.sources.iter().map(|source| source.log);
+        let live = sources.filter(|&log| draft.live_log(log).is_some());
+        groups.entry(live.collect()).or_default().push(orphan);
+    }
+    groups.into_values().collect()
 }
 
 /// The nodes that may inherit these orphans of `dead`. In an outage, that is only the same node in
@@ -291,8 +330,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the slots have no living owner")]
-    fn known_bug_slots_that_every_survivor_has_handed_on_get_no_owner() {
+    fn slots_that_every_survivor_has_handed_on_do_not_hold_up_their_owners_others() {
         let (mut store, mut driver) = (testing::store(6), Driver::new());
         let source = |number| scatterback_protocol::map::Source {
             log: LogId(number),
@@ -316,7 +354,7 @@ mod tests {
         driver.now = driver.now + driver.config.timing.failure_timeout;
         assigner.assign_orphans(true, &mut store, inputs, &mut driver.turn());
         let map = &store.draft().map;
-        let owner = map.owner(map.assignment_of(slots.first).unwrap());
-        assert!(owner.is_some(), "the slots have no living owner");
+        let orphans = map.assignments().filter(|it| map.owner(it).is_none());
+        assert_eq!(Vec::from_iter(orphans.map(|it| it.slots)), [slots]);
     }
 }

@@ -10,7 +10,7 @@ use crate::membership::Detector;
 use crate::recovery::Recovery;
 use crate::store::Store;
 use crate::view::View;
-use scatterback_protocol::map::{ClusterMap, Duty};
+use scatterback_protocol::map::{ClusterMap, Duty, Member};
 use scatterback_protocol::{LogId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,7 +25,9 @@ pub fn survey(
     turn: &Turn,
 ) -> Option<ClusterLoad> {
     let (map, detector) = (&store.draft().map, inputs.detector);
-    if !turn.config.rebalance && map.up().all(|member| member.duty == Duty::Full) {
+    let vacating = inputs.assigner.vacating();
+    let must_give = |member: &Member| member.duty != Duty::Full || Some(member.log) == vacating;
+    if !turn.config.rebalance && !map.up().any(must_give) {
         return None;
     }
     let (tally, view) = (Tally::of(map, inputs, turn), View::new(store, detector));
@@ -40,7 +42,7 @@ pub fn survey(
             continue;
         };
         let slots = tally.slots.get(&member.log).copied().unwrap_or(0);
-        let is_leaving = member.duty != Duty::Full;
+        let is_leaving = must_give(member);
         // The node's weight shows only the part of a stranded slot that has fitted. An even share
         // may leave no room for the rest, so it gives other slots away until the replay can end.
         let needs_room = tally.stranded_owners.contains(&member.log) && health.free_bytes() == 0;

@@ -6,6 +6,7 @@ use scatterback_protocol::Slot;
 use scatterback_protocol::map::Assignment;
 use scatterback_protocol::message::{Message, ToCoordinator};
 use scatterback_sim::World;
+use scatterback_sim::clients::{KeyKind, Reply};
 use scatterback_sim::world::network::{Fate, Packet};
 
 fn keep_sources(world: &mut World) {
@@ -50,6 +51,52 @@ fn slots_that_were_handed_on_six_times_still_reach_a_node_with_plenty_of_room() 
         world.kill(subject.master);
         world.run_for(SECOND * 2);
         (0..7).for_each(|_| demand_handover(world, slot));
+    });
+}
+
+/// No node is started. Each owner has written to the slots, so each one's log is needed.
+#[test]
+fn slots_that_every_survivor_has_handed_on_get_an_owner_and_no_other_key_freezes() {
+    play(6, |world| {
+        let subject = world.subject();
+        let slot = world.workload.keys[subject.key].slot;
+        keep_sources(world);
+        world.kill(subject.master);
+        world.run_for(SECOND * 2);
+        let mut keys = world.keys(|key| key.slot == slot && key.kind == KeyKind::String);
+        for _ in 0..4 {
+            keys.iter().for_each(|&key| world.set(key));
+            keys.pop();
+            demand_handover(world, slot);
+        }
+        let last = world.subject_of(subject.key);
+        let mut others = world.keys(|key| key.kind == KeyKind::Cold);
+        let owner = |world: &World, key: usize| world.observer.owner(world.workload.keys[key].slot);
+        others.retain(|&key| owner(world, key) != Some(last.master));
+        world.kill(last.master);
+        world.heal_network();
+
+        let (began, reader) = (
+            world.now,
+            world.begin_patiently(&[world.workload.read(last.key)]),
+        );
+        for &key in others.iter().cycle() {
+            if world.is_done(reader) {
+                break;
+            }
+            assert!(
+                world.now - began < SECOND * 10,
+                "the slots have no living owner"
+            );
+            let other = world.begin(&[world.workload.read(key)]);
+            assert!(world.run_until(world.timeout(), |world| world.is_done(other)));
+            world.run_for(SECOND / 100);
+        }
+        assert!(matches!(world.last_reply(reader), Some(Reply::Bulk(_))));
+        world.read_keys(|_| true);
+        world.run_for(SECOND * 10);
+        assert_eq!(world.observer.deaths.len(), 3);
+        assert_eq!(world.observer.map.up().count(), 4);
     });
 }
 

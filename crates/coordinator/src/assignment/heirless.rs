@@ -1,0 +1,69 @@
+//! Orphans that no node can inherit, because every node's log is one of their sources.
+//!
+//! A log holds a slot under only one epoch, so the heir needs a new log. One node therefore
+//! *vacates*: the balancer moves its own slots away, as from a node that is leaving. It is then
+//! declared dead, which freezes no key, and at once joins again with a new log and an empty memory.
+//! Its earlier log is read from the backups, like any dead source.
+
+use crate::Turn;
+use crate::membership::Detector;
+use crate::store::State;
+use scatterback_protocol::map::{Assignment, ClusterMap, Duty, Member};
+use scatterback_protocol::{AssignmentId, LogId, Time};
+use std::collections::BTreeSet;
+
+#[derive(Default)]
+pub struct Heirless {
+    orphans: BTreeSet<AssignmentId>,
+    vacating: Option<LogId>,
+    /// Until then no node vacates, because the last one is expected back.
+    resting_until: Time,
+}
+
+impl Heirless {
+    pub fn contains(&self, assignment: AssignmentId) -> bool {
+        self.orphans.contains(&assignment)
+    }
+
+    pub fn vacating(&self) -> Option<LogId> {
+        self.vacating
+    }
+
+    /// Called in each tick. Returns the log of a node that has vacated, and is to be declared dead.
+    pub fn review(&mut self, draft: &State, detector: &Detector, turn: &Turn) -> Option<LogId> {
+        let map = &draft.map;
+        let is_heirless = |it: &&Assignment| {
+            map.owner(it).is_none() && map.up().all(|member| is_source(member.log, it))
+        };
+        self.orphans = (map.assignments().filter(is_heirless).map(|it| it.id)).collect();
+        if self.orphans.is_empty() || turn.now < self.resting_until {
+            self.vacating = None;
+            return None;
+        }
+        let earlier = self.vacating.filter(|&log| draft.live_log(log).is_some());
+        self.vacating = earlier.or_else(|| choose(map, detector));
+        let has_vacated = |&mut log: &mut LogId| {
+            let mut served = map.assignments().filter(|it| map.owner(it).is_some());
+            !served.any(|it| it.log == log || is_source(log, it))
+        };
+        let log = self.vacating.take_if(has_vacated)?;
+        tracing::warn!(%log, "some slots can go only to a new log, so this empty one ends");
+        self.resting_until = turn.now + turn.config.timing.outage();
+        Some(log)
+    }
+}
+
+fn is_source(log: LogId, assignment: &Assignment) -> bool {
+    assignment.sources.iter().any(|source| source.log == log)
+}
+
+/// The node with the least data, provided that this would take at most half of the others' room.
+fn choose(map: &ClusterMap, detector: &Detector) -> Option<LogId> {
+    let stays = |it: &&Member| it.duty == Duty::Full && detector.is_responsive(it.id);
+    let with_health = |it: &Member| Some((it.log, detector.health(it.id)?));
+    let nodes: Vec<_> = map.up().filter(stays).filter_map(with_health).collect();
+    let &(log, health) = nodes.iter().min_by_key(|(_, it)| it.live_bytes)?;
+    let others = nodes.iter().filter(|(other, _)| *other != log);
+    let room = others.fold(0, |sum: u64, (_, it)| sum.saturating_add(it.free_bytes()));
+    (health.live_bytes <= room / 2).then_some(log)
+}
