@@ -41,4 +41,4 @@ enlarged the file system, writes resumed by themselves.
 
 ## What is left
 
-Deletes are refused along with other writes, so only more disk or more nodes end the state.
+Deletes have since been given [some room of their own](bugs/full-disks-refuse-deletes.md). Once that is gone too, only more disk or more nodes end the state.

@@ -1,11 +1,16 @@
-# With full disks even deletes are refused
+# With full disks even deletes were refused
 
-**State:** open.
+**State:** fixed.
 
-**How it showed.** In the simulator, with 30 segments of room on every disk, `DEL` gets `-TRYAGAIN a write needs three other machines whose disks are not nearly full`.
+**How it showed.** In the simulator, with 30 segments of room on every disk, `DEL` got `-TRYAGAIN a write needs three other machines whose disks are not nearly full`.
 
-**Cause.** A delete is a tombstone that three backups must save, and masters take no writes on disks that are nearly full. The room that is left is for leases and for finishing copies ([why](../full-disks.md)).
+**Cause.** A delete is a tombstone that three backups must save, and masters took no writes on disks that are nearly full ([why](../full-disks.md)).
 
-**Why it is open.** A delete takes room at first, and frees some only after the cleaner has written new segments. It would need a reserve of its own, or it could cost the reads too. We did not try that.
+**Fix.** Writes stop below 32 segments of room, as before. Those that only remove data, expiries included, go on down to 24, which each backup reports with its acknowledgements. The 8 segments below that stay for the cleaner's copies, and the last 16 for leases.
+While the disks are full, the cleaner merges whatever garbage there is, without waiting for 20%. It writes only one segment at a time, because a merge takes room before it frees any.
 
-**Test.** `known_bug_with_full_disks_even_deletes_are_refused`.
+**Tests.** `with_full_disks_deletes_are_still_taken`, `deleting_keys_frees_full_disks`, `deletes_leave_the_last_of_the_disks_alone` and `full_disks_are_cleaned_of_less_garbage_and_a_segment_at_a_time`.
+
+**Cost.** An acknowledgement has one more optional field. A backup of the last release does not send it, so deletes that need that backup are refused as before. On full disks the cleaner may rewrite much data to free little.
+
+**The limit.** A delete takes room, so it is still refused while one backup of its master's head has under 24 segments, for example because another program has filled that disk.

@@ -665,6 +665,7 @@ impl Backup {
             cluster: self.identity.get().cluster,
             disk: DiskState {
                 is_low: self.housekeeping.space().is_disk_low(),
+                takes_removals: self.housekeeping.space().takes_removals(),
                 write_rate: self.scheduler.write_rate(now),
                 counter: self.identity.held_counter(),
             },

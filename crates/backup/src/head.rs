@@ -42,6 +42,7 @@ pub struct Head {
 #[derive(Clone, Copy, Default)]
 pub struct DiskState {
     pub is_low: bool,
+    pub takes_removals: bool,
     pub write_rate: Option<u32>,
     pub counter: u64,
 }
@@ -209,6 +210,7 @@ impl Head {
             ticket: self.ticket,
             held: self.held,
             is_disk_low: disk.is_low,
+            takes_removals: disk.is_low && disk.takes_removals,
             write_rate: disk.write_rate,
             counter: Some(disk.counter),
             is_unsynced: self.is_unsynced,

@@ -92,6 +92,8 @@ pub enum Writes {
     Open,
     /// Hold writes: they will go on soon.
     Backlogged,
+    /// Writes that only remove data are appended. Others get `-TRYAGAIN`, with this reason.
+    OnlyRemovals(&'static str),
     /// Writes get `-TRYAGAIN`, with this reason.
     Refused(&'static str),
 }

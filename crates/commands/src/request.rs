@@ -387,9 +387,10 @@ impl<'a> Request<'a> {
     ) -> Outcome<Seq> {
         let writes = &effects.writes[..];
         match self.host.writes() {
-            Writes::Open if !self.session.is_late => {}
-            Writes::Open | Writes::Backlogged => return Err(Stop::Held(slot, Cause::Backlog)),
-            Writes::Refused(why) => return Err(Stop::Refused(format!("TRYAGAIN {why}").into())),
+            Writes::OnlyRemovals(why) if !effects.only_removes => return Err(try_again(why)),
+            Writes::Refused(why) => return Err(try_again(why)),
+            Writes::Open | Writes::OnlyRemovals(_) if !self.session.is_late => {}
+            _ => return Err(Stop::Held(slot, Cause::Backlog)),
         }
         match self.writing {
             Writing::Allowed => {}
@@ -443,6 +444,10 @@ impl<'a> Call<'a, '_> {
         let replied = self.reply.written().len() - before;
         self.keys.charge(replied * FRESH_BYTE_WORK)
     }
+}
+
+fn try_again(why: &str) -> Stop {
+    Stop::Refused(format!("TRYAGAIN {why}").into())
 }
 
 fn unavailable(why: &str) -> Stop {

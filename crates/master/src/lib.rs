@@ -204,11 +204,16 @@ impl Master {
         self.replication.has_disk_room()
     }
 
+    /// Without [disk room](Self::has_disk_room): whether there is still some for deleting keys.
+    pub fn takes_removals(&self) -> bool {
+        self.replication.takes_removals()
+    }
+
     /// Writes should wait: the backups are behind, one is running out of room and is about to be
     /// left, or slots are about to move.
     pub fn is_backlogged(&self) -> bool {
         self.log.unsaved_bytes() >= self.unsaved_bytes_max
-            || self.replication.is_head_low_on_disk()
+            || self.replication.is_head_short_of_room()
             || self.holds_writes()
     }
 
@@ -365,6 +370,8 @@ impl Master {
             self.log.open_overdraft(clock.wall_ms);
         }
         let is_checking = (self.takeovers).check_collections(&mut self.log, may_append, turn.now);
+        let are_disks_full = self.takes_writes() && !self.has_disk_room();
+        self.log.set_disks_full(are_disks_full);
         let has_more = self.log.maintain(clock.wall_ms, may_append) || is_checking;
         let is_saved = |seq| self.log.is_saved(seq);
         (self.overload).follow(self.log.last_seq(), is_saved, turn.now, self.timing);

@@ -13,6 +13,8 @@ use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::{Addr, Slot, Time};
 
+const DISKS_FULL: &str = "a write needs three other machines whose disks are not nearly full";
+
 pub struct NodeHost<'a> {
     pub now: Time,
     pub config: &'a Config,
@@ -96,11 +98,12 @@ impl Host for NodeHost<'_> {
 
     fn writes(&self) -> Writes {
         match self.master.as_deref() {
-            Some(master) if master.takes_writes() && !master.has_disk_room() => Writes::Refused(
-                "a write needs three other machines whose disks are not nearly full",
-            ),
-            Some(master) if master.takes_writes() && master.is_backlogged() => Writes::Backlogged,
-            Some(master) if master.takes_writes() => Writes::Open,
+            Some(master) if master.takes_writes() => match master.has_disk_room() {
+                false if !master.takes_removals() => Writes::Refused(DISKS_FULL),
+                _ if master.is_backlogged() => Writes::Backlogged,
+                false => Writes::OnlyRemovals(DISKS_FULL),
+                true => Writes::Open,
+            },
             _ => Writes::Refused(
                 "a write needs backups on three other machines, and there are too few",
             ),

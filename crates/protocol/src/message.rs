@@ -175,6 +175,9 @@ pub enum ToMaster {
         /// It confirms before it syncs, and has not synced the digest yet.
         #[cbor(n(7), default)]
         is_unsynced: bool,
+        /// Although its disk is nearly full, it has room for writes that only remove data.
+        #[cbor(n(8), default)]
+        takes_removals: bool,
     },
     #[n(1)]
     Closed {

@@ -3,11 +3,12 @@
 //! A master that cannot open a head has no lease, and so cannot even serve reads. The last of the
 //! disk is therefore kept for heads. Clients' writes go elsewhere well before that, and copies may
 //! use the room in between, because finishing them is what lets sources and the cleaner's victims
-//! be freed.
+//! be freed. If no disk has more room, deletes may use half of that, since they make such victims.
 //!
 //! ```text
-//! free:  ... anything | low on disk: no new heads or copies, if others have room | heads only |
-//!                    32 segments                                           16            0
+//!                     | low on disk: no new heads or copies, if others have room |
+//! free:  ... anything |      deletes and copies     |           copies           | heads only |
+//!                    32 segments                   24                           16            0
 //! ```
 
 use scatterback_protocol::Time;
@@ -16,11 +17,13 @@ use std::time::Duration;
 const DISK_LOW_BELOW_SEGMENTS: u64 = 32;
 /// Higher, because each change is sent to the whole cluster.
 const ROOMY_FROM_SEGMENTS: u64 = 40;
+const NO_REMOVALS_BELOW_SEGMENTS: u64 = 24;
 const HEADS_ONLY_BELOW_SEGMENTS: u64 = 16;
 
 pub struct Space {
     segment_bytes: u64,
     is_disk_low: bool,
+    takes_removals: bool,
     takes_copies: bool,
     /// When it was last measured, and how much the backup had written by then.
     measured: Option<(Time, u64)>,
@@ -31,6 +34,7 @@ impl Space {
         Space {
             segment_bytes: segment_bytes as u64,
             is_disk_low: false,
+            takes_removals: true,
             takes_copies: true,
             measured: None,
         }
@@ -39,6 +43,11 @@ impl Space {
     /// Whether masters should use other backups if they can.
     pub fn is_disk_low(&self) -> bool {
         self.is_disk_low
+    }
+
+    /// Whether there is room for writes that only remove data.
+    pub fn takes_removals(&self) -> bool {
+        self.takes_removals
     }
 
     pub fn takes_copies(&self) -> bool {
@@ -72,6 +81,7 @@ impl Space {
                 "the disk is nearly full; asking masters to use other backups"
             );
         }
+        self.takes_removals = free >= NO_REMOVALS_BELOW_SEGMENTS;
         (self.is_disk_low, self.takes_copies) = (is_disk_low, free >= HEADS_ONLY_BELOW_SEGMENTS);
     }
 }

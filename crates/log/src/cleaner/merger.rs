@@ -24,6 +24,9 @@ pub(crate) struct Merger {
     garbage_max_for_tombstones: Option<usize>,
     /// A search for victims that finds none is not repeated in the same millisecond.
     found_none_at_ms: Option<u64>,
+    /// Writes are refused for lack of disk space. Any garbage is then worth merging, but only a
+    /// segment at a time, because a merge takes room before it frees any.
+    are_disks_full: bool,
 }
 
 /// How far merging is behind in one turn.
@@ -59,6 +62,10 @@ impl Backlog {
 impl Merger {
     pub fn request_rewrite(&mut self, buffer: BufferId) {
         self.rewrites.insert(buffer);
+    }
+
+    pub fn set_disks_full(&mut self, are_full: bool) {
+        self.are_disks_full = are_full;
     }
 
     /// A tombstone stays while a dead value of its key is on disk, and such tombstones now take
@@ -98,7 +105,11 @@ impl Merger {
     /// Whether the caller should now call [`Self::choose_victims`].
     pub fn wants_victims(&self, backlog: Backlog, disk_log: &DiskLog, wall_ms: u64) -> bool {
         let may_search = backlog.is_last_resort || self.found_none_at_ms != Some(wall_ms);
-        self.job.is_none() && may_search && disk_log.merges_pending() < MERGES_PENDING_MAX
+        let pending_max = match self.are_disks_full {
+            true => 1,
+            false => MERGES_PENDING_MAX,
+        };
+        self.job.is_none() && may_search && disk_log.merges_pending() < pending_max
     }
 
     /// In order of urgency, the victims are buffers whose replicas are lost, small ones if there
@@ -114,6 +125,7 @@ impl Merger {
             let buffer = candidates.buffers().get(id);
             buffer.is_some_and(|buffer| buffer.stage() != Stage::Victim)
         });
+        let segment_bytes = candidates.buffers().segment_bytes();
         let most_dead_tombstones = || {
             let (group, bytes) = candidates.buffers().dead_tombstones().largest()?;
             let average_share = bytes as f64 / disk_log.planned_bytes() as f64;
@@ -125,13 +137,24 @@ impl Merger {
                 true => 0.0,
                 false => backlog.garbage as f64 / disk_log.planned_bytes() as f64,
             };
-            (backlog.excess() > 0).then(|| candidates.most_disk_garbage(average_share))
+            let is_wanted =
+                backlog.excess() > 0 || self.are_disks_full && backlog.garbage > 2 * segment_bytes;
+            is_wanted.then(|| candidates.most_disk_garbage(average_share))
         };
-        (candidates.among(&self.rewrites))
+        let mut victims = (candidates.among(&self.rewrites))
             .or_else(|| candidates.too_many_small())
             .or_else(most_dead_tombstones)
             .or_else(most_garbage)
-            .unwrap_or_default()
+            .unwrap_or_default();
+        if self.are_disks_full {
+            let mut live_bytes = 0;
+            let fitting = victims.iter().take_while(|&&victim| {
+                live_bytes += candidates.buffers()[victim].live_bytes();
+                live_bytes <= segment_bytes
+            });
+            victims.truncate(fitting.count().max(1));
+        }
+        victims
     }
 
     /// Returns whether there were any victims.
@@ -200,6 +223,25 @@ mod tests {
         let backlog = Merger::default().backlog(&memory, &it.disk_log, false);
         assert_eq!(backlog.dead_tombstones_allowed, 256 << 20);
         assert!(backlog.garbage_allowed > 11 << 30);
+    }
+
+    #[test]
+    fn full_disks_are_cleaned_of_less_garbage_and_a_segment_at_a_time() {
+        let mut it = Fixture::new();
+        for buffer in 0..100 {
+            for key in (0..10).chain([0]) {
+                it.set(&[buffer, key], &[0; 250]);
+            }
+            it.close_head();
+        }
+        let (mut merger, memory) = (Merger::default(), it.memory());
+        let candidates = Candidates::new(it.store.buffers(), &it.tail, None, memory);
+        let backlog = merger.backlog(&memory, &it.disk_log, false);
+        for (are_full, expected) in [(false, 0), (true, 1)] {
+            merger.set_disks_full(are_full);
+            let victims = merger.choose_victims(&candidates, backlog, &it.disk_log);
+            assert_eq!(victims.len(), expected);
+        }
     }
 
     #[test]

@@ -739,6 +739,11 @@ impl Log {
 
     // Background work.
 
+    /// While the backups' disks are nearly full, the cleaner frees all that it can of them.
+    pub fn set_disks_full(&mut self, are_full: bool) {
+        self.merger.set_disks_full(are_full);
+    }
+
     /// Does one short turn of cleaning and expiry. Returns whether there is more to do at once.
     /// An expiry is a write, so nothing expires unless the caller says that the log `may_append`.
     pub fn maintain(&mut self, wall_ms: u64, may_append: bool) -> bool {

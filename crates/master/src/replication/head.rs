@@ -63,6 +63,7 @@ struct Link {
     /// It answered only a repeat of the open. The time until then says nothing about its disk.
     missed_open: bool,
     is_disk_low: bool,
+    takes_removals: bool,
     /// The bytes a second that its disk takes, by its own word. None until it has answered.
     write_rate: Option<u32>,
     /// The highest counter of the store that its disk holds.
@@ -85,6 +86,7 @@ pub struct Answer {
     pub ticket: u64,
     pub held: Option<u32>,
     pub is_disk_low: bool,
+    pub takes_removals: bool,
     pub write_rate: Option<u32>,
     pub counter: Option<u64>,
     pub is_unsynced: bool,
@@ -123,6 +125,7 @@ impl Head {
             lag: Peak::default(),
             missed_open: false,
             is_disk_low: false,
+            takes_removals: false,
             write_rate: None,
             counter: 0,
             has_synced_digest: false,
@@ -223,6 +226,16 @@ impl Head {
         self.links.iter().any(|link| link.is_disk_low)
     }
 
+    /// Whether no backup has said that it lacks the room even for writes that only remove data.
+    pub fn takes_removals(&self) -> bool {
+        (self.links.iter()).all(|link| !link.is_disk_low || link.takes_removals)
+    }
+
+    /// Whether every backup has said how full its disk is.
+    pub fn knows_disks(&self) -> bool {
+        self.links.iter().all(|link| link.write_rate.is_some())
+    }
+
     pub fn start(&self) -> Option<(BufferId, usize)> {
         self.start
     }
@@ -311,7 +324,7 @@ impl Head {
         let Some(link) = self.links.iter_mut().find(|link| link.backup.addr == from) else {
             return;
         };
-        link.is_disk_low = answer.is_disk_low;
+        (link.is_disk_low, link.takes_removals) = (answer.is_disk_low, answer.takes_removals);
         link.write_rate = Some(answer.write_rate.unwrap_or(USUAL_WRITE_RATE));
         // A backup of an earlier release saves the counter only at leisure.
         link.counter = link.counter.max(answer.counter.unwrap_or(u64::MAX));
@@ -562,6 +575,7 @@ pub(super) mod tests {
             ticket: ticket.0,
             held: Some(held),
             is_disk_low: false,
+            takes_removals: false,
             write_rate: None,
             counter: None,
             is_unsynced: false,

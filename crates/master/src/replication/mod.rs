@@ -92,8 +92,18 @@ impl Replication {
         self.placement.has_room()
     }
 
-    pub fn is_head_low_on_disk(&self) -> bool {
-        self.chain.head().is_some_and(Head::is_disk_low)
+    pub fn takes_removals(&self) -> bool {
+        self.chain.head().is_some_and(Head::takes_removals)
+    }
+
+    /// Whether the head's disks may have no room for the writes that the master takes.
+    pub fn is_head_short_of_room(&self) -> bool {
+        self.chain
+            .head()
+            .is_some_and(|head| match self.has_disk_room() {
+                true => head.is_disk_low(),
+                false => !(head.knows_disks() && head.takes_removals()),
+            })
     }
 
     pub fn head_backups(&self) -> impl Iterator<Item = NodeId> {
@@ -185,11 +195,13 @@ impl Replication {
                 write_rate,
                 counter,
                 is_unsynced,
+                takes_removals,
             } if log == mine => {
                 let answer = head::Answer {
                     ticket,
                     held,
                     is_disk_low,
+                    takes_removals,
                     write_rate,
                     counter,
                     is_unsynced,

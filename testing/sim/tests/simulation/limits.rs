@@ -93,10 +93,47 @@ fn reads_go_on_when_every_disk_fills_up() {
     );
 }
 
-/// Deleting keys would free the disks, once the cleaner had run.
 #[test]
-#[should_panic(expected = "the delete was refused")]
-fn known_bug_with_full_disks_even_deletes_are_refused() {
+fn deleting_keys_frees_full_disks() {
+    let setup = |seed| Setup {
+        memory_bytes: 512 << 10,
+        absorb: 0,
+        ..small_memories(seed)
+    };
+    play_with(setup, |world| {
+        let key = world.subject().key;
+        give_room(world, world.nodes(), 48);
+        let refusal = grow_until_refused(world).expect("the disks fill before the memory does");
+        assert!(refusal.is_error("TRYAGAIN"), "{refusal:?}");
+        let cold = world.keys(|key| key.kind == KeyKind::Cold);
+        cold.into_iter().for_each(|key| world.delete(key));
+        world.run_for(SECOND * 10);
+        assert!(world.observer.map.up().all(|it| !it.is_disk_low));
+        world.set(key);
+        world
+            .nodes()
+            .for_each(|node| world.processes[node].disk.capacity_bytes = None);
+    });
+}
+
+/// The rest of the room is for the cleaner's copies, and for the heads that reads need.
+#[test]
+fn deletes_leave_the_last_of_the_disks_alone() {
+    play_with(small_memories, |world| {
+        let key = world.subject().key;
+        give_room(world, world.nodes(), 20);
+        world.run_for(SECOND * 8);
+        let (master, command) = (world.subject_of(key).master, Command::Delete);
+        let reply = world.try_at(master, Request { key, command });
+        assert!(reply.expect("it answers").is_error("TRYAGAIN"));
+        world
+            .nodes()
+            .for_each(|node| world.processes[node].disk.capacity_bytes = None);
+    });
+}
+
+#[test]
+fn with_full_disks_deletes_are_still_taken() {
     let setup = |seed| Setup {
         memory_bytes: 512 << 10,
         absorb: 0,
