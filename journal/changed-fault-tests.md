@@ -210,3 +210,8 @@ The close behind 64 kB has the same steps and assertion, in a function that the 
 
 The expected failure was a unit test, which demanded an owner from one call of the assigner. [The fix](bugs/all-survivors-are-sources.md) takes several steps of the whole cluster, so that demand is now made by a simulator script,
 `slots_that_every_survivor_has_handed_on_get_an_owner_and_no_other_key_freezes`. It reaches the same state with six nodes, allows 10 s, and also checks the values and the other keys. The unit test now checks the dead node's other slots. Not yet reviewed.
+
+## The size of the map
+
+The expected failure built a map with 200 sources for each slot by hand, and demanded that it fit in a message. [The fix](bugs/state-outgrows-etcd.md) is that no such map arises. So one test now builds the same map with the most sources
+that there can be, and a simulator script crashes all nodes 68 times and shows that there are no more. Not yet reviewed.

@@ -1,6 +1,6 @@
 # The state outgrew etcd's limit on a request, and no coordinator could become active again
 
-**State:** partly fixed.
+**State:** fixed.
 
 **How it showed.** In `control/state_outgrows_etcd`, each slot was an assignment of its own, and all nodes crashed about
 ten times before any copying ended. The next snapshot was over 1.5 MiB, and so was every later claim, which failed
@@ -23,10 +23,12 @@ assignments of 80 sources each and ids of four bytes, fits in a message.
 **Cost.** An earlier release takes a record that has parts for damaged, and waits. It could not have written such a
 record either.
 
-**What remains.** Nothing bounds the sources of an assignment, and the whole map is one message of at most 17 MiB.
-`known_bug_the_map_fits_in_a_message_after_any_number_of_crashes` shows that. A bound would need a master to be no
-source until it has copied what it took over, and so to take no writes for that long. Raising etcd's limit instead of
-writing parts would only have moved the limit, and would have needed a restart of every member.
+Raising etcd's limit instead of writing parts would only have moved the limit, and would have needed a restart of every member.
 
-**Attacked,** by reading only: parts that a losing or interrupted writer leaves behind, a snapshot during a load, and a
+**The map's own limit.** The whole map is one message of at most 17 MiB, and nothing bounded the sources of an assignment. From feature level 4 on, an assignment with 64 sources is marked in the map. Its owner answers
+nothing for it until the sources are dropped, and so is left out of the next owner's sources ([`sources-are-bounded`](../../docs/rules.md#sources-are-bounded)). The tests are
+`a_loop_of_crashes_adds_no_sources_beyond_the_bound_and_loses_no_write` and `a_map_with_the_most_sources_fits_in_a_message`. The cost is one more field in each assignment, and that such slots wait for the whole replay and
+its copies, which need four machines with disk space. If a segment is missing, all their keys wait, and not only those that it may hold.
+
+**Attacked,** by reading only and before that bound: parts that a losing or interrupted writer leaves behind, a snapshot during a load, and a
 part that is missing. Nothing was found.

@@ -124,6 +124,7 @@ pub fn store(count: u32) -> Store {
             node: member.id,
             log: member.log,
             sources: Vec::new(),
+            awaits_copies: false,
         };
         let record = LogRecord {
             min_open_segment: SegmentId(1),

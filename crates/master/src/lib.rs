@@ -279,7 +279,8 @@ impl Master {
     /// Called first, and then whenever the map has changed.
     pub fn follow_map(&mut self, turn: &mut Turn) {
         self.replication.follow_map(turn);
-        if self.slots.would_gain(self.me.log, turn.map) {
+        // A store that forgot the end of a wait for copies would leave this log out of the sources.
+        if self.slots.would_gain(self.me.log, turn.map) || self.takeovers.await_copies() {
             self.replication.rely_on(turn.map.version);
         }
         let newest_move = |slots: &slots::Slots| slots.migrating_out().keys().next_back().copied();

@@ -43,6 +43,7 @@ pub fn moved(from: u16, to: u16) -> MapChange {
             epoch: AssignmentId(1),
             is_complete: true,
         }],
+        awaits_copies: false,
     })
 }
 

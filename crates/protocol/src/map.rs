@@ -112,6 +112,10 @@ pub struct Assignment {
     /// Where the slots' older entries are, oldest first, until `log` has its own copies of them.
     #[n(5)]
     pub sources: Vec<Source>,
+    /// Its owner answers nothing until the sources are dropped, and so need not become one of them
+    /// (rule: sources-are-bounded). Set only from [`FeatureLevel::SAFEGUARDS`] on.
+    #[cbor(n(6), default)]
+    pub awaits_copies: bool,
 }
 
 /// The entries that a log holds for an earlier assignment.
@@ -284,6 +288,7 @@ mod tests {
             node: NodeId(1),
             log: LogId(1),
             sources,
+            awaits_copies: false,
         }));
         map.assignments()
             .map(|assignment| format!("{}:{} ", assignment.id, assignment.slots))

@@ -26,6 +26,9 @@ listed_enum! {
         ExpireEarly,
         /// The pages of a collection that is gone are never freed.
         KeepDeadPages,
+        /// An owner serves slots although it will not become a source of theirs
+        /// (rule: sources-are-bounded).
+        ServeBeforeCopies,
         /// A dead node's slots wait until that node is back.
         AwaitTheDead,
         /// A key that expired without a write is left to its next owner's own clock

@@ -253,6 +253,7 @@ pub fn assignment(node: u32, first: usize, last: usize) -> MapChange {
         node: NodeId(node),
         log: LogId(node.into()),
         sources: vec![],
+        awaits_copies: false,
     })
 }
 

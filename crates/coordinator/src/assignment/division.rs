@@ -67,13 +67,14 @@ impl Division {
 }
 
 /// The sources of an assignment that follows this one, oldest first. A log without a min open
-/// segment has saved nothing, and is left out.
+/// segment has saved nothing, and is left out. So is one that has answered nothing for these slots
+/// (rule: sources-are-bounded).
 fn sources_after(old: &Assignment, draft: &State) -> Vec<Source> {
     let mut sources = old.sources.clone();
     if Mutant::ForgetEarlierSources.is_on() {
         sources.clear();
     }
-    if draft.logs[&old.log].has_min_open_segment() {
+    if draft.logs[&old.log].has_min_open_segment() && !old.awaits_copies {
         sources.push(Source {
             log: old.log,
             epoch: old.epoch,

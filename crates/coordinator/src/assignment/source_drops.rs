@@ -40,6 +40,7 @@ impl SourceDrops {
             let sources = assignment.sources.drain(..);
             nodes.extend(sources.filter_map(|it| Some(store.draft().live_log(it.log)?.node)));
             nodes.push(assignment.node);
+            assignment.awaits_copies = false;
             store.propose(Change::Map(MapChange::Assignment(assignment)));
         }
         nodes

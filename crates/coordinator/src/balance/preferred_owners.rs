@@ -177,6 +177,7 @@ mod tests {
                 node: NodeId(node),
                 log,
                 sources: vec![],
+                awaits_copies: false,
             }));
         }
 

@@ -202,6 +202,7 @@ mod tests {
                 node: NodeId(node),
                 log: LogId(node.into()),
                 sources: vec![],
+                awaits_copies: false,
             };
             map.apply(MapChange::Assignment(assignment));
         }

@@ -61,6 +61,10 @@ fn check_assignment(state: &State, assignment: &Assignment) {
             "an assignment's id is used again only to drop its sources"
         );
     }
+    assert!(
+        !(assignment.awaits_copies && assignment.sources.is_empty()),
+        "an owner without sources serves"
+    );
     for source in &assignment.sources {
         assert!(
             source.log != assignment.log && source.epoch < assignment.epoch,

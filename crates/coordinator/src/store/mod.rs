@@ -14,10 +14,13 @@ use scatterback_protocol::history::History;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{Assignment, MapChange, Member, Source};
 use scatterback_protocol::store::StoreRequest;
-use scatterback_protocol::{AssignmentId, NodeId, SlotRange};
+use scatterback_protocol::{AssignmentId, FeatureLevel, NodeId, SlotRange};
 
 /// Every so many records the whole state is written, which bounds what a standby has to load.
 const RECORDS_PER_SNAPSHOT: u64 = 64;
+/// An assignment with so many sources gets no more, so that the map fits in a message
+/// (rule: sources-are-bounded).
+const SOURCES_MAX: usize = 64;
 
 pub struct Store {
     committed: State,
@@ -83,6 +86,8 @@ impl Store {
             slots,
             node,
             log: self.draft.map.members[&node].log,
+            awaits_copies: sources.len() >= SOURCES_MAX
+                && self.draft.map.feature_level >= FeatureLevel::SAFEGUARDS,
             sources,
         })));
     }
@@ -215,6 +220,7 @@ mod tests {
                 node: owner.id,
                 log: owner.log,
                 sources: (0..sources).map(source).collect(),
+                awaits_copies: false,
             }));
         }
         encode(&map.to_changes()).len()
@@ -227,12 +233,8 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the map does not fit in a message")]
-    fn known_bug_the_map_fits_in_a_message_after_any_number_of_crashes() {
-        assert!(
-            map_bytes(200) < MESSAGE_BYTES_MAX,
-            "the map does not fit in a message"
-        );
+    fn a_map_with_the_most_sources_fits_in_a_message() {
+        assert!(map_bytes(SOURCES_MAX as u64) + 1024 < MESSAGE_BYTES_MAX);
     }
 
     #[test]

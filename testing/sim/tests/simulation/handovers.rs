@@ -1,13 +1,13 @@
 //! Slots whose owner cannot replay them must reach a node that can, whatever they have been
 //! through. Here no takeover can end, and the owners' complaints are made up.
 
-use crate::stage::{FOREVER, SECOND, Stage, play};
+use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use scatterback_protocol::Slot;
 use scatterback_protocol::map::Assignment;
 use scatterback_protocol::message::{Message, ToCoordinator};
-use scatterback_sim::World;
 use scatterback_sim::clients::{KeyKind, Reply};
 use scatterback_sim::world::network::{Fate, Packet};
+use scatterback_sim::{Setup, World};
 
 fn keep_sources(world: &mut World) {
     world.obstruct(Fate::Lost, FOREVER, |packet| {
@@ -117,4 +117,45 @@ fn slots_are_handed_on_although_one_of_their_sources_never_took_a_write() {
         assert!(assignment_of(world, slot).sources.len() >= 2);
         demand_handover(world, slot);
     });
+}
+
+#[test]
+fn a_loop_of_crashes_adds_no_sources_beyond_the_bound_and_loses_no_write() {
+    play_with(few_keys, crash_loop);
+}
+
+pub fn few_keys(seed: u64) -> Setup {
+    Setup {
+        hot_keys: 4,
+        cold_keys: 4,
+        ..Setup::plain(seed, 4)
+    }
+}
+
+/// All nodes crash again and again, and each owner is asked for a write before it does.
+pub fn crash_loop(world: &mut World) {
+    let key = world.subject().key;
+    let slot = world.workload.keys[key].slot;
+    keep_sources(world);
+    let crash = |world: &mut World| {
+        world.nodes().for_each(|node| world.kill(node));
+        world.nodes().for_each(|node| world.start(node));
+    };
+    for _ in 1..64 {
+        crash(world);
+        world.set(key);
+    }
+    for _ in 0..3 {
+        crash(world);
+        world.run_for(SECOND);
+        let owner = world.observer.owner(slot).expect("it has returned");
+        let write = world.new_value(key);
+        world.try_at(owner, write);
+    }
+    let counts = world.observer.map.assignments().map(|it| it.sources.len());
+    assert_eq!(counts.max(), Some(64), "the map grows without a bound");
+    crash(world);
+    world.heal_network();
+    world.read_keys(|_| true);
+    world.set(key);
 }

@@ -3,7 +3,8 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
 use crate::{
-    clocks, ends, exits, limits, losses, messages, on_demand, racks, room, stranded, torn,
+    clocks, ends, exits, handovers, limits, losses, messages, on_demand, racks, room, stranded,
+    torn,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -64,6 +65,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         LookUpPastTheEnd => on_demand::one_backup_has_a_write_beyond_the_end,
         RestoreWithoutLease => on_demand::recovery_master_is_deposed_while_it_answers_on_demand,
         ExpireDuringReplay => on_demand::expired_version_is_replayed_long_before_its_successor,
+        ServeBeforeCopies => return Some((handovers::few_keys, handovers::crash_loop)),
         KeepTornCollections => torn::collection_is_torn,
         ScanDuringReplay => on_demand::keys_are_counted_before_the_replay,
         SettleWithoutEntry => {
