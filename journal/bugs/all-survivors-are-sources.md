@@ -9,7 +9,7 @@
 The dead node's other slots waited too, because its heirs were chosen for all of them together.
 
 **Fix.** If no node can inherit all of a dead log's slots, heirs are chosen for each group that has the same living sources. For slots that still have none, the node with the least data *vacates*: its own slots move away, as in a drain.
-It is then declared dead, which freezes no key, and joins again with a new log that inherits the slots. All of that is ordinary moves and an ordinary recovery, so no proof changes.
+Once none of its segments is down to one copy, it is declared dead, which freezes no key, and joins again with a new log that inherits the slots. All of that is ordinary moves and an ordinary recovery, so no proof changes.
 
 **Tests.** `slots_that_every_survivor_has_handed_on_get_an_owner_and_no_other_key_freezes`, and `slots_that_every_survivor_has_handed_on_do_not_hold_up_their_owners_others`.
 

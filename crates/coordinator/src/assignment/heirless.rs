@@ -9,13 +9,15 @@ use crate::Turn;
 use crate::membership::Detector;
 use crate::store::State;
 use scatterback_protocol::map::{Assignment, ClusterMap, Duty, Member};
-use scatterback_protocol::{AssignmentId, LogId, Time};
+use scatterback_protocol::{AssignmentId, LogId, NodeId, Time};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub struct Heirless {
     orphans: BTreeSet<AssignmentId>,
     vacating: Option<LogId>,
+    /// From then on, its figures are no older than the choice of it.
+    figures_fresh_at: Time,
     /// Until then no node vacates, because the last one is expected back.
     resting_until: Time,
 }
@@ -42,11 +44,16 @@ impl Heirless {
         }
         let earlier = self.vacating.filter(|&log| draft.live_log(log).is_some());
         self.vacating = earlier.or_else(|| choose(map, detector));
-        let has_vacated = |&mut log: &mut LogId| {
+        if earlier.is_none() {
+            self.figures_fresh_at = turn.now + turn.config.timing.heartbeat();
+        }
+        let may_end = |&mut log: &mut LogId| {
             let mut served = map.assignments().filter(|it| map.owner(it).is_some());
-            !served.any(|it| it.log == log || is_source(log, it))
+            turn.now >= self.figures_fresh_at
+                && !served.any(|it| it.log == log || is_source(log, it))
+                && is_backed_up(draft.logs[&log].node, detector)
         };
-        let log = self.vacating.take_if(has_vacated)?;
+        let log = self.vacating.take_if(may_end)?;
         tracing::warn!(%log, "some slots can go only to a new log, so this empty one ends");
         self.resting_until = turn.now + turn.config.timing.outage();
         Some(log)
@@ -55,6 +62,13 @@ impl Heirless {
 
 fn is_source(log: LogId, assignment: &Assignment) -> bool {
     assignment.sources.iter().any(|source| source.log == log)
+}
+
+/// Whether the node's memory can be done without: none of its segments is down to one copy.
+fn is_backed_up(node: NodeId, detector: &Detector) -> bool {
+    let (health, figures) = (detector.health(node), detector.figures(node));
+    health.is_some_and(|it| it.takes_writes)
+        && figures.is_some_and(|it| it.segments_short <= it.segments_delayed)
 }
 
 /// The node with the least data, provided that this would take at most half of the others' room.
