@@ -161,8 +161,9 @@ impl Connection {
         let has_room = self.output.has_room() || self.session.has_hung_up && !self.output.is_full();
         if self.session.quitting || !has_room {
             // Only a reply that is sent would bring a reset from a client that has gone.
-            self.session.is_late |= self.session.has_hung_up && self.output.first_gate().is_some();
-            if !self.output.is_full() || self.output.first_gate().is_some() {
+            let is_kept_back = self.output.first_gate().is_some() || self.output.awaits_delivery();
+            self.session.is_late |= self.session.has_hung_up && is_kept_back;
+            if !self.output.is_full() || is_kept_back {
                 self.input.note_wait(context.clock.now);
             }
             return Step::Idle;

@@ -393,6 +393,26 @@ fn no_write_runs_late_behind_large_replies_that_waited_to_be_saved() {
     assert!(rig.is_closed(1));
 }
 
+#[test]
+fn nor_behind_large_replies_that_waited_for_a_message_to_be_delivered() {
+    let mut rig = Rig::new();
+    rig.send_bytes(0, &encode(&["SET", "large", &"v".repeat(500_000)]));
+    rig.save();
+    rig.discard_output(0);
+    let reads = "GET large;".repeat(17);
+    let requests = format!("CLIENT ORDERED ON;PUBLISH a b;{reads}SET k old");
+    let requests = requests.replace(';', "\r\n") + "\r\n";
+    rig.clients.receive(ClientId(1), requests.as_bytes());
+    rig.clients.end_input(ClientId(1));
+    while rig.clients.serve(rig.clock, &mut rig.host) <= rig.clock.now {}
+    assert_eq!(rig.clients.output(ClientId(1)), b"+OK\r\n");
+    assert_eq!(rig.ask("SET k new"), "+OK");
+    rig.discard_output(1);
+    rig.serve();
+    assert_eq!(rig.ask("GET k"), "$3 new");
+    assert_eq!(rig.read(1), "-TRYAGAIN writes are backed up");
+}
+
 /// Each is longer than what is parsed at a time, so a parser that made no progress would spin.
 #[test]
 fn odd_input_that_has_piled_up_is_parsed_to_its_end() {
