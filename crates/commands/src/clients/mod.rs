@@ -169,7 +169,6 @@ impl Clients {
     /// Takes in what another node says about subscribers and messages.
     pub fn hear(&mut self, from: Addr, message: PubSubMessage, peers: &mut Peers) {
         self.shared.pubsub.handle(from, message, peers);
-        self.close_missed();
         self.wake_subscribing();
     }
 
@@ -296,11 +295,19 @@ impl Clients {
 
     /// A closed connection is how a subscriber learns that it has missed a message.
     fn close_missed(&mut self) {
-        while let Some((client, scope, name)) = self.shared.pubsub.next_missed() {
-            let connection = self.connections.get(client);
-            if connection.is_some_and(|it| it.session.subscribed.contains(scope, &name)) {
-                self.abort(client);
-            }
+        if !self.shared.pubsub.has_missed() {
+            return;
+        }
+        let missed = self.shared.pubsub.take_missed();
+        let mut is_doomed = vec![false; self.connections.ids().len()];
+        for (client, scope, name) in self.shared.pubsub.subscriptions().to(&missed) {
+            // The subscription may be a closed connection's, which had the same id.
+            let has_it = |it: &Connection| it.session.subscribed.contains(scope, name);
+            is_doomed[client.0] =
+                is_doomed[client.0] || self.connections.get(client).is_some_and(has_it);
+        }
+        for client in self.connections.ids().filter(|it| is_doomed[it.0]) {
+            self.abort(client);
         }
     }
 

@@ -52,8 +52,8 @@ use scatterback_protocol::machine::{ClientId, Outbox};
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_protocol::{Addr, ClusterId, LogId, NodeId, Seq, Slot, Time, Timing};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use subscriptions::{Addressing, Subscription};
+use std::collections::{BTreeMap, VecDeque};
+use subscriptions::{Addressing, Missed};
 
 /// For all messages that wait on this node. Beyond it, publishing is refused.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
@@ -88,8 +88,8 @@ pub struct PubSub {
     received: BTreeMap<NodeId, (LogId, u64)>,
     /// For each node, the last incarnation that another has said is dead.
     said_dead: BTreeMap<NodeId, LogId>,
-    /// The subscriptions that have missed a message, whose connections must be closed.
-    missed: BTreeSet<Subscription>,
+    /// Their connections must be closed before they are given another message.
+    missed: Missed,
     /// Replies that wait for the messages before them, while those wait for the log. The key is as
     /// in `unsaved`, and its second half is the reply's ticket.
     unsaved_replies: BTreeMap<(Seq, u64), ClientId>,
@@ -238,9 +238,13 @@ impl PubSub {
         Some((client, ticket))
     }
 
-    /// A subscription that has missed a message.
-    pub fn next_missed(&mut self) -> Option<Subscription> {
-        self.missed.pop_first()
+    pub fn has_missed(&self) -> bool {
+        self.missed.has_all_patterns || !self.missed.names.is_empty()
+    }
+
+    /// What has missed a message since the last call.
+    pub fn take_missed(&mut self) -> Missed {
+        std::mem::take(&mut self.missed)
     }
 
     /// This node has been declared dead. The writes that unsaved messages tell of may never have
@@ -386,23 +390,16 @@ impl PubSub {
         mut stamps: impl Iterator<Item = Stamp>,
         awaited_until: Option<Time>,
     ) {
-        let mut dropped = BTreeSet::new();
         while let Some(mut publication) = Publication::split_off(&mut messages) {
             (publication.stamp, publication.awaited_until) = (stamps.next(), awaited_until);
             if self.queued_bytes < RECEIVED_BYTES_MAX {
                 self.queued_bytes += publication.footprint();
                 self.inbox.push_back(publication);
             } else {
-                dropped.insert(Bytes::copy_from_slice(publication.channel()));
+                let channel = Bytes::copy_from_slice(publication.channel());
+                self.missed.names.insert((Scope::Channel, channel));
+                self.missed.has_all_patterns = true;
             }
-        }
-        let all = &self.subscriptions;
-        for channel in &dropped {
-            self.missed.extend(all.to(Scope::Channel, channel));
-        }
-        if !dropped.is_empty() {
-            let patterns = all.names(Scope::Pattern);
-            (self.missed).extend(patterns.flat_map(|it| all.to(Scope::Pattern, it)));
         }
     }
 }

@@ -40,7 +40,13 @@ struct Subscribers {
     slot: Option<Slot>,
 }
 
-pub type Subscription = (ClientId, Scope, Bytes);
+/// The names whose subscribers have missed a message. There may be a million of those subscribers, so
+/// they are not listed.
+#[derive(Default)]
+pub struct Missed {
+    pub(super) names: BTreeSet<(Scope, Bytes)>,
+    pub(super) has_all_patterns: bool,
+}
 
 /// A message whose subscribers are being looked for, which may take many turns.
 pub(super) struct Addressing {
@@ -117,9 +123,17 @@ impl Subscriptions {
         Some((self.subscribers(Scope::Shard, name).next()?, name.clone()))
     }
 
-    pub(super) fn to(&self, scope: Scope, name: &Bytes) -> impl Iterator<Item = Subscription> {
-        let clients = self.subscribers(scope, name);
-        clients.map(move |client| (client, scope, name.clone()))
+    /// Every subscription to these names.
+    pub fn to<'a>(
+        &'a self,
+        missed: &'a Missed,
+    ) -> impl Iterator<Item = (ClientId, Scope, &'a Bytes)> {
+        let patterns = (self.names(Scope::Pattern)).take_while(|_| missed.has_all_patterns);
+        let names = missed.names.iter().map(|(scope, name)| (*scope, name));
+        let names = names.chain(patterns.map(|name| (Scope::Pattern, name)));
+        names.flat_map(|(scope, name)| {
+            (self.subscribers(scope, name)).map(move |client| (client, scope, name))
+        })
     }
 
     /// How many subscriptions a message is for, and what it cost to find that out. The patterns for
@@ -140,14 +154,14 @@ impl Subscriptions {
     }
 
     /// Adds a delivery for each subscription that a message is for, as far as `work_left` allows.
-    /// Returns the message if there are patterns left. The subscribers of a pattern that alone
-    /// takes too long are added to `missed`.
+    /// Returns the message if there are patterns left. A pattern that alone takes too long is added
+    /// to `missed`.
     pub(super) fn address(
         &self,
         mut addressing: Addressing,
         work_left: &mut usize,
         deliveries: &mut VecDeque<Delivery>,
-        missed: &mut BTreeSet<Subscription>,
+        missed: &mut Missed,
     ) -> Option<Addressing> {
         let publication = &addressing.publication;
         let (channel, scope) = (publication.channel(), Scope::of(publication));
@@ -173,12 +187,16 @@ impl Subscriptions {
         let patterns = &self.by_name[Scope::Pattern as usize];
         for (pattern, subscribers) in patterns.range::<[u8], _>((start, Bound::Unbounded)) {
             let mut budget = Budget::new(MATCHING_WORK_MAX);
+            let mut work = 0;
             match budget.matches(pattern, channel) {
-                Some(true) => deliver(Scope::Pattern, pattern, subscribers),
+                Some(true) => {
+                    deliver(Scope::Pattern, pattern, subscribers);
+                    work += subscribers.clients.len() * STEP_WORK;
+                }
                 Some(false) => {}
-                None => missed.extend(self.to(Scope::Pattern, pattern)),
+                None => drop(missed.names.insert((Scope::Pattern, pattern.clone()))),
             }
-            *work_left = work_left.saturating_sub(budget.spent());
+            *work_left = work_left.saturating_sub(work + budget.spent());
             if *work_left == 0 {
                 addressing.after = Some(pattern.clone());
                 return Some(addressing);

@@ -87,6 +87,65 @@ fn the_subscriber_of_a_pattern_that_alone_takes_too_long_is_closed() {
     assert!(rig.read(1).ends_with("hello") && rig.is_closed(2));
 }
 
+/// Another node sends a batch with one message.
+fn hear_message(rig: &mut Rig, number: u64, channel: &str, bytes: usize) {
+    let lengths = [channel.len(), bytes].map(|it| (it as u32).to_le_bytes());
+    let frame = [lengths.as_flattened(), channel.as_bytes(), &vec![0; bytes]].concat();
+    let message = PubSubMessage::Deliver {
+        node: NodeId(2),
+        publisher: LogId(2),
+        number,
+        messages: frame.into(),
+        numbers: vec![number],
+        wants_confirmation: false,
+        awaited_until: None,
+        dead: Vec::new(),
+    };
+    let mut peers = Peers {
+        now: rig.clock.now,
+        timing: Timing::default(),
+        cluster: rig.cluster,
+        map: rig.host.map.as_ref().unwrap(),
+        myself: &member(1),
+        out: &mut Outbox::default(),
+    };
+    rig.clients.hear(addr(2), message, &mut peers);
+}
+
+/// Clients 1 to 100 each subscribe to the same 1,024 patterns, which all match "abcdefghijk".
+fn with_many_subscriptions() -> Rig {
+    let mut rig = Rig::new();
+    let pattern = |it| format!("{it:010b}*").replace('0', "?").replace('1', "*");
+    let mut request = vec!["PSUBSCRIBE".to_owned()];
+    request.extend((0..1024).map(pattern));
+    for client in 1..=100 {
+        rig.clients.open(ClientId(client));
+        rig.send_bytes(client, &encode(&request));
+        assert!(rig.read(client).ends_with(":1024"));
+    }
+    rig
+}
+
+#[test]
+fn a_message_is_addressed_to_no_more_subscriptions_than_one_turn_can_serve() {
+    let mut rig = with_many_subscriptions();
+    hear_message(&mut rig, 1, "abcdefghijk", 1);
+    let turn = allocation_counter::measure(|| _ = rig.clients.serve(rig.clock, &mut rig.host));
+    assert!(turn.bytes_total < 4 << 20, "{} bytes", turn.bytes_total);
+    rig.serve();
+    assert_eq!(rig.read(100).matches("pmessage").count(), 1024);
+}
+
+#[test]
+fn a_message_that_finds_no_room_costs_no_work_for_each_subscription() {
+    let mut rig = with_many_subscriptions();
+    (1..=80).for_each(|number| hear_message(&mut rig, number, "a", 1 << 20));
+    let dropped = allocation_counter::measure(|| hear_message(&mut rig, 81, "a", 1));
+    assert!(dropped.count_total < 20, "{} blocks", dropped.count_total);
+    rig.serve();
+    assert!((1..=100).all(|client| rig.is_closed(client)));
+}
+
 #[test]
 fn the_subscribers_of_a_message_that_finds_no_room_are_closed() {
     let mut rig = Rig::new();
@@ -95,27 +154,7 @@ fn the_subscribers_of_a_message_that_finds_no_room_are_closed() {
     rig.send(3, "SUBSCRIBE other");
     let flood = (0..100).map(|_| ("loud", 1 << 20));
     for (number, (channel, bytes)) in (1..).zip(flood.chain([("news", 1)])) {
-        let lengths = [channel.len(), bytes].map(|it| (it as u32).to_le_bytes());
-        let frame = [lengths.as_flattened(), channel.as_bytes(), &vec![0; bytes]].concat();
-        let message = PubSubMessage::Deliver {
-            node: NodeId(2),
-            publisher: LogId(2),
-            number,
-            messages: frame.into(),
-            numbers: vec![number],
-            wants_confirmation: false,
-            awaited_until: None,
-            dead: Vec::new(),
-        };
-        let mut peers = Peers {
-            now: rig.clock.now,
-            timing: Timing::default(),
-            cluster: rig.cluster,
-            map: rig.host.map.as_ref().unwrap(),
-            myself: &member(1),
-            out: &mut Outbox::default(),
-        };
-        rig.clients.hear(addr(2), message, &mut peers);
+        hear_message(&mut rig, number, channel, bytes);
     }
     rig.serve();
     assert_eq!([1, 2, 3].map(|it| rig.is_closed(it)), [true, true, false]);
