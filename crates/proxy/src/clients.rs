@@ -5,6 +5,8 @@
 //!
 //! A disconnected client's requests stay until they end, which in an outage takes the whole timeout.
 //! While they keep the sum above the limit, the clients that hold more than a small share wait.
+//! They also wait while the links have more than the limit unsent, since some commands end with their
+//! client and leave only their bytes there.
 
 use scatterback_client::Error;
 use std::cell::{Cell, RefCell};
@@ -20,6 +22,8 @@ pub struct Clients {
     bytes: Cell<usize>,
     /// The part of `bytes` that killed clients hold, which no eviction can free.
     lingering_bytes: Cell<usize>,
+    /// What the links to the nodes have yet to send. Most of it is a copy of what `bytes` counts.
+    unsent_bytes: Cell<usize>,
     /// Memory has stopped being short.
     relieved: Notify,
     evictions: Cell<u64>,
@@ -66,6 +70,7 @@ impl Clients {
             share_bytes: bytes_max / 2 / clients_max.max(1),
             bytes: Cell::new(0),
             lingering_bytes: Cell::new(0),
+            unsent_bytes: Cell::new(0),
             relieved: Notify::new(),
             evictions: Cell::new(0),
             last_id: Cell::new(0),
@@ -122,7 +127,17 @@ impl Clients {
     /// Whether a client that holds this much must wait before it reads or begins more.
     #[inline]
     pub fn must_wait(&self, held_bytes: usize) -> bool {
-        self.bytes() > self.bytes_max && held_bytes > self.share_bytes
+        self.bytes().max(self.unsent_bytes.get()) > self.bytes_max && held_bytes > self.share_bytes
+    }
+
+    /// What one link has yet to send has changed.
+    #[inline]
+    pub fn adjust_unsent(&self, before: usize, after: usize) {
+        let earlier = self.unsent_bytes.get();
+        self.unsent_bytes.set(earlier + after - before);
+        if earlier > self.bytes_max && self.unsent_bytes.get() <= self.bytes_max {
+            self.relieved.notify_waiters();
+        }
     }
 
     /// Returns when the sum next falls below the limit.

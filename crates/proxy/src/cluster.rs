@@ -1,5 +1,6 @@
 //! The proxy's side toward the nodes: the map, and the links that all clients share.
 
+use crate::clients::Clients;
 use crate::link::{Dial, Link, SILENCE_MAX};
 use crate::map::{Map, Node};
 use crate::request::Unanswered;
@@ -24,6 +25,7 @@ const SPARES_MAX: usize = 32;
 pub struct Cluster {
     /// How long a request is tried.
     pub timeout: Duration,
+    clients: Rc<Clients>,
     pub counters: Counters,
     /// The node that last answered a question that any node could.
     pub answerer: Cell<Option<Node>>,
@@ -86,10 +88,11 @@ pub struct PrivateLink {
 }
 
 impl Cluster {
-    pub fn new(config: &Config) -> std::io::Result<Cluster> {
+    pub fn new(config: &Config, clients: Rc<Clients>) -> std::io::Result<Cluster> {
         let map = Rc::new(Map::empty());
         Ok(Cluster {
             timeout: config.timeout,
+            clients,
             counters: Counters::default(),
             answerer: Cell::new(None),
             departures: RefCell::default(),
@@ -243,6 +246,7 @@ impl Cluster {
             resp3: caller.resp3,
             maps: self.maps.subscribe(),
             silence_max: SILENCE_MAX.min(self.timeout),
+            clients: self.clients.clone(),
             take_unasked: None,
         }
     }

@@ -104,10 +104,11 @@ impl Proxy {
             !config.seeds.is_empty(),
             "a proxy needs a node to start from"
         );
-        let cluster = Rc::new(Cluster::new(&config)?);
+        let clients = Clients::new(config.buffer_bytes_max, config.clients_max);
+        let cluster = Rc::new(Cluster::new(&config, clients.clone())?);
         Ok(Rc::new(Proxy {
             informants: Informants::new(cluster.clone(), config.seeds.clone()),
-            clients: Clients::new(config.buffer_bytes_max, config.clients_max),
+            clients,
             hub: Hub::new(cluster.clone()),
             lines: Lines::default(),
             scripts: Scripts::default(),

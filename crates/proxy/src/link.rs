@@ -3,7 +3,7 @@
 //! Replies are not decoded. Each is handed to a callback straight from the read buffer, so that a
 //! read which succeeds costs no task, no channel and no timer.
 
-use crate::clients::Latch;
+use crate::clients::{Clients, Latch};
 use crate::map::{Map, Node};
 use scatterback_client::routing::{Stream, dial, is_denial};
 use scatterback_client::{Command, Error, Login, Tls};
@@ -46,6 +46,8 @@ pub struct Dial {
     pub resp3: bool,
     pub maps: watch::Receiver<Rc<Map>>,
     pub silence_max: Duration,
+    /// They are told how much the link has yet to send.
+    pub clients: Rc<Clients>,
     /// For a link with subscriptions, whose requests must have one reply each.
     pub take_unasked: Option<TakeUnasked>,
 }
@@ -53,6 +55,9 @@ pub struct Dial {
 #[derive(Default)]
 struct Shared {
     unsent: RefCell<Vec<u8>>,
+    /// Those bytes, and the ones that are being written.
+    backlog_bytes: Cell<usize>,
+    clients: Option<Rc<Clients>>,
     owed: RefCell<VecDeque<Owed>>,
     has_unsent: Notify,
     dropped: Notify,
@@ -74,7 +79,10 @@ struct Owed {
 
 impl Link {
     pub fn open(dial: Dial) -> Link {
-        let link = Link(Rc::default());
+        let link = Link(Rc::new(Shared {
+            clients: Some(dial.clients.clone()),
+            ..Shared::default()
+        }));
         for greeting in dial.greetings() {
             drop(link.ask(&[greeting]));
         }
@@ -138,10 +146,12 @@ impl Link {
         if owed.is_empty() {
             self.0.is_lively.set(true);
         }
+        let others = self.0.backlog_bytes.get() - unsent.len();
         owed.push_back(Owed {
             replies: encode(&request, &mut unsent),
             then: Box::new(|outcome| then(request, outcome)),
         });
+        self.0.set_backlog(others + unsent.len());
     }
 
     /// Sends at once, like [`Self::send`], and returns a future of the replies.
@@ -232,8 +242,16 @@ impl Shared {
         };
         self.closed.set();
         self.unsent.take();
+        self.set_backlog(0);
         for owed in self.owed.take() {
             (owed.then)(Err(error.clone()));
+        }
+    }
+
+    fn set_backlog(&self, bytes: usize) {
+        let before = self.backlog_bytes.replace(bytes);
+        if let Some(clients) = &self.clients {
+            clients.adjust_unsent(before, bytes);
         }
     }
 
@@ -250,6 +268,7 @@ impl Shared {
             std::mem::swap(&mut sending, &mut self.unsent.borrow_mut());
             writer.write_all(&sending).await?;
             writer.flush().await?;
+            self.set_backlog(self.unsent.borrow().len());
             sending.clear();
             sending.shrink_to(SPARE_BYTES);
         }

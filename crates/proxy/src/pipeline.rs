@@ -28,6 +28,9 @@ use std::collections::hash_map::Entry;
 use std::rc::Rc;
 use tokio::task::spawn_local;
 
+/// About what a request takes beyond its own bytes, for each of its slots.
+const OVERHEAD_BYTES: usize = 512;
+
 pub struct Pipeline {
     pub output: Output,
     cluster: Rc<Cluster>,
@@ -89,7 +92,7 @@ impl Pipeline {
     /// For a command on one slot that can be part of a transaction.
     pub fn submit(self: &Rc<Pipeline>, slot: Slot, writes: bool, command: Command, origin: Origin) {
         let single = Single {
-            place: self.output.reserve(command.bytes()),
+            place: self.output.reserve(command.bytes() + OVERHEAD_BYTES),
             origin,
             command,
             losses: Losses::default(),
@@ -112,7 +115,7 @@ impl Pipeline {
         slots.sort_unstable();
         slots.dedup();
         let job = Rc::new(Job {
-            place: self.output.reserve(bytes),
+            place: self.output.reserve(bytes + slots.len() * OVERHEAD_BYTES),
             slots: slots.clone(),
             run: Box::pin(run),
         });

@@ -65,6 +65,64 @@ fn a_proxy_with_a_short_timeout_stays_ready() {
     assert!(rig.stats().has_map);
 }
 
+/// Such a command ends with its client, but its bytes stay in the link's buffer.
+#[test]
+fn what_evicted_clients_have_left_on_a_link_counts_against_the_limit_on_memory() {
+    const TEXT_BYTES: usize = 1_000_000;
+    let is_silent = Arc::new(AtomicBool::new(true));
+    let at_node = is_silent.clone();
+    let rig = Rig::with(
+        1,
+        |it| it.buffer_bytes_max = 4 * TEXT_BYTES,
+        move |it| {
+            while it.command.starts_with("SCRIPT") && at_node.load(SeqCst) {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            None
+        },
+    );
+    let text = "v".repeat(TEXT_BYTES);
+    let request = format!("*3\r\n$6\r\nSCRIPT\r\n$4\r\nLOAD\r\n${TEXT_BYTES}\r\n{text}\r\n");
+    assert_eq!(rig.connect().ask("PING", 1), "+PONG");
+    for _ in 0..100 {
+        let mut client = rig.connect().0;
+        let patience = Duration::from_millis(10);
+        client.set_write_timeout(Some(patience)).unwrap();
+        let _ = client.write_all(request.as_bytes());
+        std::thread::sleep(patience);
+    }
+    // The kernel's buffers take some ten of them.
+    let taken = rig.stats().counters.commands.get() - 1;
+    assert!(taken <= 40, "it holds {taken} requests, and has room for 4");
+    is_silent.store(false, SeqCst);
+    while rig.stats().clients > 0 {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let mut client = rig.connect();
+    client.0.write_all(request.as_bytes()).unwrap();
+    assert_eq!(client.read(1), "+OK");
+}
+
+#[test]
+fn a_short_request_counts_for_more_than_its_bytes() {
+    let rig = Rig::new(1, |it| {
+        if it.command.contains("GET") {
+            stay_silent()
+        }
+        None
+    });
+    let mut client = rig.connect();
+    assert_eq!(client.ask("PING", 1), "+PONG");
+    let keys = String::from_iter((0..1000).map(|it| format!(" {it}")));
+    let requests = format!("{}MGET{keys}\r\n", "GET k\r\n".repeat(20));
+    client.0.write_all(requests.as_bytes()).unwrap();
+    while rig.stats().counters.commands.get() < 22 {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let bytes = rig.stats().buffer_bytes;
+    assert!(bytes > 1000 * 500, "they count for {bytes} bytes");
+}
+
 #[test]
 fn the_requests_of_evicted_clients_count_against_the_limit_on_memory() {
     const VALUE_BYTES: usize = 500_000;
