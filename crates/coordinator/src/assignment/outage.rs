@@ -63,7 +63,7 @@ impl OutageWatch {
 
     pub fn note_join(&mut self, node: NodeId, turn: &Turn) {
         // A node that keeps crashing must not make the slots wait for ever.
-        if (self.suspected.as_mut()).is_some_and(|outage| !outage.returned.insert(node)) {
+        if (self.suspected.as_mut()).is_some_and(|outage| !outage.note_return(node)) {
             return;
         }
         self.last_join = turn.now;
@@ -89,8 +89,12 @@ struct Outage {
     until: Time,
     /// The nodes that were up when it began, or had left slots behind.
     nodes: BTreeMap<NodeId, Earlier>,
-    /// The nodes that have joined since.
-    returned: BTreeSet<NodeId>,
+    /// How many there were, with those whose deaths the assigner had yet to see.
+    size: usize,
+    /// All that the map had then.
+    members: BTreeSet<NodeId>,
+    /// The nodes that have joined since. None stands for all new ones.
+    returned: BTreeSet<Option<NodeId>>,
 }
 
 /// What a node was when the outage began.
@@ -118,17 +122,28 @@ impl Outage {
         };
         // A node that has joined again already is judged by its dead log, which comes last.
         let logs = state.map.up().map(|member| member.log).chain(dead_logs);
+        let owners: BTreeSet<LogId> = state.map.assignments().map(|it| it.log).collect();
+        let members = state.map.members.values();
         Outage {
             until,
+            size: (members.filter(|it| it.up || owners.contains(&it.log))).count(),
+            members: state.map.members.keys().copied().collect(),
             nodes: logs.filter_map(earlier).collect(),
             returned: BTreeSet::new(),
         }
     }
 
+    /// Returns whether it is this node's first. New nodes count as one, since they may be one that
+    /// keeps crashing and takes a new name at each start.
+    fn note_return(&mut self, node: NodeId) -> bool {
+        (self.returned).insert(self.members.contains(&node).then_some(node))
+    }
+
     /// If most of the cluster has come back and gone down again, its next return counts anew.
     fn notice_relapse(&mut self, state: &State) {
         let is_down = |node| state.map.members.get(node).is_some_and(|it| !it.up);
-        if self.returned.iter().filter(|&node| is_down(node)).count() * 2 > self.nodes.len() {
+        let returned = self.returned.iter().flatten();
+        if returned.filter(|&node| is_down(node)).count() * 2 > self.size.max(self.nodes.len()) {
             self.returned.clear();
         }
     }
@@ -233,5 +248,36 @@ mod tests {
         for node in [2, 3, 1] {
             assert!(waits_after_join(&mut watch, &mut driver, node));
         }
+    }
+
+    /// Five nodes have died in one draft, of which the assigner has yet seen only the first.
+    fn waits_after_joins(nodes: &[u32]) -> Vec<bool> {
+        let (mut store, mut driver) = (testing::store(5), Driver::new());
+        let (detector, mut watch) = (driver.detector(&store, healthy), OutageWatch::default());
+        (1..=5).for_each(|node| testing::kill(&mut store, node));
+        let review = |watch: &mut OutageWatch, driver: &mut Driver| {
+            watch.review(
+                [LogId(1)].into_iter(),
+                store.draft(),
+                &detector,
+                &driver.turn(),
+            )
+        };
+        assert!(review(&mut watch, &mut driver));
+        Vec::from_iter(nodes.iter().map(|&node| {
+            driver.now = driver.now + driver.config.timing.outage();
+            watch.note_join(NodeId(node), &driver.turn());
+            review(&mut watch, &mut driver)
+        }))
+    }
+
+    #[test]
+    fn one_crashing_node_is_no_second_outage_although_the_first_was_noticed_early() {
+        assert_eq!(waits_after_joins(&[2, 2]), [true, false]);
+    }
+
+    #[test]
+    fn a_node_that_takes_a_new_name_at_each_start_prolongs_the_wait_only_once() {
+        assert_eq!(waits_after_joins(&[6, 7, 2]), [true, false, true]);
     }
 }
