@@ -129,7 +129,7 @@ impl Generator<'_> {
                 (self.check)(role.command(), &etc.0.join(name))?;
                 units.write(
                     format!("scatterback-{}.service", role.short()),
-                    unit(role, &settings),
+                    unit(role, &settings)?,
                 )?;
             }
         }
@@ -188,7 +188,7 @@ impl Generator<'_> {
 
 /// The unit from `deploy/`, with leave to write to a data folder that is not in the usual place. It
 /// then also waits for that folder's disk to be mounted.
-fn unit(role: Role, settings: &Table) -> String {
+fn unit(role: Role, settings: &Table) -> Result<String> {
     let text = match role {
         Role::StoreMember => include_str!("../../../../deploy/scatterback-store.service"),
         Role::Coordinator => include_str!("../../../../deploy/scatterback-coordinator.service"),
@@ -198,10 +198,30 @@ fn unit(role: Role, settings: &Table) -> String {
     let data_dir = settings[role.command()]
         .get("data-dir")
         .or(settings.get("data-dir"));
-    match data_dir.and_then(|dir| dir.as_str()) {
-        Some(dir) if role != Role::Proxy && dir != format!("{STATE}/{}", role.short()) => text
-            .replace("\nUMask=", &format!("\nReadWritePaths={dir}\nUMask="))
-            .replacen("\nAfter=", &format!("\nRequiresMountsFor={dir}\nAfter="), 1),
-        _ => text.into(),
+    let is_unusual =
+        |dir: &&str| role != Role::Proxy && *dir != format!("{STATE}/{}", role.short());
+    let Some(dir) = data_dir.and_then(|dir| dir.as_str()).filter(is_unusual) else {
+        return Ok(text.into());
+    };
+    if dir.contains(|it: char| it.is_whitespace() || "%\"'\\".contains(it)) {
+        bail!("systemd would misread the data-dir {dir}: use no spaces, quotes, \\ or % in it");
+    }
+    Ok(text
+        .replace("\nUMask=", &format!("\nReadWritePaths={dir}\nUMask="))
+        .replacen("\nAfter=", &format!("\nRequiresMountsFor={dir}\nAfter="), 1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_data_folder_that_systemd_would_misread_is_refused() {
+        let is_taken = |dir| {
+            let settings = format!("[node]\ndata-dir = '{dir}'").parse().unwrap();
+            unit(Role::Node, &settings).is_ok()
+        };
+        let dirs = ["/mnt/nvme-1/kv", "/mnt/fast disk", "/mnt/50%full"];
+        assert_eq!(dirs.map(is_taken), [true, false, false]);
     }
 }
