@@ -152,3 +152,90 @@ fn describe_loss(log: &IncompleteLog) -> Vec<String> {
     }
     lines
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use clap::Parser;
+    use scatterback_protocol::ClusterId;
+    use scatterback_protocol::admin::{RecoveryReport, Status};
+    use scatterback_protocol::message::{Lane, Message, ToCoordinator};
+    use scatterback_runtime::admin::Call;
+    use std::net::TcpListener;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+    /// An owner is unaware of the loss until the coordinator has been asked so often.
+    const UNAWARE_REPORTS: usize = 10;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        flags: Flags,
+    }
+
+    /// `reports` counts those since the loss was accepted.
+    fn status(reports: Option<usize>) -> Status {
+        let incomplete = IncompleteLog {
+            log: LogId(7),
+            node: "n7".into(),
+            slots: Vec::new(),
+            end_proven: true,
+            missing_segments: Vec::new(),
+            missing_bytes: 0,
+            silent_backups: Vec::new(),
+            awaits_confirmation: false,
+            loss: Default::default(),
+            master_may_run: false,
+        };
+        let recovery = RecoveryReport {
+            log: LogId(7),
+            proven: Some(Duration::ZERO),
+            unaware_of_loss: reports.is_some_and(|it| it < UNAWARE_REPORTS).into(),
+            ..RecoveryReport::default()
+        };
+        Status {
+            incomplete: Vec::from_iter(reports.is_none().then_some(incomplete)),
+            recoveries: vec![recovery],
+            ..Status::default()
+        }
+    }
+
+    #[test]
+    fn the_command_ends_only_when_every_owner_has_heard_of_the_loss() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (addr, reports) = (
+            listener.local_addr().unwrap(),
+            Arc::new(AtomicUsize::new(0)),
+        );
+        let made = reports.clone();
+        std::thread::spawn(move || {
+            let mut is_accepted = false;
+            for socket in listener.incoming().flatten() {
+                let mut call = Call::over(socket, Lane::Urgent, addr);
+                let Ok((_, Message::Coordinator(ToCoordinator::Admin(request)))) = call.receive()
+                else {
+                    continue;
+                };
+                let reply = if request == AdminRequest::Status {
+                    AdminReply::Status(
+                        status(is_accepted.then(|| made.fetch_add(1, SeqCst))).into(),
+                    )
+                } else {
+                    is_accepted = true;
+                    AdminReply::Done
+                };
+                let _ = call.send(ClusterId::UNKNOWN, reply.into());
+            }
+        });
+        let line = [
+            "accept-loss",
+            "7",
+            "--yes",
+            "--coordinators",
+            &addr.to_string(),
+        ];
+        run(&Line::parse_from(line).flags).unwrap();
+        assert!(reports.load(SeqCst) > UNAWARE_REPORTS, "it did not wait");
+    }
+}
