@@ -1,7 +1,7 @@
 # What became of the suspicions from reading
 
-**Summary.** The review of 3f21284 left some suspicions that came from reading alone. Most were real, and are fixed. Two
-are dismissed, and one was not examined further. Where a row links to a bug, that file says how it was shown and tested.
+**Summary.** The review of 3f21284 left some suspicions that came from reading alone. Most were real, and are fixed. Three
+are dismissed. Where a row links to a bug, that file says how it was shown and tested.
 
 | suspicion | verdict |
 |---|---|
@@ -23,4 +23,4 @@ are dismissed, and one was not examined further. Where a row links to a bug, tha
 | The table of roles omits that an operator may raise the feature level. | [The table](../docs/security.md) now says so. |
 | A fix of the failback must not reset `inherited_up_to`. | Dismissed: [the fix](bugs/failback-lost-write.md) does not. |
 | A proxy that feels stale adopts older maps. | Dismissed, by reading. It does so on purpose after 5 s without a confirmation, to follow a cluster that was made anew. Nodes refuse slots that are not theirs, and any newer map replaces the old one. It [no longer feels stale without cause](bugs/never-ready.md). |
-| Files are opened by path, but the folder's lock and syncs use its first handle. | Not examined further. A disk must be mounted over the folder of a running node. In the review's two tries that made heads fail, and lost nothing. |
+| Files are opened by path, but the folder's lock and syncs use its first handle. | Dismissed, on real processes. An empty file system, or a copy, was mounted over the folders of two or of all five running nodes, which then took writes and were killed. In 16 runs no answer was wrong. With two nodes every key was served. With all five, keys were mostly unavailable, since each log was split between two file systems. |

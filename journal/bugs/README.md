@@ -119,6 +119,7 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [store-record-vanishes](store-record-vanishes.md): One flipped bit in one member of etcd made saved keys answer nil
 - [stranger-chain](stranger-chain.md): One connection of a stranger froze a node or a coordinator for 7 s
 - [stranger-waiting-member](stranger-waiting-member.md): A stranger's slow connection made a waiting member of the store look silent
+- [subscriptions-stall-node](subscriptions-stall-node.md): A few hundred subscribers with the same patterns could have a node declared dead
 - [timeout-used-up](timeout-used-up.md): A command that was pipelined behind a long blocking pop got no retries
 - [tls-evicted-client-crash](tls-evicted-client-crash.md): A read-only client over TLS could make a node abort
 - [tombstones-never-fit](tombstones-never-fit.md): After one crash, a slot with many deleted keys fitted on no other node

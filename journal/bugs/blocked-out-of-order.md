@@ -12,3 +12,5 @@ Further input from a blocked client no longer runs its request again.
 **The test.** `waiting_clients_keep_their_order_when_they_are_woken_during_a_backlog`, in `scatterback-commands`.
 
 **The cost.** A line waits while its first client is held, as when a `BLMOVE` needs a key that a recovery has yet to fetch.
+
+**Attacked.** On real processes, in 60 rounds of twelve clients, with `BLPOP` on one key and on two, `BLMOVE`, `BLMPOP` and `ONCE`. Two of them left, four sent further input, and the elements came in two transactions of 5 MB each. The order was right in every round.

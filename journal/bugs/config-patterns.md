@@ -12,3 +12,6 @@ limited their matching, but did not count it toward the turn either.
 **Test.** `matching_patterns_uses_up_the_turn` in [`prices.rs`](../../crates/commands/tests/port/prices.rs).
 
 **Cost.** None.
+
+**Attacked.** On real processes, with 131,000 empty patterns, with long classes, with a pipeline of 2,000 costly requests, and with costly patterns in `SSCAN`, `HSCAN` and `ZSCAN`. None held the node for over 11 ms of processor time.
+Nor did any of some 160 other hostile requests and scripts hold it for over 60 ms. One way to stall a node was found, [outside any request](subscriptions-stall-node.md).

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What failed.** Taking such a block for blank everywhere hid the flipped bit from the scrubber, and doing so for every head at start-up failed `no_flipped_bit_and_no_cut_is_believed`. Journalling the blanking would undo closes.
+
+**Attacked.** On real file systems, with bits flipped in every spare file of every node, then writes and a power cut. One run had a bit anywhere in the first 256 bytes, one had a bit in the closing block, and one had two there. All writes were served. We did not check that the cut had undone a blanking.

@@ -13,3 +13,5 @@ cluster is dropped.
 **Tests.** `a_counter_from_before_the_node_was_admitted_is_not_brought_into_its_cluster`.
 
 **Cost.** None.
+
+**Attacked.** On real processes, with a node that named both clusters' coordinators, one that had asked the other cluster under a free name, and a member that was restarted with the other's coordinators. After each, all coordinators were restarted and a node was killed. Its keys were back within 1 s.

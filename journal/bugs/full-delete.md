@@ -11,3 +11,5 @@
 **Test.** `a_full_node_answers_requests_that_add_nothing_but_their_receipts`, in [exactly_once.rs](../../crates/commands/tests/port/exactly_once.rs).
 
 **Cost.** A full node may hold up to 0.5% more.
+
+**Attacked.** On a full cluster of real nodes, with eleven other commands that add nothing, through the proxy. All were answered. After a direct client had used up the allowance with 30,000 new ids, `DEL` still worked, directly and through the proxy.

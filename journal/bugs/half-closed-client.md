@@ -22,7 +22,7 @@ Over TLS, on real processes, 20,000 requests were all answered after each kind o
 The end of a session now ends the input (`the_end_of_the_session_ends_the_input_although_the_socket_stays_open`).
 
 A second attack found that a write could still wait behind 8 MB of replies that were kept back for an unsaved write, and then replace the client's next one. Such a connection's remaining writes now get `-TRYAGAIN`.
-`no_write_runs_late_behind_large_replies_that_waited_to_be_saved` fails without the fix; we did not try it on real processes. Nine kinds of odd input, piled up behind a blocked request, did not make the parser spin
+`no_write_runs_late_behind_large_replies_that_waited_to_be_saved` fails without the fix; we did not try it on real processes. So could one behind replies that waited for a message's delivery, after `CLIENT ORDERED ON` (`nor_behind_large_replies_that_waited_for_a_message_to_be_delivered`). Nine kinds of odd input, piled up behind a blocked request, did not make the parser spin
 (`odd_input_that_has_piled_up_is_parsed_to_its_end`). By reading only, we found nothing in the end of a TLS session.
 
 **A close behind unread requests.** A node reads only 64 kB ahead, and so found such a close late. The proxy went on retrying a closed client's writes for 30 s, however few they were.

@@ -11,3 +11,5 @@
 **The tests.** `logins_and_questions_do_not_wait_for_a_silent_node` and `a_script_without_keys_does_not_wait_for_a_silent_node` in `crates/proxy/tests/safeguards`.
 
 **The cost.** One more round trip for a script or a transaction without keys.
+
+**Attacked.** On real processes, with twelve proxies and each of three pairs of the six nodes silent. Logins, questions and scripts without keys were answered within 0.4 s. With five nodes silent a login took up to 11 s, since at most three are asked at once.

@@ -12,3 +12,5 @@ etcd.
 **Tests.** `a_coordinator_whose_store_is_silent_lets_a_standby_take_over`.
 
 **Cost.** A store that takes over a second for a write may cause a needless change of coordinator.
+
+**Attacked.** On real processes, with the crash half a second after the cut, and with a standby cut off from the store as well. Keys waited for 1.1 and 1.2 s.

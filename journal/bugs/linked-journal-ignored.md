@@ -11,3 +11,5 @@
 **Test.** `a_link_is_listed_as_its_file_and_one_bad_entry_hides_no_other`.
 
 **Cost.** None.
+
+**Attacked.** On real file systems with power cuts: a chain of two relative links, a data folder that is a link, and a folder in which every file had been replaced by a link. No write was lost in two cuts each. When the links' targets had gone on all nodes, the keys were unavailable, and no answer was wrong.

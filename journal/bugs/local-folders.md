@@ -15,3 +15,6 @@ but `local up` says so and does nothing.
 **Tests.** `up_overwrites_no_file_that_is_not_its_own` and `down_in_a_copy_of_the_folder_spares_the_original`.
 
 **Cost.** A folder whose `cluster.json` has been deleted is refused too.
+
+**Attacked.** On real processes. `local down` spared the original from a copy, a copy of hard links and one of symbolic links, and stopped it through a link to its folder. `local up` in the copy failed on the ports, and changed nothing about that.
+By reading, a file that has the name of a draft, such as `settings.json.new`, is still replaced.

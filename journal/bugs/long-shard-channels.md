@@ -11,3 +11,5 @@
 **The tests.** `a_new_map_costs_the_same_however_many_sharded_channels_a_slot_has` in `messages.rs` of the tests of `scatterback-commands`.
 
 **The cost.** One more entry in memory for each sharded channel.
+
+**Attacked.** On real processes, with 198,000 short names and with 45,000 long ones. Another node's crash and return, and the loss of all the node's own slots, held it for at most 6 ms of processor time. `PUBSUB SHARDCHANNELS`, `SUNSUBSCRIBE` and `RESET` took up to 58 ms.

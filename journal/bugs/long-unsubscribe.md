@@ -11,3 +11,5 @@
 **Test.** `unsubscribing_from_all_confirms_each_name_beyond_the_limit_on_a_reply`.
 
 **Cost.** None.
+
+**Attacked.** On a real node, with 4,500 plain channels of 4 kB, where the test has sharded ones. Each was confirmed once and whole, and the next request got its own reply.

@@ -12,3 +12,5 @@ with a lower number.
 **Tests.** `nodes_that_were_admitted_earlier_form_the_cluster_once_they_are_enough`.
 
 **Cost.** None.
+
+**Attacked.** On real processes, with all coordinators restarted at once, with an admitted node dead, and with the number lowered below that of the nodes. The cluster formed each time. With three nodes it refuses writes, as it must.

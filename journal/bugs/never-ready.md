@@ -11,3 +11,5 @@
 **The tests.** `a_proxy_with_a_short_timeout_stays_ready` in `crates/proxy/tests/safeguards`.
 
 **The cost.** None.
+
+**Attacked.** On real processes, with timeouts of 100 ms to 1.9 s. Each proxy was ready throughout 10 s, not ready after all nodes had been silent for 12 s, and ready again once they answered.

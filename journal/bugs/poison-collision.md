@@ -13,3 +13,5 @@ repeat was compared with all earlier items of its hash.
 [`prices.rs`](../../crates/commands/tests/port/prices.rs).
 
 **Cost.** None.
+
+**Attacked.** On real processes, the pair was repeated in runs and alternately, in `SADD`, `SREM`, `SMISMEMBER`, `HSET`, `HDEL`, `ZADD` and `ZREM`, on new and on large collections, and in unions. None held the node for over 25 ms of processor time, and the two members stayed apart.

@@ -12,3 +12,5 @@
 **Test.** `a_payload_that_is_too_large_is_not_built` in [`prices.rs`](../../crates/commands/tests/port/prices.rs).
 
 **Cost.** None.
+
+**Attacked.** On real processes, with `DUMP` of large lists, sets, hashes, sorted sets and streams, of long items and of millions of empty ones, and with `RESTORE` of compressed payloads that would grow to 500 MB. All were refused within about 20 ms of processor time.

@@ -14,3 +14,5 @@ not have been enough, since the longest lawful key costs too much as well.
 [`prices.rs`](../../crates/commands/tests/port/prices.rs).
 
 **Cost.** A request can make fewer changes under a key of kilobytes: about 500 under the longest.
+
+**Attacked.** On real processes, with keys of 100 bytes to 4 MB, in `ZADD NX` and `HSET` of 60,000 items, and in scripts that loop over `EXISTS`, `XADD` and `RENAME`. The longest held the node for 39 ms of processor time.

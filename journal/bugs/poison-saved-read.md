@@ -16,3 +16,5 @@ waits for the writes instead.
 [`prices.rs`](../../crates/commands/tests/port/prices.rs).
 
 **Cost.** None.
+
+**Attacked.** On real processes, with a backup stopped and about 120 writes of each key sent meanwhile. `EXISTS`, `MGET`, `SUNION`, `HMGET` and a script then named such a key 10,000 times or more. The longest took 21 ms of processor time.

@@ -19,3 +19,5 @@ that they print.
 900,000 texts.
 
 **Cost.** `ZRANDMEMBER` can return only about half as many members with scores, some 110,000.
+
+**Attacked.** On real processes, with the slow score in `ZRANGE`, `ZSCAN`, `ZMSCORE`, `ZRANDMEMBER`, `ZUNION`, `ZPOPMAX` and `DUMP`, and in nine ways in which a script can print a number. The longest took 23 ms of processor time.

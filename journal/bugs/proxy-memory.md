@@ -11,3 +11,12 @@
 **The tests.** `the_requests_of_evicted_clients_count_against_the_limit_on_memory` in `crates/proxy/tests/safeguards`.
 
 **The cost.** Once the limit is reached in an outage, large requests wait, also those for healthy nodes. Small ones go on.
+
+**Attacked.** On real processes, with thirteen kinds of request and a limit of 32 MiB. Two gaps were found, and each has a test that fails without its fix.
+
+- A command such as `SCRIPT LOAD` or `SUBSCRIBE` ends with its evicted client, but its bytes stay in the buffer of a shared link. That took the proxy to 576 MiB. Clients that hold more than their share now also wait while the links have more than the limit unsent
+  (`what_evicted_clients_have_left_on_a_link_counts_against_the_limit_on_memory`).
+- A short request counted only for its own bytes, so pipelines of `INCR` took the proxy to 217 MiB. Each request now counts for 512 more bytes in each of its slots (`a_short_request_counts_for_more_than_its_bytes`).
+  So a client can have fewer commands under way if they span thousands of slots.
+
+The highest peak is now 136 MiB, of which the idle proxy takes 13. The limit counts each request once, and the proxy holds copies.

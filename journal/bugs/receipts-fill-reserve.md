@@ -11,3 +11,6 @@
 **Test.** `the_receipts_of_removals_take_little_beyond_the_limit_and_cannot_keep_deletions_out`, in [exactly_once.rs](../../crates/commands/tests/port/exactly_once.rs).
 
 **Cost.** Once the allowance is used up, a removal within `ONCE` whose receipt is larger than what it frees gets `-OOM`.
+
+**Attacked.** On a full cluster of real nodes, with 30,000 pops of an empty list, each from a new client. 1,843 were answered, the others got `-OOM`, and no node grew by a percent. After two deaths, the sampled keys could be read in both runs.
+In one of them some slots were not fully served within 20 s. That cluster had been filled further before the pops, with a failure timeout of 3 s, and we did not trace it.

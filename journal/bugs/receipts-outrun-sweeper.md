@@ -11,3 +11,5 @@
 **Test.** `the_sweeper_keeps_up_with_clients_that_send_one_request_each`.
 
 **Cost.** Each such request pays for the work of up to eight look-ups, and a turn of the sweeper may take a few milliseconds. We did not measure that on real processes. Clients that keep their ids pay once for each slot.
+
+**Attacked.** On real processes, with 976,000 new clients in 25 s, and ten minutes later with 267,000 more in 15 s, while the first were being deleted. The node's memory did not grow during the second flood, and another client never waited for more than 9 ms of its processor time.

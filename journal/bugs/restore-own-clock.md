@@ -11,3 +11,5 @@
 **The test.** `the_clusters_clock_says_what_has_expired_and_not_that_of_the_machine_that_restores`, on real processes.
 
 **The cost.** One `TIME` for each node.
+
+**Attacked.** On real processes, with `--replace` and a clock two hours wrong. With a slow one, the live keys were loaded with the right expiry, and the expired one deleted nothing. With a fast one the nodes refuse its writes, as [the manual](../../docs/commands.md#exactly-once) says, and `restore` names them and fails.

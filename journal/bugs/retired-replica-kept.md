@@ -9,7 +9,7 @@ It then learned of one log from each inventory of its round, which is one every 
 
 **Fix.** The backups that were asked to seal the log and have not answered are told too.
 
-**Test.** `backups_that_have_not_answered_the_seal_are_told_that_the_log_is_retired`. The seed was not run with the fix, since any further message changes a seed's course.
+**Test.** `backups_that_have_not_answered_the_seal_are_told_that_the_log_is_retired`, which fails without the fix. The seed was not run with the fix, since any further message changes a seed's course.
 
 **Cost.** One more message for each such backup. If it is lost, the round of inventories still mends that.
 

@@ -11,3 +11,6 @@
 **The tests.** `an_admin_who_has_lost_that_role_cannot_list_or_close_clients` in `crates/proxy/tests/safeguards`.
 
 **The cost.** In a cluster with users, these commands need a node that answers.
+
+**Attacked.** On real processes, after the admin's role was lowered, its password changed, the user removed, and the user made anew. Five forms of `CLIENT LIST` and `CLIENT KILL` were refused, and so were `CONFIG SET`, `SCRIPT FLUSH` and a transaction that was already queued.
+Its subscribers were closed, and got no further message. The session can still read the proxy's own counters in `INFO`, as every user can.

@@ -11,3 +11,5 @@
 **Test.** `writes_that_were_meant_for_different_slots_never_share_a_name`, in [the client's outcomes.rs](../../crates/client/tests/outcomes.rs), and `a_write_after_a_script_is_not_taken_for_a_repeat_of_the_script` on real nodes.
 
 **Cost.** Two more bytes in each write and each receipt.
+
+**Attacked.** On real processes, 24 tasks of one client made 31,535 increments while two nodes were killed. They mixed plain writes with scripts that were routed by their text, by their key or by another slot, with and without a declared key. Every reply was the next number.

@@ -9,3 +9,6 @@
 **The fix** and its cost are those of [the fast clock](fast-clock-joins.md): deadlines are set by the cluster's time.
 
 **The tests** are `a_clock_that_jumps_expires_nothing_and_sets_no_deadlines` and `a_node_that_starts_with_a_wrong_clock_serves_only_once_it_knows_the_time`, which try both directions.
+
+**Attacked.** On real processes, with five ways to set an expiry. The clock was slow from the start, fell back a second at a time, fell back while no coordinator ran, or was slow on two nodes and the coordinator. After the crash every key had about an hour left.
+A node that came back with a slow clock had the cluster's time after 1 s.

@@ -14,3 +14,5 @@ longer count when a coordinator steps down for another reason.
 **Tests.** `a_standby_that_was_often_deposed_is_slow_only_until_it_hears_the_active_coordinator`.
 
 **Cost.** Coordinators that stall again and again are replaced each time, and no longer ever more slowly.
+
+**Attacked.** On real processes, with nine stalls and only one second of peace before the fault. Keys waited for 0.5 s.

@@ -13,3 +13,5 @@ linger cannot use up the places.
 **Tests.** `callers_that_never_finish_do_not_make_a_member_look_silent`.
 
 **Cost.** None. A flood of new connections can still crowd out a member's call, as on the other ports.
+
+**Attacked.** On real processes, with 500 slow callers at each of two members, which called again whenever they were closed. A member had 68 threads and 23 MB, and the cluster formed in 2.3 s.

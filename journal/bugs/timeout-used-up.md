@@ -11,3 +11,5 @@
 **Test.** `a_command_behind_a_long_pop_has_its_whole_timeout`, in [doubts.rs](../../crates/proxy/tests/doubts.rs).
 
 **Cost.** None.
+
+**Attacked.** On real processes, behind `XREAD BLOCK`, `BZPOPMIN`, `BLMOVE`, `BLMPOP`, a `BLPOP` on two slots, and four short pops in a row. An `INCR` whose reply was lost was repeated and counted once, and a `SUBSCRIBE` succeeded.

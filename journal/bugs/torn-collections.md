@@ -30,7 +30,7 @@ A torn collection is removed and not rebuilt. What is left may have an item twic
 **Attacked.** An owner that had replayed the segment before it was lost was told of the gap only once. With that message lost, it acknowledged a write to a collection that the next owner would remove.
 Each report now says whether the owner knows, the coordinator repeats the manifest until it does, and `accept-loss` ends only then, or fails after 60 s. Such an owner could also hand its slots back to the returned node, which
 would serve without reading the dead log's manifest. A log with a gap now has no early failback. The simulator's tests are `an_owner_that_has_replayed_is_told_of_the_gap_until_it_has_heard` and
-`slots_with_a_gap_do_not_fail_back_although_their_owner_had_replayed_them_before`. The command's own wait has no test that fails without it. The cost is one more field in each of two reports. An owner of the last release is not waited for.
+`slots_with_a_gap_do_not_fail_back_although_their_owner_had_replayed_them_before`. The test of the command's own wait is `the_command_ends_only_when_every_owner_has_heard_of_the_loss`. The cost is one more field in each of two reports. An owner of the last release is not waited for.
 
 The check removed no sound collection in 300 seeds of `the_check_removes_no_collection_of_an_odd_shape`, each of 1,000 steps. Each of its conditions was also compared, by reading, with every way in which a tree changes: splits, merges, a first child that goes, a root that shrinks, a lone large item, equal hashes, and `XSETID` to a lower id.
 By reading too, the page sweeper does not run in a slot before the check has ended, and no collection gets the id of one whose pages have survived.

@@ -11,3 +11,5 @@
 **Test.** `the_example_gives_each_of_400_nodes_its_files` checks the text of the unit. We did not run it under systemd.
 
 **Cost.** If the mount fails, the process is not started.
+
+**Attacked.** With `systemd-analyze verify`, which showed the right mount for a plain path. It split a path with a space, and expanded one with `%`, so that the unit named other folders. `generate` now refuses such a `data-dir` (`a_data_folder_that_systemd_would_misread_is_refused`).

@@ -13,3 +13,5 @@ On a real disk, a probe's read could also be served from the page cache.
 which checks nothing where the temporary folder is not on a disk.
 
 **Cost.** Each probe makes one small read of the disk.
+
+**Attacked.** On a real file system whose device failed every read and took every write. The disk was given up after 2 s, stayed so for the 53 s that followed, and counted again 6 s after it was mended. Every key could be read after two other nodes had been killed.
