@@ -215,3 +215,11 @@ The expected failure was a unit test, which demanded an owner from one call of t
 
 The expected failure built a map with 200 sources for each slot by hand, and demanded that it fit in a message. [The fix](bugs/state-outgrows-etcd.md) is that no such map arises. So one test now builds the same map with the most sources
 that there can be, and a simulator script crashes all nodes 68 times and shows that there are no more. Not yet reviewed.
+## A power cut now needs a word on the store first
+
+Not yet reviewed. After a power cut, [no coordinator takes over until an operator has vouched for the store](bugs/store-loses-a-commit.md). That changed these checks in the simulator.
+
+- `after_a_power_cut_a_confirmation_stands_in_for_one_absent_backup`, `one_confirmation_brings_all_back_after_a_power_cut` and the helper `is_whole_or_unavailable` now give that word, and then check the logs as before.
+- The simulated operator gives it whenever a coordinator asks and all silent nodes are gone for good. It used to give it only for wiped disks. It counts as a confirmation, which `a_kill_of_everything_needs_no_confirmation` forbids.
+- `a_node_that_has_lost_its_disk_does_not_vouch_for_the_store` and `a_store_is_not_trusted_while_three_machines_are_silent` kill all processes where they cut the power, and `one_sound_disk_that_knows_better_is_enough_to_refuse_an_old_store` has `confirm-disks` off. They could not have failed otherwise.
+- The mutant `SaveBeforeCounterIsHeld` has that last script, because in its old one the new owner's renewals now bring the counter to the disks anyway.

@@ -1,14 +1,14 @@
 # A store that lost a commit just before a power cut lost acknowledged writes
 
-**State:** partly fixed.
+**State:** fixed.
 
 **How it showed.** `control/limit_store_loses_a_commit` and the audit's `store-goes-back`. A key had its old value after `OK` for a new one.
 
 **The cause.** Nodes wrote the store's counter to disk only every 6.4 s, and a coordinator trusted the store after 3.2 s however few nodes had answered.
 
-**The fix.** A master sends its backups the counter that its writes rely on, and saves no write until all three have it on disk. A backup writes it in the same batch as the records, to a second sector of its identity file. After a restart of the nodes, a coordinator takes over only when fewer than three machines are silent, or on an operator's word. [The guarantees](../../docs/guarantees.md#store-loses-a-commit) list the further faults that it would take to hide such a loss.
+**The fix.** A master sends its backups the counter that its writes rely on, and saves no write until all three have it on disk. A backup writes it in the same batch as the records, to a second sector of its identity file. A new coordinator takes over only when fewer than three machines are silent, or on an operator's word. [The guarantees](../../docs/guarantees.md#store-loses-a-commit) list the further faults that it would take to hide such a loss.
 
-**The tests.** `no_write_is_saved_before_disks_remember_the_stores_state` fails with the mutant `SaveBeforeCounterIsHeld`. `a_store_is_not_trusted_while_three_machines_are_silent` shows the wait and its end.
+**The tests.** `no_write_is_saved_before_disks_remember_the_stores_state` is the case that showed it. `one_sound_disk_that_knows_better_is_enough_to_refuse_an_old_store` fails with the mutant `SaveBeforeCounterIsHeld`. `a_store_is_not_trusted_while_three_machines_are_silent` shows the wait and its end.
 
 **The cost.** The first write after a new assignment, a manifest or an abandoned head takes one more sync, and after an abandoned head one more round trip. A restart of everything without three machines needs an operator. The new fields are skipped by earlier releases, whose backups give no such promise.
 
@@ -24,9 +24,17 @@
 A node now counts as emptied only if it asks with another nonce than the one that the store admitted (`coordinators_that_restart_while_the_cluster_forms_need_no_operator`, which fails without that).
 If the nodes too are killed, between the forming and their first sync, the cluster still needs `confirm-disks`. Their disks are then empty, and nothing tells them from disks that were wiped.
 
-Three holes stay open, each with a `known_bug_an_old_store_` test. Their fixes were thought through, and not built. To wait for three silent machines although most nodes are running would let one failed rack stop all recoveries whenever the store or the coordinators restart.
-To wait for members that the store lists as dead would hold up every restart for good, since members never leave the map, and would still miss a node that joined in the lost commit.
-To hold reads until three disks have the counter would make the first answers of every recovery wait for the slowest disk, and for three backups.
+**Five holes in that fix** were closed later. Each had an expected failure, which now passes with the same faults.
 
-A disk that has gone back, or has lost only its identity file, also still counts as a witness. The two tests that begin with `known_bug_a_disk_that_has_` show that, and
-`one_sound_disk_that_knows_better_is_enough_to_refuse_an_old_store` is the same script without the harm. We have not tried a fix.
+- *Most nodes had kept running, but none of them had heard of the commit.* That majority now suffices only for a coordinator that has not lost sight of the store for 4.5 s (`an_old_store_is_not_trusted_while_all_who_know_better_are_cut_off`).
+  `a_rack_that_fails_during_a_short_outage_of_the_store_needs_no_operator` shows why the exception stays.
+- *A witness's disk had gone back,* or *had lost its identity file.* A node now keeps the counter in a note in `/dev/shm` too, and marks its identity file at a clean stop. Without either proof it counts as silent (the tests that begin with `a_disk_that_has_`).
+- *Only nodes that the old store lists as dead, or not at all, knew better.* Such a node is now recorded first, and admitted when three machines have heard of that (`no_write_relies_only_on_nodes_that_an_old_store_lists_as_dead`, which fails with the mutant `AdmitUnannounced`).
+- *A read showed an unacknowledged write, and an old store took it back.* A new owner now has two backups hear of the counter before it reads a dead log (`no_dead_log_is_read_before_three_machines_know_of_its_end`, which fails with the mutant `ReadBeforeCounterIsHeard`).
+
+**What that cost.** A recovery takes one more round trip, and a node that was dead takes one more write to the store and one round trip to join. After a power cut no coordinator is active until `confirm-disks`, which still needs one run.
+That command is now also needed if a rack fails while no coordinator runs or the store is down for over 4.5 s, and to add new machines to a cluster that is down to two. The store has a new kind of record at feature level 4. The identity file, `Join`, `Pong` and `Ack` have new fields, which earlier releases skip.
+
+**What was rejected.** A time limit on the wait for three machines would have left the hole open in just the partitions that lead to it. Counting every dead member as silent would have made a large cluster need an operator at each restart, and would still miss new nodes.
+
+**What cannot be told.** If the store and the witnesses' disks go back together to a clean stop, every byte that a coordinator can read is as it would be had the cluster not run since.

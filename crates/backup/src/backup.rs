@@ -68,7 +68,7 @@ impl Backup {
         Backup {
             membership: None,
             is_stopping: false,
-            identity: IdentityFile::default(),
+            identity: IdentityFile::new(config.notes.counter),
             startup: Startup::new(config.durability, timing.disk_retry()),
             catalog: Catalog::default(),
             seals: Seals::default(),
@@ -105,8 +105,9 @@ impl Backup {
             is_loaded: self.is_loaded(),
             cluster: self.identity().cluster,
             counter: self.identity().counter,
+            counter_doubt: self.identity.doubt(),
             is_draining: self.membership.is_some_and(Membership::is_draining),
-            has_stopped: self.is_stopping && self.is_synced(),
+            has_stopped: self.is_stopping && self.is_synced() && !self.identity.awaits_last_save(),
             disk: DiskStats {
                 rate: self.scheduler.rate(),
                 charged: self.scheduler.charged(),
@@ -139,7 +140,7 @@ impl Backup {
     pub fn admit(&mut self, now: Time, cluster: ClusterId, node: NodeId, incarnation: LogId) {
         assert!(self.is_loaded(), "no inventory may leave out a replica");
         self.membership = Some(Membership::new(node, incarnation, self.membership));
-        self.identity.set_cluster(cluster);
+        self.identity.admit(cluster, incarnation);
         // Masters count a replica only for one incarnation (rule: replicas-are-rechecked).
         let heard_at = now + self.config.timing.first_inventory();
         self.inventories.announce_all(&self.catalog, heard_at);
@@ -261,6 +262,7 @@ impl Backup {
             .set_stored(map.feature_level >= FeatureLevel::KEY_DIRECTORIES);
         let unwanted = self.unwanted_notes.drain(..);
         (out.notes).extend(unwanted.map(|key| NoteChange::Clear(key.log, key.segment)));
+        out.notes.extend(self.identity.take_note());
         let (files, scheduler) = ((&mut self.journal, &mut self.identity), &mut self.scheduler);
         let deadlines = [
             self.heads.start_batches(now, files, scheduler, out),
@@ -281,7 +283,9 @@ impl Backup {
         (self.membership, self.is_stopping) = (None, true);
         let (heads, mut cx) = self.heads(now);
         heads.give_up(|_| true, &mut cx);
-        self.identity.hurry();
+        if self.is_loaded() {
+            self.identity.stop();
+        }
     }
 
     /// Whether everything that was confirmed, or found at start-up, is synced.
@@ -610,7 +614,7 @@ impl Backup {
                 self.spares.found(name);
             }
         }
-        let notes = self.config.notes.iter();
+        let notes = self.config.notes.heads.iter();
         let noted = notes.map(|note| Key::head(note.log, note.confirmed.id));
         (self.unwanted_notes).extend(noted.filter(|&key| self.catalog.get(key).is_none()));
     }
@@ -627,7 +631,7 @@ impl Backup {
             return self.mark_damaged(key);
         };
         self.startup.redo_blanking(key, &mut bytes);
-        let mut notes = self.config.notes.iter().copied();
+        let mut notes = self.config.notes.heads.iter().copied();
         let setting = Setting {
             cluster: self.identity().cluster,
             boot_id: self.config.boot_id,
@@ -668,6 +672,7 @@ impl Backup {
                 takes_removals: self.housekeeping.space().takes_removals(),
                 write_rate: self.scheduler.write_rate(now),
                 counter: self.identity.held_counter(),
+                heard: self.identity.get().counter,
             },
             seals: &self.seals,
             catalog: &mut self.catalog,

@@ -44,7 +44,9 @@ pub struct DiskState {
     pub is_low: bool,
     pub takes_removals: bool,
     pub write_rate: Option<u32>,
+    /// The highest counter of the store that it holds, and the highest that it is to hold.
     pub counter: u64,
+    pub heard: u64,
 }
 
 /// One operation, and what is achieved once it and all before it are held.
@@ -214,6 +216,7 @@ impl Head {
             write_rate: disk.write_rate,
             counter: Some(disk.counter),
             is_unsynced: self.is_unsynced,
+            heard: Some(disk.heard).filter(|&heard| heard > disk.counter),
         };
         out.send(self.master, ack);
     }

@@ -20,7 +20,7 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, Durability};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Append, Open, ToCoordinator, ToMaster};
-use scatterback_protocol::segment::{HeadNote, NoteChange, ReplicaState, SegmentInfo};
+use scatterback_protocol::segment::{HeadNote, Note, NoteChange, ReplicaState, SegmentInfo};
 use scatterback_protocol::{Addr, COPIES, ClusterId, LogId, Retry, SegmentId, Time, Timing};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -160,6 +160,7 @@ impl Heads {
         };
         if let Some(counter) = append.counter.filter(|&it| it > cx.disk.counter) {
             cx.identity.demand(counter);
+            cx.disk.heard = cx.identity.get().counter;
             watched.awaits_counter = true;
         }
         match watched.head.receive(&append) {
@@ -425,11 +426,11 @@ impl Heads {
                 cx.checkpoints.request(key);
                 head.sync_digest(cx.checkpoints);
                 head.hold(bytes);
-                out.notes.push(NoteChange::Set(HeadNote {
+                out.notes.push(NoteChange::Set(Note::Head(HeadNote {
                     cluster: cx.cluster,
                     log: key.log,
                     confirmed: segment,
-                }));
+                })));
                 head.acknowledge(cx.disk, out);
             }
             Achievement::Closed(segment) => {

@@ -47,7 +47,7 @@ pub use scatterback_format::replica::Identity;
 
 use scatterback_protocol::Timing;
 use scatterback_protocol::disk::Durability;
-use scatterback_protocol::segment::HeadNote;
+use scatterback_protocol::segment::EarlierNotes;
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -71,8 +71,7 @@ pub struct Config {
     pub timing: Timing,
     /// Changes when the machine reboots.
     pub boot_id: u64,
-    /// The notes that earlier processes have left since the machine booted.
-    pub notes: Vec<HeadNote>,
+    pub notes: EarlierNotes,
     /// The time to aim for in which every replica is read and checked once.
     pub scrub_interval: Duration,
 }

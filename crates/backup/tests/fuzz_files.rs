@@ -521,7 +521,7 @@ impl Rig {
             durability: Durability::Disk,
             timing,
             boot_id: 1,
-            notes: Vec::new(),
+            notes: Default::default(),
             scrub_interval,
         };
         let mut rig = Rig {

@@ -46,7 +46,7 @@ impl Rig {
             durability: Durability::Disk,
             timing: Timing::default(),
             boot_id: 1,
-            notes: Vec::new(),
+            notes: Default::default(),
             scrub_interval: Duration::from_secs(3600),
         });
         let (now, out) = Default::default();

@@ -27,6 +27,7 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{Addr, Clock, Slot, Time};
 
+const NOT_JOINED: &str = "TRYAGAIN this node has not joined the cluster; after a power cut, an operator must run `scatterback confirm-disks`";
 /// What parsing and answering a request costs, in bytes copied.
 const REQUEST_WORK: usize = 1024;
 
@@ -265,6 +266,7 @@ impl Connection {
                 None if !matches!(cause, Cause::NotReady | Cause::Unconfirmed) => {
                     self.refuse("TRYAGAIN writes are backed up", context)
                 }
+                None if context.host.myself().is_none() => self.refuse(NOT_JOINED, context),
                 None => self.refuse(&format!("TRYAGAIN slot {slot} is not ready yet"), context),
             },
         }

@@ -5,6 +5,7 @@ use crate::Turn;
 use crate::assignment::{self, Assigner, SourceDrops};
 use crate::balance::{self, Balancer, Offer, Reserve};
 use crate::membership::admission::{self, Admission, JoinRequest};
+use crate::membership::witnesses::Newcomers;
 use crate::membership::{
     Clocks, Detector, Membership, duty, expiry_watermark, feature_level, min_open_segment,
 };
@@ -28,6 +29,7 @@ pub struct Active {
     store_idle_at: Time,
     detector: Detector,
     membership: Membership,
+    newcomers: Newcomers,
     clocks: Clocks,
     recoveries: Recoveries,
     assigner: Assigner,
@@ -49,6 +51,7 @@ impl Active {
             store_idle_at: turn.now,
             detector: Detector::new(turn.ticks),
             membership: Membership::default(),
+            newcomers: Newcomers::new(turn.ticks),
             clocks: Clocks::default(),
             recoveries: Recoveries::default(),
             assigner: Assigner::default(),
@@ -66,6 +69,10 @@ impl Active {
         &self.store
     }
 
+    pub fn store_idle_at(&self) -> Time {
+        self.store_idle_at
+    }
+
     pub fn status(&self, turn: &Turn) -> Status {
         let inputs = operator::Inputs {
             view: View::new(&self.store, &self.detector),
@@ -75,7 +82,14 @@ impl Active {
             event_log: &self.event_log,
             standbys: &self.standbys,
         };
-        operator::status(inputs, turn)
+        let mut status = operator::status(inputs, turn);
+        (status.store.newcomers, status.store.unheard) = self.stuck_newcomers(turn);
+        status
+    }
+
+    /// The nodes that wait to be admitted, and those that must first hear of them.
+    pub fn stuck_newcomers(&self, turn: &Turn) -> (Vec<String>, Vec<String>) {
+        self.newcomers.stuck(self.store.committed(), turn)
     }
 
     pub fn handle(&mut self, from: Addr, message: ToCoordinator, turn: &mut Turn) {
@@ -103,8 +117,10 @@ impl Active {
                 node,
                 incarnation,
                 figures,
+                counter,
                 ..
             } => {
+                self.newcomers.ponged(node, counter);
                 let incarnation = incarnation.map(|boxed| *boxed);
                 self.detector.ponged(node, incarnation, figures, turn);
             }
@@ -195,6 +211,10 @@ impl Active {
         for log in self.detector.verdicts(self.store.committed(), turn) {
             self.membership.declare_dead(log, &mut self.store);
         }
+        for (from, request) in (self.newcomers).poll(&mut self.store, &mut self.detector, turn) {
+            self.join(from, request, turn);
+        }
+        self.newcomers.forget_cleared();
         let has_work_left = (self.recoveries).poll(is_tick, &mut self.store, &self.detector, turn);
         self.membership.record_late_exits(&mut self.store, turn);
         let (assigner, store, inputs) = self.assigning();
@@ -224,7 +244,7 @@ impl Active {
                         self.event_log.follow([report]);
                     }
                 }
-                Change::Found { .. } | Change::DurableMark(..) => {}
+                Change::Found { .. } | Change::DurableMark(..) | Change::Witness(..) => {}
             }
         }
         if !map_changes.is_empty() {
@@ -291,8 +311,13 @@ impl Active {
         let is_long_silent = |node| self.detector.is_long_silent(node, turn);
         match admission::decide(&self.store.draft().map, &request, is_long_silent) {
             Admission::Admit(id) => {
-                self.membership.admit(id, request, &mut self.store, turn);
-                self.assigner.note_join(id, turn);
+                match self.newcomers.screen(from, request, &mut self.store, turn) {
+                    Some(request) => {
+                        self.membership.admit(id, request, &mut self.store, turn);
+                        self.assigner.note_join(id, turn);
+                    }
+                    None => self.detector.heard_elsewhere(turn),
+                }
             }
             Admission::Ignore => {}
             Admission::SendMap => self.send_map(from, turn),
@@ -387,6 +412,10 @@ impl Active {
             AdminRequest::Drain { node, cancel } => duty::drain(&node, cancel, &mut self.store),
             AdminRequest::RaiseFeatureLevel(level) => {
                 feature_level::raise(&mut self.store, levels, level)
+            }
+            AdminRequest::ConfirmDisks(logs) if logs.is_empty() => {
+                self.newcomers.clear_all();
+                Ok(())
             }
             AdminRequest::ConfirmDisks(logs) => {
                 self.recoveries.confirm_disks(&logs);

@@ -135,7 +135,7 @@ impl Config {
 impl Coordinator {
     pub fn new(config: Config) -> Coordinator {
         Coordinator {
-            role: Role::Standby(Box::new(Standby::new(0))),
+            role: Role::Standby(Box::new(Standby::new(0, None))),
             rng: fastrand::Rng::with_seed(config.seed),
             cluster: ClusterId::UNKNOWN,
             highest_counter: 0,
@@ -162,17 +162,21 @@ impl Coordinator {
         self.store_members = members;
     }
 
-    fn store_status(&self) -> StoreStatus {
+    fn store_status(&mut self) -> StoreStatus {
+        let doubts = match self.split(&mut Outbox::default()) {
+            (Role::Standby(standby), _) => standby.store_status(),
+            (Role::Active(active), turn) => {
+                let (newcomers, unheard) = active.stuck_newcomers(&turn);
+                StoreStatus {
+                    newcomers,
+                    unheard,
+                    ..StoreStatus::default()
+                }
+            }
+        };
         StoreStatus {
             members: self.store_members.clone(),
-            behind: match &self.role {
-                Role::Standby(standby) => standby.behind(),
-                Role::Active(_) => None,
-            },
-            unheard: match &self.role {
-                Role::Standby(standby) => standby.unheard(),
-                Role::Active(_) => Vec::new(),
-            },
+            ..doubts
         }
     }
 
@@ -196,7 +200,7 @@ impl Coordinator {
         &mut self,
         from: Addr,
         cluster: ClusterId,
-        message: ToCoordinator,
+        mut message: ToCoordinator,
         out: &mut Outbox,
     ) {
         let is_ours = cluster == self.cluster && cluster != ClusterId::UNKNOWN;
@@ -221,12 +225,9 @@ impl Coordinator {
             {
                 self.highest_counter = self.highest_counter.max(counter);
             }
-            ToCoordinator::Join {
-                ref profile, nonce, ..
-            } if cluster == ClusterId::UNKNOWN => {
-                if let Role::Standby(standby) = &mut self.role {
-                    standby.note_emptied(&profile.name, nonce);
-                }
+            // A disk that belongs to no cluster remembers nothing. Earlier releases do not say so.
+            ToCoordinator::Join { ref mut doubt, .. } if cluster == ClusterId::UNKNOWN => {
+                *doubt = Some(Box::default());
             }
             ToCoordinator::Admin(_) if cluster == ClusterId::UNKNOWN => {}
             ToCoordinator::Join { .. } if self.cluster != ClusterId::UNKNOWN => {
@@ -289,7 +290,12 @@ impl Coordinator {
             Mark::CoordinatorDeposed.hit();
             self.deposed = ((self.deposed.0 + 1).min(6), self.ticks);
         }
-        self.role = Role::Standby(Box::new(Standby::new(self.deposed.0.saturating_sub(1))));
+        let knew_store_at = match &self.role {
+            Role::Active(active) => Some(active.store_idle_at()),
+            Role::Standby(_) => None,
+        };
+        let backoff = self.deposed.0.saturating_sub(1);
+        self.role = Role::Standby(Box::new(Standby::new(backoff, knew_store_at)));
     }
 }
 

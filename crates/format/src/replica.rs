@@ -114,6 +114,9 @@ pub struct Identity {
     /// (rule: store-never-goes-back).
     #[n(1)]
     pub counter: u64,
+    /// This incarnation stopped cleanly, and had seen no higher counter.
+    #[n(2)]
+    pub stopped_as: Option<LogId>,
 }
 
 /// Why a block could not be read.

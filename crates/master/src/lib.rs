@@ -28,13 +28,15 @@ use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{ToCoordinator, ToMaster};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::{Addr, Clock, LogId, NodeId, Slot, Time, Timing};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     pub segment_bytes: usize,
     pub timing: Timing,
     /// How long a segment that has two copies left waits for its third backup to return.
-    pub repair_delay: std::time::Duration,
+    pub repair_delay: Duration,
     pub seed: u64,
 }
 
@@ -46,6 +48,7 @@ pub struct Master {
     slots: slots::Slots,
     migrating: migrating::MigrationsOut,
     takeovers: takeover::Takeovers,
+    early_manifests: BTreeMap<LogId, EarlyManifest>,
     overload: overload::Overload,
     /// Beyond this, writes are held until the backups catch up.
     unsaved_bytes_max: usize,
@@ -62,6 +65,15 @@ pub struct Turn<'a> {
     pub now: Time,
     pub map: &'a ClusterMap,
     pub out: &'a mut Outbox,
+}
+
+/// A source's manifest, which waits for the head's backups to hear of its counter.
+struct EarlyManifest {
+    encoded: bytes::Bytes,
+    /// When it came, and how much longer the dead master could then answer.
+    fence: (Time, Duration),
+    sizes: Vec<(Slot, Size)>,
+    counter: u64,
 }
 
 impl Turn<'_> {
@@ -88,6 +100,7 @@ impl Master {
             slots: Default::default(),
             migrating: Default::default(),
             overload: Default::default(),
+            early_manifests: BTreeMap::new(),
             takeovers: takeover::Takeovers::new(
                 me.log,
                 memory_bytes,
@@ -304,8 +317,15 @@ impl Master {
                 counter,
             } => {
                 self.replication.rely_on(counter);
-                let log = &mut self.log;
-                (self.takeovers).take_manifest((source, &manifest), fence, &sizes, log, turn)
+                self.replication.tell_counter(counter, turn.now);
+                let manifest = EarlyManifest {
+                    encoded: manifest,
+                    fence: (turn.now, fence),
+                    sizes,
+                    counter,
+                };
+                self.early_manifests.insert(source, manifest);
+                self.take_manifests(turn);
             }
             ToMaster::Postpone { assignment, time } => {
                 self.takeovers.postpone_copying(assignment, turn.now + time)
@@ -330,6 +350,17 @@ impl Master {
         }
     }
 
+    /// An end that the store forgot could be chosen anew, and shorter. So nothing of a dead log is
+    /// read until enough machines know of the state that has its end (rule: store-never-goes-back).
+    fn take_manifests(&mut self, turn: &Turn) {
+        let is_due =
+            |_: &LogId, it: &mut EarlyManifest| self.replication.is_counter_heard(it.counter);
+        for (source, it) in self.early_manifests.extract_if(.., is_due) {
+            let log = &mut self.log;
+            (self.takeovers).take_manifest((source, &it.encoded), it.fence, &it.sizes, log, turn);
+        }
+    }
+
     pub fn probe_answered(&mut self, incarnation: LogId) {
         self.replication.probe_answered(incarnation);
     }
@@ -348,6 +379,7 @@ impl Master {
     /// replay. Both halves return when they want the next turn.
     pub fn prepare(&mut self, turn: &mut Turn) -> Time {
         self.writes_held_until.take_if(|until| turn.now >= *until);
+        self.take_manifests(turn);
         for revision in self
             .replication
             .count_confirmations(&mut self.log, turn.now)

@@ -70,7 +70,9 @@ impl BackupLink {
             return backup.obey(now, order);
         }
         match order {
-            BackupOrder::Admit { cluster, .. } => self.told.cluster = cluster,
+            BackupOrder::Admit { cluster, .. } => {
+                (self.told.cluster, self.told.counter_doubt) = (cluster, None)
+            }
             BackupOrder::RememberCounter(counter) if counter <= self.told.counter => return,
             BackupOrder::RememberCounter(counter) => self.told.counter = counter,
             BackupOrder::SetDiskRate(rate) => self.told.disk.rate = rate,
@@ -101,6 +103,7 @@ impl BackupLink {
     pub fn note_status(&mut self, mut status: BackupStatus) {
         if self.told.cluster != ClusterId::UNKNOWN {
             status.cluster = self.told.cluster;
+            status.counter_doubt = self.told.counter_doubt.and(status.counter_doubt);
         }
         status.counter = status.counter.max(self.told.counter);
         status.disk.rate = self.told.disk.rate;

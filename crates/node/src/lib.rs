@@ -68,8 +68,7 @@ pub struct Config {
     pub repair_delay: Duration,
     /// Changes when the machine reboots.
     pub boot_id: u64,
-    /// The notes that earlier processes have left since the machine booted.
-    pub notes: Vec<scatterback_protocol::segment::HeadNote>,
+    pub notes: scatterback_protocol::segment::EarlierNotes,
     /// Must be new for each process.
     pub seed: u64,
     pub watch: Watch,

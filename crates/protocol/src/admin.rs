@@ -140,6 +140,20 @@ pub struct StoreStatus {
     /// that the store has gone back.
     #[cbor(n(2), default)]
     pub unheard: Vec<String>,
+    /// Or these, which cannot prove that their disks have forgotten nothing.
+    #[cbor(n(3), default)]
+    pub doubtful: Vec<String>,
+    /// The active coordinator does not admit these nodes, because too few machines have heard of
+    /// them. `unheard` then names those that have not.
+    #[cbor(n(4), default)]
+    pub newcomers: Vec<String>,
+}
+
+impl StoreStatus {
+    /// Whether the coordinator waits for an operator to vouch for the store.
+    pub fn awaits_confirmation(&self) -> bool {
+        !self.unheard.is_empty() || !self.doubtful.is_empty()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize)]

@@ -12,7 +12,7 @@
 
 use crate::machine::Input;
 use crate::map::MapChange;
-use crate::message::Message;
+use crate::message::{CounterDoubt, Message};
 use crate::{ClusterId, LogId, NodeId};
 use std::time::Duration;
 
@@ -46,6 +46,7 @@ pub struct BackupStatus {
     pub cluster: ClusterId,
     /// The highest counter of the store that this disk has heard of.
     pub counter: u64,
+    pub counter_doubt: Option<CounterDoubt>,
     pub is_draining: bool,
     /// It has carried out [`BackupOrder::Stop`].
     pub has_stopped: bool,

@@ -178,6 +178,9 @@ pub enum ToMaster {
         /// Although its disk is nearly full, it has room for writes that only remove data.
         #[cbor(n(8), default)]
         takes_removals: bool,
+        /// A higher counter than its disk holds, which it has heard of.
+        #[n(9)]
+        heard: Option<u64>,
     },
     #[n(1)]
     Closed {
@@ -346,6 +349,16 @@ pub enum ToBackup {
     },
 }
 
+/// The counter that a node reports is only its disk's word, and the disk may have gone back
+/// (rule: store-never-goes-back).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct CounterDoubt {
+    /// The disk says that this incarnation stopped cleanly. If it was the node's last, nothing has
+    /// been forgotten.
+    #[n(0)]
+    pub stopped_as: Option<LogId>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum ToCoordinator {
     /// `counter` is the highest value of the store's that the node has seen. The request `replaces`
@@ -362,6 +375,8 @@ pub enum ToCoordinator {
         counter: u64,
         #[n(4)]
         watch: Box<Watch>,
+        #[n(5)]
+        doubt: Option<Box<CounterDoubt>>,
     },
     #[n(1)]
     WantMap {
@@ -380,6 +395,8 @@ pub enum ToCoordinator {
         /// The incarnation's encoded [`Figures`](crate::admin::Figures), which are only passed on.
         #[cbor(n(3), with = "blob")]
         figures: Bytes,
+        #[n(4)]
+        doubt: Option<CounterDoubt>,
     },
     #[n(35)]
     Clock(#[n(0)] ClockReading),

@@ -40,9 +40,36 @@ pub struct HeadNote {
     pub confirmed: SegmentInfo,
 }
 
+/// The highest counter of the store that a member has heard of. It is kept like a [`HeadNote`]
+/// (rule: store-never-goes-back).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct CounterNote {
+    #[n(0)]
+    pub cluster: ClusterId,
+    #[n(1)]
+    pub incarnation: LogId,
+    #[n(2)]
+    pub counter: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Note {
+    #[n(0)]
+    Head(#[n(0)] HeadNote),
+    #[n(1)]
+    Counter(#[n(0)] CounterNote),
+}
+
+/// The notes that earlier processes have left since the machine booted.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct EarlierNotes {
+    pub heads: Vec<HeadNote>,
+    pub counter: Option<CounterNote>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NoteChange {
-    Set(HeadNote),
+    Set(Note),
     Clear(LogId, SegmentId),
 }
 

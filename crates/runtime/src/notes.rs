@@ -1,17 +1,18 @@
-//! A backup's notes of its open heads, which outlive its process but not a reboot.
+//! A backup's notes of its open heads and of the store's counter, which outlive its process but
+//! not a reboot.
 //!
 //! They are in a file system that lives in memory, so they cannot be restored together with the
 //! disk. A missing note costs only an operator's confirmation, but one that is out of date could
 //! cost writes (rule: proof-of-end).
 //!
 //! ```text
-//! cell: | checksum of the rest: u32 | boot id: u64 | encoded note | zeros ...
+//! cell: | checksum of the rest: u32 | boot id: u64 | encoded `Note` | zeros ...
 //! ```
 
 use rustix::fs::OFlags;
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::message::{decode, encode_into};
-use scatterback_protocol::segment::{HeadNote, NoteChange};
+use scatterback_protocol::segment::{EarlierNotes, Note, NoteChange};
 use scatterback_protocol::{LogId, SegmentId};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -28,17 +29,20 @@ const CELL_BYTES: usize = 64;
 /// A process that was just killed lets go of its files one by one.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The head that a note is about. None stands for the counter.
+type Subject = Option<(LogId, SegmentId)>;
+
 pub struct Notes {
     /// Its lock shows that the process which wrote the earlier notes has ended.
     file: File,
     boot_id: u64,
-    cells: BTreeMap<(LogId, SegmentId), usize>,
+    cells: BTreeMap<Subject, usize>,
     free: Vec<usize>,
 }
 
 impl Notes {
     /// Returns the notes that earlier processes on this data folder have left.
-    pub fn open(data_dir: &Path, boot_id: u64) -> io::Result<(Notes, Vec<HeadNote>)> {
+    pub fn open(data_dir: &Path, boot_id: u64) -> io::Result<(Notes, EarlierNotes)> {
         let path = Notes::path_for(data_dir)?;
         let mut file = File::options()
             .read(true)
@@ -66,16 +70,20 @@ impl Notes {
         }
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
-        let (mut cells, mut free, mut found) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let (mut cells, mut free) = (BTreeMap::new(), Vec::new());
+        let mut found = EarlierNotes::default();
         for (cell, bytes) in bytes.chunks_exact(CELL_BYTES).enumerate() {
             let Some(note) = read_cell(bytes, boot_id) else {
                 free.push(cell);
                 continue;
             };
-            if cells.insert((note.log, note.confirmed.id), cell).is_some() {
-                return Err(io::Error::other("a head has two notes"));
+            if cells.insert(subject_of(note), cell).is_some() {
+                return Err(io::Error::other("two notes have one subject"));
             }
-            found.push(note);
+            match note {
+                Note::Head(note) => found.heads.push(note),
+                Note::Counter(note) => found.counter = Some(note),
+            }
         }
         let notes = Notes {
             file,
@@ -97,11 +105,11 @@ impl Notes {
     pub(crate) fn apply(&mut self, change: NoteChange) -> io::Result<()> {
         match change {
             NoteChange::Set(note) => {
-                let (key, bytes) = ((note.log, note.confirmed.id), self.cell_of(note));
+                let (key, bytes) = (subject_of(note), self.cell_of(note));
                 if let Some(&cell) = self.cells.get(&key) {
                     return self.write(cell, &bytes);
                 }
-                // A head for which there is no room has no note, which is safe.
+                // A note for which there is no room is left out, which is safe.
                 let cell = self.free.last().copied().unwrap_or(self.cells.len());
                 if self.write(cell, &bytes).is_ok() {
                     self.free.pop();
@@ -109,7 +117,7 @@ impl Notes {
                 }
             }
             NoteChange::Clear(log, segment) => {
-                if let Some(cell) = self.cells.remove(&(log, segment)) {
+                if let Some(cell) = self.cells.remove(&Some((log, segment))) {
                     self.write(cell, &[0; CELL_BYTES])?;
                     self.free.push(cell);
                 }
@@ -118,7 +126,7 @@ impl Notes {
         Ok(())
     }
 
-    fn cell_of(&self, note: HeadNote) -> Vec<u8> {
+    fn cell_of(&self, note: Note) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(CELL_BYTES);
         bytes.extend([0; 4].into_iter().chain(self.boot_id.to_le_bytes()));
         encode_into(&note, &mut bytes);
@@ -134,7 +142,14 @@ impl Notes {
     }
 }
 
-fn read_cell(bytes: &[u8], boot_id: u64) -> Option<HeadNote> {
+fn subject_of(note: Note) -> Subject {
+    match note {
+        Note::Head(note) => Some((note.log, note.confirmed.id)),
+        Note::Counter(_) => None,
+    }
+}
+
+fn read_cell(bytes: &[u8], boot_id: u64) -> Option<Note> {
     let is_sound = bytes[..4] == checksum(&bytes[4..]).to_le_bytes();
     let is_of_this_boot = bytes[4..12] == boot_id.to_le_bytes();
     decode(&bytes[12..])
@@ -145,7 +160,7 @@ fn read_cell(bytes: &[u8], boot_id: u64) -> Option<HeadNote> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use scatterback_protocol::segment::SegmentInfo;
+    use scatterback_protocol::segment::{CounterNote, HeadNote, SegmentInfo};
     use scatterback_protocol::{ClusterId, Seq};
     use std::os::unix::fs::PermissionsExt;
 
@@ -167,21 +182,30 @@ mod tests {
         let temp = tempfile::tempdir().unwrap();
         let open = |boot_id| Notes::open(temp.path(), boot_id);
         let (mut notes, found) = open(1).unwrap();
-        assert_eq!(found, []);
+        assert_eq!(found, EarlierNotes::default());
+        let counter = |counter| CounterNote {
+            cluster: ClusterId(!0),
+            incarnation: LogId(!0),
+            counter,
+        };
         for change in [
-            NoteChange::Set(note(1, 10)),
-            NoteChange::Set(note(2, 10)),
+            NoteChange::Set(Note::Head(note(1, 10))),
+            NoteChange::Set(Note::Head(note(2, 10))),
             NoteChange::Clear(LogId(!0), SegmentId(!0 - 1)),
-            NoteChange::Set(note(3, 10)),
-            NoteChange::Set(note(4, 10)),
-            NoteChange::Set(note(2, 20)),
+            NoteChange::Set(Note::Head(note(3, 10))),
+            NoteChange::Set(Note::Head(note(4, 10))),
+            NoteChange::Set(Note::Head(note(2, 20))),
+            NoteChange::Set(Note::Counter(counter(1))),
+            NoteChange::Set(Note::Counter(counter(!0))),
         ] {
             notes.apply(change).unwrap();
         }
         assert!(open(1).is_err(), "their writer still runs");
         drop(notes);
-        assert_eq!(open(1).unwrap().1, [note(3, 10), note(2, 20), note(4, 10)]);
-        assert_eq!(open(2).unwrap().1, []);
+        let found = open(1).unwrap().1;
+        assert_eq!(found.heads, [note(3, 10), note(2, 20), note(4, 10)]);
+        assert_eq!(found.counter, Some(counter(!0)));
+        assert_eq!(open(2).unwrap().1, EarlierNotes::default());
 
         let path = Notes::path_for(temp.path()).unwrap();
         std::fs::set_permissions(&path, PermissionsExt::from_mode(0o666)).unwrap();

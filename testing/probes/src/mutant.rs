@@ -95,6 +95,11 @@ listed_enum! {
         /// A write is saved before any disk remembers the store's state that it relies on
         /// (rule: store-never-goes-back).
         SaveBeforeCounterIsHeld,
+        /// A dead log is read while only its new owner knows that its end is on record
+        /// (rule: store-never-goes-back).
+        ReadBeforeCounterIsHeard,
+        /// A node is admitted although no other machine knows of it (rule: store-never-goes-back).
+        AdmitUnannounced,
         /// A master goes on serving slots that it has migrated (rule: one-owner).
         ServeWhileMigrating,
         /// A master migrates slots before its last writes to them are saved.

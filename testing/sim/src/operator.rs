@@ -9,12 +9,9 @@ use crate::world::network::{OPERATOR, id_of};
 use crate::world::store::Store;
 use crate::world::{Id, World};
 use scatterback_coordinator::ConfirmDisks;
-use scatterback_format::replica::{Block, IDENTITY_FILE, Identity};
-use scatterback_protocol::COPIES;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog, Status};
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::message::ToCoordinator;
-use std::collections::BTreeSet;
 
 /// In failure timeouts: how long a log must have been incomplete before it counts as lost.
 const LOST_AFTER: u32 = 16;
@@ -146,7 +143,8 @@ impl<'a> Operator<'a> {
                 return;
             };
             tracing::info!("not healthy yet: {complaint}");
-            if status.is_none() && self.world.setup.confirm_disks == ConfirmDisks::InDoubt {
+            let doubts_store = (status.as_ref()).is_none_or(|it| it.store.awaits_confirmation());
+            if doubts_store && self.world.setup.confirm_disks != ConfirmDisks::Never {
                 self.confirm_store();
             }
             let incomplete = status.map(|status| status.incomplete).unwrap_or_default();
@@ -171,18 +169,15 @@ impl<'a> Operator<'a> {
         }
     }
 
-    /// Only if emptied members make up the three machines that cannot vouch for the store.
-    fn confirm_store(&mut self) {
-        let (mut machines, mut is_any_emptied) = (BTreeSet::new(), false);
-        for member in self.world.observer.map.up() {
-            let place = &self.world.processes[id_of(member.profile.peer_addr)];
-            let identity = place.disk.files().find(|it| **it.0 == *IDENTITY_FILE);
-            if place.is_gone() || identity.is_none_or(|it| Identity::read_from(it.1).is_err()) {
-                machines.insert(&member.profile.machine);
-                is_any_emptied |= !place.is_gone();
-            }
-        }
-        if is_any_emptied && machines.len() >= COPIES {
+    /// Waits for the answers of all nodes that are not gone for good, as [`Self::confirm_disks`] does.
+    pub fn confirm_store(&mut self) {
+        let Some(AdminReply::Store(store)) = self.ask(&AdminRequest::Store) else {
+            return;
+        };
+        let places = &self.world.processes;
+        let is_gone = |name: &String| places.iter().any(|it| it.name == *name && it.is_gone());
+        if store.awaits_confirmation() && store.unheard.iter().all(is_gone) {
+            self.world.observer.confirmations += 1;
             self.ask(&AdminRequest::ConfirmDisks(Vec::new()));
         }
     }

@@ -25,13 +25,28 @@ pub(crate) fn describe_store(store: &StoreStatus) -> Vec<String> {
                 .into(),
         );
     }
-    if !store.unheard.is_empty() {
+    let reasons = [
+        (&store.unheard, "are silent"),
+        (&store.doubtful, "have rebooted or lost their disks"),
+    ];
+    for (nodes, reason) in reasons.into_iter().filter(|it| !it.0.is_empty()) {
         lines.push(format!(
-            "NOT VOUCHED FOR: {} silent or emptied nodes might have known that it has lost writes, such as {}",
-            store.unheard.len(),
-            store.unheard[..store.unheard.len().min(3)].join(", ")
+            "NOT VOUCHED FOR: {} nodes that might have known of a later state {reason}, such as {}",
+            nodes.len(),
+            nodes[..nodes.len().min(3)].join(", ")
         ));
-        lines.push("Start those nodes, or run `scatterback confirm-disks`.".into());
+    }
+    if !store.newcomers.is_empty() {
+        lines.push(format!(
+            "These nodes cannot join meanwhile: {}",
+            store.newcomers.join(", ")
+        ));
+    }
+    if store.awaits_confirmation() {
+        lines.push(
+            "Start any silent nodes. If that is not enough, run `scatterback confirm-disks`."
+                .into(),
+        );
     }
     if store.members.is_empty() {
         return lines;

@@ -28,7 +28,7 @@ pub struct Feed {
 pub struct Outage {
     pub why: String,
     /// The likely cause.
-    pub store: StoreStatus,
+    pub store: Box<StoreStatus>,
 }
 
 #[derive(Serialize)]

@@ -163,7 +163,7 @@ fn remarks(status: &Status, summary: &Summary) -> Vec<Remark> {
 fn store_remark(store: &StoreStatus) -> Option<Remark> {
     let (all, up) = (store.members.len(), store.members_in_quorum());
     let tone = match store.behind {
-        None if !store.unheard.is_empty() => Tone::Bad,
+        None if store.awaits_confirmation() => Tone::Bad,
         None if up == all => return None,
         None if up > 0 => Tone::Warn,
         _ => Tone::Bad,
@@ -255,7 +255,7 @@ mod tests {
         let view = view_of(|| {
             Err(Outage {
                 why: "nobody".into(),
-                store: StoreStatus::default(),
+                store: Box::default(),
             })
         });
         assert_eq!(view["verdict"]["text"], "No active coordinator answers");

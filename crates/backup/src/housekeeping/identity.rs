@@ -2,10 +2,13 @@
 //!
 //! Housekeeping saves it at leisure, in the first sector. When a master waits for a counter, the
 //! lane of the heads writes the second sector, so that neither lane can undo the other's write.
+//! Each counter also goes into a note at once, which cannot go back with the disk.
 
 use scatterback_format::replica::{Block, IDENTITY_FILE, Identity};
 use scatterback_protocol::disk::{DiskOp, Durability, FileName, SECTOR_BYTES};
-use scatterback_protocol::{ClusterId, Retry, Time};
+use scatterback_protocol::message::CounterDoubt;
+use scatterback_protocol::segment::{CounterNote, Note, NoteChange};
+use scatterback_protocol::{ClusterId, LogId, Retry, Time};
 use std::time::Duration;
 
 #[derive(Default)]
@@ -20,9 +23,21 @@ pub struct IdentityFile {
     held_counter: u64,
     /// A master waits for a higher one.
     is_demanded: bool,
+    /// The last note, which an earlier process may have made in another cluster.
+    note: Option<CounterNote>,
+    /// The node's latest incarnation, if it is sure to know of every counter that this one heard.
+    incarnation: Option<LogId>,
+    awaits_last_save: bool,
 }
 
 impl IdentityFile {
+    pub fn new(note: Option<CounterNote>) -> IdentityFile {
+        IdentityFile {
+            note,
+            ..IdentityFile::default()
+        }
+    }
+
     pub fn get(&self) -> Identity {
         self.current
     }
@@ -34,6 +49,7 @@ impl IdentityFile {
             // Earlier releases kept the counter of any cluster that the node had asked.
             self.current.counter = 0;
         }
+        self.set_cluster(identity.cluster);
         self.exists = true;
     }
 
@@ -85,6 +101,50 @@ impl IdentityFile {
 
     pub fn set_cluster(&mut self, cluster: ClusterId) {
         self.current.cluster = cluster;
+        let note = self.note.filter(|note| note.cluster == cluster);
+        if let (None, Some(note)) = (self.incarnation, note) {
+            self.incarnation = Some(note.incarnation);
+            self.remember_counter(note.counter);
+        }
+    }
+
+    /// The coordinator that admits a node has made sure of the store, so what the node may have
+    /// forgotten no longer matters.
+    pub fn admit(&mut self, cluster: ClusterId, incarnation: LogId) {
+        self.set_cluster(cluster);
+        self.incarnation = Some(incarnation);
+        if self.current.stopped_as.take().is_some() {
+            self.hurry();
+        }
+    }
+
+    /// Has the file say that it lacks nothing, if that is sure.
+    pub fn stop(&mut self) {
+        self.current.stopped_as = self.incarnation.or(self.current.stopped_as);
+        self.awaits_last_save = true;
+        self.hurry();
+    }
+
+    /// Whether the node has stopped, and has yet to try to save that.
+    pub fn awaits_last_save(&self) -> bool {
+        self.awaits_last_save
+    }
+
+    /// None if the node has forgotten no counter.
+    pub fn doubt(&self) -> Option<CounterDoubt> {
+        let stopped_as = self.current.stopped_as;
+        (self.incarnation.is_none()).then_some(CounterDoubt { stopped_as })
+    }
+
+    /// The note to make before any message shows that the counter has been heard.
+    pub fn take_note(&mut self) -> Option<NoteChange> {
+        let note = CounterNote {
+            cluster: self.current.cluster,
+            incarnation: self.incarnation?,
+            counter: self.current.counter,
+        };
+        let is_new = self.note.replace(note) != Some(note);
+        is_new.then_some(NoteChange::Set(Note::Counter(note)))
     }
 
     /// Keeps the highest value of the store's counter (rule: store-never-goes-back). A node that
@@ -102,6 +162,7 @@ impl IdentityFile {
 
     /// The operations that save the identity, if it has changed and the last save is `pause` ago.
     pub fn save(&mut self, now: Time, pause: Duration) -> Option<Vec<DiskOp>> {
+        self.awaits_last_save = false;
         if self.saved.unwrap_or_default() == self.current || !self.next_save.fire(now, pause) {
             return None;
         }

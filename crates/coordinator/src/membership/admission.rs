@@ -6,6 +6,7 @@ use scatterback_protocol::map::{ClusterMap, Member, Profile};
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{Addr, FeatureLevel, LogId, NodeId, Slot, SlotRange};
 
+#[derive(Clone)]
 pub struct JoinRequest {
     pub profile: Profile,
     /// A node repeats its request with the same nonce until it finds that nonce in the map.

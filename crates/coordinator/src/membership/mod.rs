@@ -4,6 +4,7 @@
 //! | module | what it owns |
 //! |---|---|
 //! | [`admission`] | the decision whether a node may join |
+//! | [`witnesses`] | who must know of a new node before it joins |
 //! | [`detector`], [`verdict`] | pings and probes, and the decision that a silent node is dead |
 //! | [`cut_off`] | masters that answer the coordinator but reach too few backups |
 //! | [`exits`] | deaths that a watcher has proven |
@@ -26,6 +27,7 @@ pub mod feature_level;
 pub mod min_open_segment;
 mod timeline;
 mod verdict;
+pub mod witnesses;
 
 pub use clocks::Clocks;
 pub use detector::Detector;
@@ -85,6 +87,7 @@ impl Membership {
                 store.propose(Change::Log(earlier, record));
             }
         }
+        let name = profile.name.clone();
         store.propose_member(Member {
             id,
             profile,
@@ -95,6 +98,7 @@ impl Membership {
             is_disk_low: false,
             is_disk_failed: false,
         });
+        witnesses::drop_needless(&name, store);
         let watch = request.watch;
         let process = watch.hash.map_or(Process::Unwatched, Process::Watched);
         store.propose(Change::Log(log, LogRecord::new(id, process)));
@@ -113,8 +117,9 @@ impl Membership {
         tracing::warn!(node = member.profile.name, %log, "declaring it dead");
         store.propose_member(Member {
             up: false,
-            ..member
+            ..member.clone()
         });
+        witnesses::keep_if_needed(&member, store);
         self.durable_marks.record(log, store);
     }
 

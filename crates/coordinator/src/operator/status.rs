@@ -68,8 +68,7 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
         recoveries: recoveries.ended().cloned().chain(running()).collect(),
         store: Box::new(StoreStatus {
             members: turn.store_members.to_vec(),
-            behind: None,
-            unheard: Vec::new(),
+            ..StoreStatus::default()
         }),
         recoveries_ended: recoveries.ended_count(),
         racks: Box::new(racks(map, inputs.standbys, turn)),

@@ -7,12 +7,12 @@ mod store_check;
 use crate::store::{Change, State, Store};
 use crate::{Ticks, Turn};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::admin::{AdminReply, AdminRequest, StoreBehind};
+use scatterback_protocol::admin::{AdminReply, AdminRequest, StoreBehind, StoreStatus};
 use scatterback_protocol::map::{Leader, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::{Addr, AssignmentId, ClusterId, LogId, Time, Timing};
-use store_check::StoreCheck;
+use store_check::{Lacking, StoreCheck};
 
 /// A standby that wants to take over pings so many nodes at each tick.
 const NODES_SAMPLED: usize = 8;
@@ -30,11 +30,13 @@ pub struct Standby {
     /// The active coordinator has told this one the store's counter so lately that, until this
     /// time, a takeover need not wait for the nodes to vouch for the store.
     trusts_store_until: Time,
+    /// When this coordinator last knew the store's latest counter. That holds for each read of the
+    /// store that follows such a time by less than [`store_check::RESTART_MIN`].
+    knew_store_at: Option<Time>,
     store_check: StoreCheck,
     /// Set while the store is found to have lost writes.
     behind: Option<StoreBehind>,
-    /// The silent nodes that keep it from taking over.
-    unheard: Vec<String>,
+    lacking: Lacking,
 }
 
 /// `leader_is_gone`: the last active coordinator has fallen silent. If the store names the same one
@@ -53,7 +55,7 @@ enum Step {
     },
     /// It is the standby that may be cut off. It takes over only when some node has answered it.
     AskingNodes {
-        state: State,
+        state: Box<State>,
         since: Ticks,
         was_answered: bool,
     },
@@ -62,7 +64,7 @@ enum Step {
 }
 
 impl Standby {
-    pub fn new(backoff: u32) -> Standby {
+    pub fn new(backoff: u32, knew_store_at: Option<Time>) -> Standby {
         Standby {
             step: Step::Load {
                 at: 0,
@@ -73,42 +75,34 @@ impl Standby {
             backoff,
             failed_loads: 0,
             trusts_store_until: Time(0),
+            knew_store_at,
             store_check: StoreCheck::default(),
             behind: None,
-            unheard: Vec::new(),
+            lacking: Lacking::default(),
         }
     }
 
-    pub fn behind(&self) -> Option<StoreBehind> {
-        self.behind
-    }
-
-    pub fn unheard(&self) -> Vec<String> {
-        self.unheard.clone()
+    /// What it has against the store.
+    pub fn store_status(&self) -> StoreStatus {
+        StoreStatus {
+            behind: self.behind,
+            unheard: self.lacking.silent.clone(),
+            doubtful: self.lacking.doubtful.clone(),
+            ..StoreStatus::default()
+        }
     }
 
     pub fn known(&self) -> Option<(ClusterId, u64)> {
         self.known
     }
 
-    /// The node of this name asks to join with a disk that belongs to no cluster.
-    pub fn note_emptied(&mut self, name: &str, nonce: u64) {
-        self.store_check.note_emptied(name, nonce);
-    }
-
     pub fn handle(&mut self, from: Addr, message: ToCoordinator, turn: &mut Turn) {
-        match &message {
-            ToCoordinator::Pong { incarnation, .. } if incarnation.is_some() => {
-                self.store_check.note_running(from)
-            }
-            ToCoordinator::Join { profile, .. } => self.store_check.note_joining(&profile.name),
-            _ => {}
-        }
+        self.store_check.note(from, &message);
         match (message, &mut self.step) {
             (ToCoordinator::Admin(AdminRequest::ConfirmDisks(logs)), _)
-                if logs.is_empty() && !self.unheard.is_empty() =>
+                if logs.is_empty() && !self.lacking.is_empty() =>
             {
-                tracing::warn!(silent = ?self.unheard, "an operator vouches for the store");
+                tracing::warn!(silent = ?self.lacking.silent, "an operator vouches for the store");
                 self.store_check.confirm();
                 turn.out.send(from, AdminReply::Done);
             }
@@ -120,6 +114,7 @@ impl Standby {
                 // The two hear each other, so they will not take turns.
                 self.backoff = 0;
                 self.trusts_store_until = turn.now + turn.config.timing.store_trust();
+                self.knew_store_at = Some(turn.now);
                 self.store_check = StoreCheck::default();
             }
             (
@@ -186,7 +181,7 @@ impl Standby {
                 was_answered: true,
                 ..
             } if may_trust => {
-                let store = claim(std::mem::take(state), turn);
+                let store = claim(std::mem::take(&mut **state), turn);
                 self.step = Step::Claiming(Box::new(store));
             }
             Step::AskingNodes { state, .. } if is_tick => ping_a_sample(state, self.leader, turn),
@@ -199,7 +194,7 @@ impl Standby {
     fn check_store(&mut self, turn: &Turn) -> bool {
         let Step::AskingNodes { state, .. } = &self.step else {
             if matches!(self.step, Step::Watching { .. }) || self.behind.is_some() {
-                self.unheard.clear();
+                self.lacking = Lacking::default();
             }
             return false;
         };
@@ -211,18 +206,26 @@ impl Standby {
         }
         let nodes = state.map.up().map(|member| member.profile.peer_addr);
         if !self.store_check.is_over(nodes, turn.ticks, turn.config) {
-            self.unheard.clear();
+            self.lacking = Lacking::default();
             return false;
         }
-        let unheard = self.store_check.lacking(&state.map, turn.config);
-        if self.unheard.is_empty() && !unheard.is_empty() {
+        let has_followed = self.has_followed_store(turn.now);
+        let lacking = (self.store_check).lacking(state, has_followed, turn.config);
+        if self.lacking.is_empty() && !lacking.is_empty() {
             tracing::warn!(
-                silent = unheard.len(),
+                silent = lacking.silent.len(),
+                doubtful = lacking.doubtful.len(),
                 "too few nodes vouch for the store; start more, or run `scatterback confirm-disks`"
             );
         }
-        self.unheard = unheard;
-        self.unheard.is_empty()
+        self.lacking = lacking;
+        self.lacking.is_empty()
+    }
+
+    /// Whether the store has had no time to restart without some member since this coordinator last
+    /// knew its latest counter.
+    fn has_followed_store(&self, now: Time) -> bool {
+        (self.knew_store_at).is_some_and(|at| now < at + store_check::RESTART_MIN)
     }
 
     /// Returns its copy of the store once this coordinator is the active one.
@@ -237,6 +240,7 @@ impl Standby {
                 if counter < must_reach =>
             {
                 Mark::OldStoreRefused.hit();
+                self.knew_store_at = None;
                 let seen = must_reach;
                 if self.behind.replace(StoreBehind { counter, seen }).is_none() {
                     tracing::error!(
@@ -253,6 +257,7 @@ impl Standby {
             }
             (Step::Loading { leader_is_gone, .. }, StoreReply::Loaded { counter, records }) => {
                 (self.failed_loads, self.behind) = (0, None);
+                self.knew_store_at = self.has_followed_store(turn.now).then_some(turn.now);
                 match State::load(counter, &records, turn.config.feature_levels) {
                     Ok(state) => self.loaded(state, leader_is_gone, turn),
                     Err(why) => turn.out.exit = Some(Err(why)),
@@ -294,7 +299,7 @@ impl Standby {
             }
             self.step = Step::AskingNodes {
                 was_answered: !state.map.is_formed(),
-                state,
+                state: Box::new(state),
                 since: turn.ticks,
             };
         }
@@ -354,7 +359,7 @@ mod tests {
     #[test]
     fn a_standby_that_was_often_deposed_is_slow_only_until_it_hears_the_active_coordinator() {
         for (hears_leader, takes_over) in [(false, false), (true, true)] {
-            let (mut standby, mut driver) = (Standby::new(5), Driver::new());
+            let (mut standby, mut driver) = (Standby::new(5, None), Driver::new());
             let (mut state, addr) = (testing::store(4).committed().clone(), testing::addr(9));
             let name = "other".into();
             state.map.coordinator = Some(Leader { name, addr });

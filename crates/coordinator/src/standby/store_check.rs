@@ -5,25 +5,45 @@
 //! has lost writes. That must be found out before taking over, because the new coordinator's own
 //! writes would soon raise the counter past the gap.
 
+use crate::membership::witnesses;
+use crate::store::State;
 use crate::{Config, ConfirmDisks, Ticks};
-use scatterback_protocol::map::{ClusterMap, Member, Profile};
-use scatterback_protocol::{Addr, COPIES, Timing};
+use scatterback_protocol::map::Member;
+use scatterback_protocol::message::{CounterDoubt, ToCoordinator};
+use scatterback_protocol::{Addr, Timing};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// The store's members wait for longer than this before they form a quorum without a silent one.
+pub const RESTART_MIN: Duration = Duration::from_millis(4500);
 
 /// The nodes that have answered a standby.
 #[derive(Default)]
 pub struct StoreCheck {
     answered: BTreeSet<Addr>,
     first_answer: Option<Ticks>,
-    /// Those that are still members, and so have followed the store without a break.
+    /// Those that are still members.
     running: BTreeSet<Addr>,
-    /// The names of those that have asked to join, perhaps from new addresses.
-    joining: BTreeSet<String>,
-    /// Those whose disks remember no state of the store, by name, each with the nonces of its
-    /// requests to join.
-    emptied: BTreeMap<String, BTreeSet<u64>>,
+    /// Those whose last answer to a ping had a doubt.
+    doubts: BTreeMap<Addr, CounterDoubt>,
+    /// The names of those that have asked to join, perhaps from new addresses. Each has the nonces
+    /// of its requests that had a doubt.
+    joining: BTreeMap<String, BTreeMap<u64, CounterDoubt>>,
     /// An operator has vouched for the store.
     is_confirmed: bool,
+}
+
+/// The names of the nodes that keep a standby from taking over.
+#[derive(Default)]
+pub struct Lacking {
+    pub silent: Vec<String>,
+    pub doubtful: Vec<String>,
+}
+
+impl Lacking {
+    pub fn is_empty(&self) -> bool {
+        self.silent.is_empty() && self.doubtful.is_empty()
+    }
 }
 
 impl StoreCheck {
@@ -32,43 +52,82 @@ impl StoreCheck {
         self.first_answer.get_or_insert(ticks);
     }
 
-    pub fn note_running(&mut self, node: Addr) {
-        self.running.insert(node);
-    }
-
-    pub fn note_joining(&mut self, name: &str) {
-        self.joining.insert(name.into());
-    }
-
-    pub fn note_emptied(&mut self, name: &str, nonce: u64) {
-        self.emptied.entry(name.into()).or_default().insert(nonce);
+    /// Takes what a message shows of its sender's memory.
+    pub fn note(&mut self, from: Addr, message: &ToCoordinator) {
+        match message {
+            ToCoordinator::Pong {
+                incarnation, doubt, ..
+            } => {
+                self.running.extend(incarnation.as_ref().map(|_| from));
+                match doubt {
+                    Some(doubt) => self.doubts.insert(from, *doubt),
+                    None => self.doubts.remove(&from),
+                };
+            }
+            ToCoordinator::Join {
+                profile,
+                nonce,
+                doubt,
+                ..
+            } => {
+                let doubts = self.joining.entry(profile.name.clone()).or_default();
+                doubts.extend(doubt.as_ref().map(|doubt| (*nonce, **doubt)));
+            }
+            _ => {}
+        }
     }
 
     pub fn confirm(&mut self) {
         self.is_confirmed = true;
     }
 
-    /// The silent and emptied nodes, if they alone could have known of a later state of the store
-    /// under which a write was saved. Three machines have each such state on their disks.
-    pub fn lacking(&self, map: &ClusterMap, config: &Config) -> Vec<String> {
-        let profiles = || map.up().map(|member| &member.profile);
-        let is_heard =
-            |it: &Profile| self.has_heard(it.peer_addr) || self.joining.contains(&it.name);
-        // If the store has admitted that very request, the node has forgotten nothing since.
-        let has_forgotten = |it: &Member| {
-            let mut nonces = self.emptied.get(&it.profile.name).into_iter().flatten();
-            nonces.any(|&nonce| nonce != it.nonce)
-        };
-        let is_silent = |it: &&Member| !is_heard(&it.profile) || has_forgotten(it);
-        let silent = || map.up().filter(is_silent).map(|it| &it.profile);
-        let machines: BTreeSet<_> = silent().map(|it| &it.machine).collect();
-        let running = profiles().filter(|it| self.running.contains(&it.peer_addr));
-        let is_enough = machines.len() < COPIES
-            || running.count() * 2 > profiles().count()
+    /// The nodes that are silent or may have forgotten a counter, if they alone could have known of
+    /// a later state of the store that something has relied on. Three machines know of each.
+    /// `has_followed` says that the store has had no time to restart without some member.
+    pub fn lacking(&self, state: &State, has_followed: bool, config: &Config) -> Lacking {
+        let map = &state.map;
+        let is_running = |it: &&Member| self.running.contains(&it.profile.peer_addr);
+        if has_followed && map.up().filter(is_running).count() * 2 > map.up().count()
             || self.is_confirmed
-            || config.confirm_disks == ConfirmDisks::Never;
-        let lacking = silent().filter(|_| !is_enough);
-        lacking.map(|it| it.name.clone()).collect()
+            || config.confirm_disks == ConfirmDisks::Never
+        {
+            return Lacking::default();
+        }
+        let up = map
+            .up()
+            .map(|it| (&it.profile.name, &it.profile.machine, Some(it), it.nonce));
+        let others = state.witnesses.iter().map(|(name, witness)| {
+            let member = map.members.values().find(|it| it.profile.name == *name);
+            let nonce = witness.newcomer.or(member.map(|it| it.nonce));
+            (name, &witness.machine, member, nonce.unwrap_or_default())
+        });
+        let (mut lacking, mut machines) = (Lacking::default(), BTreeSet::new());
+        for (name, machine, member, nonce) in up.chain(others) {
+            match self.is_sure(name, member, nonce) {
+                Some(true) => continue,
+                Some(false) => lacking.doubtful.push(name.clone()),
+                None => lacking.silent.push(name.clone()),
+            }
+            machines.insert(machine);
+        }
+        match machines.len() < witnesses::machines_that_know(state) {
+            true => Lacking::default(),
+            false => lacking,
+        }
+    }
+
+    /// Whether this node has forgotten no counter that it heard of. None if it is silent. The store
+    /// has its request to join with this nonce, so the process that sent that has forgotten nothing.
+    fn is_sure(&self, name: &str, member: Option<&Member>, nonce: u64) -> Option<bool> {
+        let is_void =
+            |doubt: &CounterDoubt| member.is_some_and(|it| doubt.stopped_as == Some(it.log));
+        if let Some(doubts) = self.joining.get(name) {
+            return Some(
+                (doubts.iter()).all(|(&asked_with, it)| asked_with == nonce || is_void(it)),
+            );
+        }
+        let addr = member?.profile.peer_addr;
+        (self.has_heard(addr)).then(|| self.doubts.get(&addr).is_none_or(is_void))
     }
 
     pub fn has_heard(&self, node: Addr) -> bool {

@@ -30,6 +30,10 @@ pub fn check(state: &State, change: &Change) {
             *mark >= state.logs[log].durable_mark,
             "a durable mark never goes back"
         ),
+        Change::Witness(..) => assert!(
+            state.map.feature_level >= FeatureLevel::SAFEGUARDS,
+            "an earlier release could not read this"
+        ),
         Change::Retire(log) => {
             assert!(state.live_log(*log).is_none(), "only a dead log is retired")
         }

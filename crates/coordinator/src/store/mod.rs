@@ -7,7 +7,7 @@
 mod invariants;
 mod state;
 
-pub use state::{Change, End, LogRecord, Process, Record, State};
+pub use state::{Change, End, LogRecord, Process, Record, State, Witness};
 
 use scatterback_probes::Mark;
 use scatterback_protocol::history::History;

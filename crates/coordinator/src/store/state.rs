@@ -24,6 +24,19 @@ pub struct State {
     pub last_log: LogId,
     pub last_assignment: AssignmentId,
     pub history: Box<History>,
+    /// The nodes that are not up, and that a standby must yet ask about the store, by name.
+    pub witnesses: BTreeMap<String, Witness>,
+}
+
+/// A dead member of a small cluster, or a node that is about to be admitted
+/// (rule: store-never-goes-back).
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Witness {
+    #[n(0)]
+    pub machine: String,
+    /// The nonce of its request to join, if it is the latter.
+    #[n(1)]
+    pub newcomer: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -110,6 +123,9 @@ pub enum Change {
     DurableMark(#[n(0)] LogId, #[n(1)] DurableMark),
     #[n(4)]
     Retire(#[n(0)] LogId),
+    /// This needs [`FeatureLevel::SAFEGUARDS`](scatterback_protocol::FeatureLevel::SAFEGUARDS).
+    #[n(5)]
+    Witness(#[n(0)] String, #[n(1)] Option<Witness>),
 }
 
 /// One write to the store.
@@ -238,6 +254,8 @@ impl State {
                     .and_modify(|record| record.durable_mark = durable_mark);
             }
             Change::Retire(log) => drop(self.logs.remove(&log)),
+            Change::Witness(name, Some(witness)) => drop(self.witnesses.insert(name, witness)),
+            Change::Witness(name, None) => drop(self.witnesses.remove(&name)),
         }
     }
 
@@ -252,10 +270,13 @@ impl State {
             .logs
             .iter()
             .map(|(&log, record)| Change::Log(log, record.clone()));
+        let witnesses = (self.witnesses.iter())
+            .map(|(name, witness)| Change::Witness(name.clone(), Some(witness.clone())));
         [found]
             .into_iter()
             .chain(self.map.to_changes().into_iter().map(Change::Map))
             .chain(logs)
+            .chain(witnesses)
             .collect()
     }
 

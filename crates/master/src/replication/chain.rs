@@ -61,6 +61,8 @@ pub struct Chain {
     unsynced: Vec<(SegmentId, Time)>,
     /// The store's counter on which new writes rely (rule: store-never-goes-back).
     counter: u64,
+    /// The counter at which the latest source's end was on record.
+    read_counter: u64,
     /// When the head was last changed.
     changed: Time,
     /// How often that has happened since a head last counted.
@@ -127,6 +129,7 @@ impl Chain {
             last_lasting: SegmentId(0),
             unsynced: Vec::new(),
             counter: 0,
+            read_counter: 0,
             changed: now,
             changes: 0,
             slow_heads_left: 0,
@@ -186,6 +189,20 @@ impl Chain {
         }
     }
 
+    /// Tells the backups of this counter, unless they have heard of it.
+    pub fn tell_counter(&mut self, counter: u64, now: Time) {
+        self.read_counter = self.read_counter.max(counter);
+        if !self.is_counter_heard(counter) {
+            self.renewal_wanted = self.renewal_wanted.min(now);
+        }
+    }
+
+    /// Whether three machines have heard of this counter, or all that the master has.
+    pub fn is_counter_heard(&self, counter: u64) -> bool {
+        self.head.as_ref().is_some_and(|it| it.has_heard(counter))
+            || Mutant::ReadBeforeCounterIsHeard.is_on()
+    }
+
     /// Whether there is a head, and this is not it nor one that is still being closed.
     pub fn is_past(&self, id: SegmentId) -> bool {
         self.head().is_some_and(|head| head.id() != id) && !self.fence.is_closing(id)
@@ -240,6 +257,9 @@ impl Chain {
             self.hedging.note_round_trip(from, took, turn.now);
         }
         let is_progress = head.is_progress(from, answer);
+        if is_present && head.is_first_without(from, answer, self.read_counter) {
+            self.renewal_wanted = self.renewal_wanted.min(turn.now);
+        }
         head.acked(from, answer, turn.now);
         if !is_present {
             return;
@@ -389,6 +409,7 @@ impl Chain {
         if is_wanted || turn.now >= head.renewal_due() {
             // Oldest first, since a backup opens no head below one that it has opened.
             self.fence.send_renewals(turn.now, turn.out);
+            head.set_read_counter(self.read_counter);
             head.send_renewal(turn.now, turn.out);
         }
         let writes_wait = !(self.unsent.is_empty() && head.is_drained());

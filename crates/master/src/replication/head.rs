@@ -37,6 +37,8 @@ pub struct Head {
     counter: u64,
     /// The same for the revisions in its digest.
     digest_counter: u64,
+    /// The counter that reads rely on, which its backups need only have heard of.
+    read_counter: u64,
     /// Some backup confirms before it syncs.
     may_be_unsynced: bool,
     /// The open and the appends that some backup does not hold yet, in order.
@@ -68,6 +70,8 @@ struct Link {
     write_rate: Option<u32>,
     /// The highest counter of the store that its disk holds.
     counter: u64,
+    /// The highest that it has heard of.
+    heard: u64,
     has_synced_digest: bool,
     is_closed: bool,
 }
@@ -89,6 +93,7 @@ pub struct Answer {
     pub takes_removals: bool,
     pub write_rate: Option<u32>,
     pub counter: Option<u64>,
+    pub heard: Option<u64>,
     pub is_unsynced: bool,
 }
 
@@ -128,6 +133,7 @@ impl Head {
             takes_removals: false,
             write_rate: None,
             counter: 0,
+            heard: 0,
             has_synced_digest: false,
             is_closed: false,
         };
@@ -146,6 +152,7 @@ impl Head {
             in_flight: VecDeque::new(),
             counter: 0,
             digest_counter: 0,
+            read_counter: 0,
             may_be_unsynced: false,
             unconfirmed: [Unconfirmed::new(0, now)].into(),
             renewed: now,
@@ -188,6 +195,25 @@ impl Head {
     /// The counter for which the revisions in its digest wait.
     pub fn digest_counter_awaited(&self) -> Option<u64> {
         self.if_lacking(self.digest_counter)
+    }
+
+    /// Has renewals tell its backups of this counter.
+    pub fn set_read_counter(&mut self, counter: u64) {
+        self.read_counter = counter;
+    }
+
+    /// Whether two of its backups, or its only one, have heard of this counter. The master makes
+    /// the third machine.
+    pub fn has_heard(&self, counter: u64) -> bool {
+        let heard = self.links.iter().filter(|link| link.heard >= counter);
+        heard.count() >= self.links.len().min(COPIES - 1)
+    }
+
+    /// Whether this answer is the first of a backup that has yet to hear of the counter.
+    pub fn is_first_without(&self, from: Addr, answer: Answer, counter: u64) -> bool {
+        let is_new = |link: &Link| link.backup.addr == from && link.granted == Time(0);
+        let heard = answer.heard.or(answer.counter);
+        heard.is_some_and(|heard| heard < counter) && self.links.iter().any(is_new)
     }
 
     /// Whether a loss of power everywhere could take some of its saved records.
@@ -328,6 +354,7 @@ impl Head {
         link.write_rate = Some(answer.write_rate.unwrap_or(USUAL_WRITE_RATE));
         // A backup of an earlier release saves the counter only at leisure.
         link.counter = link.counter.max(answer.counter.unwrap_or(u64::MAX));
+        link.heard = (link.heard.max(link.counter)).max(answer.heard.unwrap_or(0));
         link.has_synced_digest |= answer.held.is_some() && !answer.is_unsynced;
         self.may_be_unsynced |= answer.is_unsynced;
         if link.granted == Time(0) {
@@ -489,7 +516,8 @@ impl Head {
                     ticket: now.0,
                     records: Bytes::new(),
                     is_partial: false,
-                    counter: self.counter_awaited().max(self.digest_counter_awaited()),
+                    counter: (self.counter_awaited().max(self.digest_counter_awaited()))
+                        .max(Some(self.read_counter).filter(|&it| it > link.heard)),
                 })
             };
             out.send(link.backup.addr, message);
@@ -572,6 +600,7 @@ pub(super) mod tests {
 
     pub fn answer(ticket: Time, held: u32) -> Answer {
         Answer {
+            heard: None,
             ticket: ticket.0,
             held: Some(held),
             is_disk_low: false,

@@ -164,6 +164,16 @@ impl Replication {
         self.chain.rely_on(counter);
     }
 
+    /// Tells the head's backups of this counter of the store.
+    pub fn tell_counter(&mut self, counter: u64, now: Time) {
+        self.chain.tell_counter(counter, now);
+    }
+
+    /// Whether a store that went back to before this counter would be noticed.
+    pub fn is_counter_heard(&self, counter: u64) -> bool {
+        self.chain.is_counter_heard(counter)
+    }
+
     pub fn follow_map(&mut self, turn: &Turn) {
         self.placement.follow_map(turn.map);
         self.chain.follow_map(turn.map);
@@ -196,6 +206,7 @@ impl Replication {
                 counter,
                 is_unsynced,
                 takes_removals,
+                heard,
             } if log == mine => {
                 let answer = head::Answer {
                     ticket,
@@ -204,6 +215,7 @@ impl Replication {
                     takes_removals,
                     write_rate,
                     counter,
+                    heard,
                     is_unsynced,
                 };
                 self.chain

@@ -9,7 +9,7 @@ use crate::private::make_private_dir;
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use scatterback_client::Options;
-use scatterback_protocol::admin::Status;
+use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{Addr, COPIES, LogId};
 use scatterback_runtime::admin::Admin;
@@ -42,7 +42,7 @@ pub struct Progress {
     pub nodes_ready: usize,
     pub slots_served: usize,
     pub incomplete_logs: Vec<LogId>,
-    /// All nodes have answered, and some log waits only for an operator.
+    /// All nodes have answered, and the store or some log waits only for an operator.
     pub awaits_confirmation: bool,
 }
 
@@ -359,6 +359,14 @@ impl Cluster {
         Ok(kill_process(Pid::from_child(child), signal)?)
     }
 
+    fn store_awaits_only_an_operator(&self) -> bool {
+        let replies = self.admin.ask_each(&AdminRequest::Store, POLL_INTERVAL);
+        replies.into_iter().any(|(_, reply)| {
+            matches!(reply, Ok(AdminReply::Store(store))
+                if store.awaits_confirmation() && store.unheard.is_empty())
+        })
+    }
+
     fn progress(&self, status: Option<&Status>) -> Progress {
         let running = || {
             self.nodes()
@@ -369,6 +377,7 @@ impl Cluster {
         let Some(status) = status else {
             return Progress {
                 nodes,
+                awaits_confirmation: self.store_awaits_only_an_operator(),
                 ..Progress::default()
             };
         };

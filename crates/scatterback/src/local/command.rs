@@ -175,7 +175,10 @@ impl Up {
                 self.greet(&cluster, &settings, proxy.ok(), began.elapsed());
             }
             // Only a running cluster can say what is missing, and be told to do without it.
-            Err(_) if !last.incomplete_logs.is_empty() && !is_interrupted() => {
+            Err(_)
+                if (last.awaits_confirmation || !last.incomplete_logs.is_empty())
+                    && !is_interrupted() =>
+            {
                 let remedy = match last.awaits_confirmation {
                     true => "if the disks are intact, run `scatterback confirm-disks",
                     false => "see `scatterback status",

@@ -7,7 +7,7 @@ use clap::Args;
 use scatterback_admin::web::{Outage, Site};
 use scatterback_commands::role_of;
 use scatterback_protocol::Addr;
-use scatterback_protocol::admin::{AdminReply, AdminRequest, Status, StoreStatus};
+use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
 use scatterback_runtime::admin::Admin;
 use scatterback_runtime::tls::{Acceptor, PeerTls};
 use std::net::TcpListener;
@@ -75,8 +75,8 @@ fn ask(admin: &mut Admin) -> Result<Status, Outage> {
     admin.status(TIMEOUT).map_err(|error| Outage {
         why: error.0,
         store: match admin.ask(&AdminRequest::Store, Duration::ZERO) {
-            Ok(AdminReply::Store(store)) => store,
-            _ => StoreStatus::default(),
+            Ok(AdminReply::Store(store)) => Box::new(store),
+            _ => Box::default(),
         },
     })
 }

@@ -252,6 +252,7 @@ impl<'a> Cluster<'a> {
         );
         let earlier = self.map.members.values().find(|it| it.profile.name == name);
         let join = ToCoordinator::Join {
+            doubt: None,
             profile: Profile {
                 feature_levels: FeatureLevels::OF_THIS_BUILD,
                 machine: name.clone(),
@@ -398,6 +399,7 @@ impl<'a> Cluster<'a> {
                 out.send(
                     from,
                     ToCoordinator::Pong {
+                        doubt: None,
                         node,
                         counter,
                         incarnation,

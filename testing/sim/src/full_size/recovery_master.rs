@@ -70,7 +70,7 @@ impl RecoveryMaster {
                 fence,
                 sizes,
                 ..
-            } => takeovers.take_manifest((source, &manifest), fence, &sizes, log, turn),
+            } => takeovers.take_manifest((source, &manifest), (turn.now, fence), &sizes, log, turn),
             ToMaster::Directory(runs) => takeovers.take_directory(from, runs, log, turn.now),
             ToMaster::Found { ticket, entry } => {
                 takeovers.take_found(from, ticket, entry, turn.now)

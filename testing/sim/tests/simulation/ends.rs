@@ -7,7 +7,7 @@ use scatterback_coordinator::ConfirmDisks;
 use scatterback_format::replica::{Block, IDENTITY_FILE, Key, Watermark};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Consent, IncompleteLog};
 use scatterback_protocol::disk::{DiskLane, DiskOp, Durability, FileName};
-use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, decode};
+use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToMaster, ToNode, decode};
 use scatterback_protocol::segment::Digest;
 use scatterback_protocol::{LogId, SegmentId};
 use scatterback_sim::clients::{Command, KeyKind, Request};
@@ -30,6 +30,15 @@ pub fn without_notes(seed: u64) -> Setup {
         confirm_disks: ConfirmDisks::InDoubt,
         replication_threads: seed.is_multiple_of(2),
         ..Setup::plain(seed, 9)
+    }
+}
+
+pub fn with_one_master(seed: u64) -> Setup {
+    Setup {
+        masters: 1,
+        nodes: 12,
+        machines: 12,
+        ..by_default(seed)
     }
 }
 
@@ -176,6 +185,10 @@ fn after_a_power_cut_a_confirmation_stands_in_for_one_absent_backup() {
         let subject = world.subject();
         world.cut_all_power();
         start_all_but(world, &subject.backups[..1]);
+        world.run_for(SECOND * 5);
+        world
+            .operator()
+            .ask(&AdminRequest::ConfirmDisks(Vec::new()));
         stays_unavailable(world, subject);
         let waiting = incomplete(world);
         assert!(waiting.iter().all(|log| log.awaits_confirmation));
@@ -492,7 +505,7 @@ fn no_write_is_saved_before_disks_remember_the_stores_state() {
     play(6, store_goes_back_just_after_a_write);
 }
 
-pub fn store_goes_back_just_after_a_write(world: &mut World) {
+fn store_goes_back_just_after_a_write(world: &mut World) {
     let subject = world.subject();
     let old = world.store.clone();
     world.kill(subject.master);
@@ -539,7 +552,7 @@ fn write_under_a_commit_that_few_know(world: &mut World) -> (Store, [Id; 4]) {
 fn a_node_that_has_lost_its_disk_does_not_vouch_for_the_store() {
     play_with(by_default, |world| {
         let subject = world.subject();
-        world.cut_all_power();
+        kill_everything(world);
         world.wipe(subject.backups[0]);
         start_all_but(world, &subject.backups[1..]);
         let counter = world.store.counter;
@@ -575,27 +588,17 @@ fn coordinators_that_restart_while_the_cluster_forms_need_no_operator() {
     }
 }
 
-/// To wait for them would let a failed rack stop every recovery after a restart of the coordinators.
 #[test]
-#[should_panic(expected = "a coordinator accepts an old store")]
-fn known_bug_an_old_store_is_trusted_while_all_who_know_better_are_cut_off() {
-    let setup = |seed| Setup {
-        masters: 1,
-        nodes: 12,
-        machines: 12,
-        ..by_default(seed)
-    };
-    play_with(setup, |world| {
+fn an_old_store_is_not_trusted_while_all_who_know_better_are_cut_off() {
+    play_with(with_one_master, |world| {
         let (old, knowing) = write_under_a_commit_that_few_know(world);
         let isolate = |world: &mut World| world.isolate(&knowing, FOREVER);
         world.operator().demand_refusal_while(old, isolate);
     });
 }
 
-/// Members stay in the map for good, so to wait for the dead would hold up every restart.
 #[test]
-#[should_panic(expected = "a coordinator accepts an old store")]
-fn known_bug_an_old_store_is_trusted_although_a_node_that_it_lists_as_dead_knows_better() {
+fn an_old_store_is_not_trusted_if_only_nodes_that_it_lists_as_dead_have_saved_a_later_counter() {
     play_with(by_default, |world| {
         let returning = Vec::from_iter(world.nodes().take(4));
         for &node in &returning {
@@ -617,37 +620,115 @@ fn known_bug_an_old_store_is_trusted_although_a_node_that_it_lists_as_dead_knows
 }
 
 #[test]
-#[should_panic(expected = "a coordinator accepts an old store")]
-fn known_bug_a_disk_that_has_gone_back_vouches_for_an_old_store() {
-    play_with(by_default, |world| {
-        harm_the_only_witness_that_answers(world, |disk, earlier| *disk = earlier);
+fn no_write_relies_only_on_nodes_that_an_old_store_lists_as_dead() {
+    play_with(with_one_master, nodes_return_unknown_to_most);
+}
+
+/// Three nodes return, and only they and one master hear the coordinator any more.
+pub fn nodes_return_unknown_to_most(world: &mut World) {
+    let subject = world.subject();
+    let others = world.nodes().filter(|&id| id != subject.master);
+    let returning = Vec::from_iter(others.take(3));
+    for &node in &returning {
+        world.kill(node);
+        world.run_for(SECOND * 5);
+    }
+    let (old, active) = (world.store.clone(), world.active_coordinator());
+    let few = [&returning[..], &[subject.master]].concat();
+    for standby in world.coordinators().filter(|&id| id != active) {
+        world.kill(standby);
+    }
+    world.isolate(&[&few[..], &[active]].concat(), FOREVER);
+    returning.iter().for_each(|&node| world.start(node));
+    world.run_for(SECOND * 10);
+    let request = world.new_value(subject.key);
+    let client = world.begin_at(subject.master, request);
+    world.run_for(SECOND * 5);
+    if world
+        .last_reply(client)
+        .is_some_and(|it| show(Some(it)) == "OK")
+    {
+        let isolate = |world: &mut World| world.isolate(&few, FOREVER);
+        world.operator().demand_refusal_while(old, isolate);
+    }
+}
+
+#[test]
+fn a_cluster_that_has_lost_nearly_all_machines_admits_others_on_an_operators_word() {
+    play_with(with_one_master, |world| {
+        let subject = world.subject();
+        let others = Vec::from_iter(world.nodes().filter(|&id| id != subject.master));
+        for &node in &others[..10] {
+            world.kill(node);
+            world.run_for(SECOND * 5);
+        }
+        let count_up = |world: &World| world.observer.map.up().count();
+        world.start(others[0]);
+        world.run_for(SECOND * 5);
+        let store = world.operator().status().expect("one is active").store;
+        assert_eq!(
+            (count_up(world), store.newcomers.len(), store.unheard.len()),
+            (2, 1, 3)
+        );
+        if world.rng.bool() {
+            world
+                .operator()
+                .ask(&AdminRequest::ConfirmDisks(Vec::new()));
+            assert_eq!(count_up(world), 3);
+        } else {
+            // Any of the last five machines needs nobody's word, and then vouches for the first.
+            world.start(others[7]);
+            world.run_for(SECOND * 2);
+            assert_eq!(count_up(world), 4);
+        }
     });
 }
 
 #[test]
-#[should_panic(expected = "a coordinator accepts an old store")]
-fn known_bug_a_disk_that_has_lost_its_identity_file_vouches_for_an_old_store() {
-    play_with(by_default, |world| {
-        harm_the_only_witness_that_answers(world, |disk, _| {
-            disk.truncate(&IDENTITY_FILE.into(), 0)
+fn a_disk_that_has_gone_back_does_not_vouch_for_an_old_store() {
+    for outage in [World::cut_all_power, kill_everything] {
+        play_with(by_default, |world| {
+            harm_the_only_witness_that_answers(world, outage, |disk, earlier| *disk = earlier);
         });
-    });
+    }
+}
+
+#[test]
+fn a_disk_that_has_lost_its_identity_file_does_not_vouch_for_an_old_store() {
+    for outage in [World::cut_all_power, kill_everything] {
+        play_with(by_default, |world| {
+            harm_the_only_witness_that_answers(world, outage, |disk, _| {
+                disk.truncate(&IDENTITY_FILE.into(), 0)
+            });
+        });
+    }
 }
 
 #[test]
 fn one_sound_disk_that_knows_better_is_enough_to_refuse_an_old_store() {
-    play_with(by_default, |world| {
-        harm_the_only_witness_that_answers(world, |_, _| {});
-    });
+    // With `confirm-disks` off, nothing else stops the coordinator.
+    play(9, store_goes_back_just_after_a_change_of_head);
+}
+
+pub fn store_goes_back_just_after_a_change_of_head(world: &mut World) {
+    harm_the_only_witness_that_answers(world, World::cut_all_power, |_, _| {});
+}
+
+fn kill_everything(world: &mut World) {
+    world.everyone().for_each(|id| world.kill(id));
 }
 
 /// Three disks remember a commit, and two of them are cut off. `harm` is given the third, and a copy
 /// of it from before the commit.
-fn harm_the_only_witness_that_answers(world: &mut World, harm: impl FnOnce(&mut Disk, Disk)) {
+fn harm_the_only_witness_that_answers(
+    world: &mut World,
+    outage: fn(&mut World),
+    harm: impl FnOnce(&mut Disk, Disk),
+) {
     world.subject();
     let earlier = Vec::from_iter(world.nodes().map(|id| (id, world.copy_disk(id))));
     let (old, [_, witness, silent @ ..]) = write_under_a_commit_that_few_know(world);
-    world.cut_all_power();
+    outage(world);
     let (_, earlier) = (earlier.into_iter().find(|it| it.0 == witness)).expect("it is a node");
     let mut disk = world.copy_disk(witness);
     harm(&mut disk, earlier);
@@ -656,10 +737,8 @@ fn harm_the_only_witness_that_answers(world: &mut World, harm: impl FnOnce(&mut 
     world.operator().demand_refusal_while(old, isolate);
 }
 
-/// Only writes and copies wait for the store's counter to reach the disks.
 #[test]
-#[should_panic(expected = "a value that was read is gone")]
-fn known_bug_an_old_store_takes_back_an_unacknowledged_write_that_was_read() {
+fn an_old_store_does_not_take_back_an_unacknowledged_write_that_was_read() {
     play_with(by_default, |world| {
         let subject = world.subject();
         let (old, [_, lacking @ ..]) = (world.store.clone(), subject.backups);
@@ -694,10 +773,102 @@ fn known_bug_an_old_store_takes_back_an_unacknowledged_write_that_was_read() {
 }
 
 #[test]
+fn no_dead_log_is_read_before_three_machines_know_of_its_end() {
+    play_with(by_default, only_the_new_owner_is_told_of_the_end);
+}
+
+pub fn only_the_new_owner_is_told_of_the_end(world: &mut World) {
+    let subject = world.subject();
+    let is_manifest =
+        |it: &Packet| matches!(it.message, Message::Master(ToMaster::Manifest { .. }));
+    world.obstruct(Fate::Lost, FOREVER, is_manifest);
+    // The end is recorded by a write of its own, which changes no map.
+    world.obstruct(Fate::Lost, SECOND, |it| {
+        matches!(
+            it.message,
+            Message::Coordinator(ToCoordinator::Inventory(_))
+        )
+    });
+    world.kill(subject.master);
+    let mut old = world.store.clone();
+    let ping_counter = |it: &Packet| match it.message {
+        Message::Node(ToNode::Ping { counter, .. }) => counter,
+        _ => 0,
+    };
+    let mut last = world.store.clone();
+    while world.run_until_sent(SECOND / 5000, is_manifest).is_none() {
+        if world.store.counter != last.counter {
+            old = std::mem::replace(&mut last, world.store.clone());
+        }
+    }
+    if world.store.counter != last.counter {
+        old = last;
+    }
+    let slot = world.workload.keys[subject.key].slot;
+    let heir = world.observer.owner(slot).expect("it has been assigned");
+    let (coordinators, known) = (world.coordinators(), old.counter);
+    world.heal_network();
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        let is_news =
+            ping_counter(it) > known || !matches!(it.message, Message::Node(ToNode::Ping { .. }));
+        coordinators.contains(&it.from) && it.to != heir && is_news
+    });
+    let mut is_read = || {
+        world.run_for(SECOND / 1000);
+        let client = world.begin_at(heir, world.workload.read(subject.key));
+        !show(world.finish(client, SECOND).as_ref()).starts_with('-')
+    };
+    assert!((0..100).any(|_| is_read()));
+    kill_everything(world);
+    let isolate = |world: &mut World| world.isolate(&[heir], FOREVER);
+    world.operator().demand_refusal_while(old, isolate);
+}
+
+#[test]
+fn a_rack_that_fails_during_a_short_outage_of_the_store_needs_no_operator() {
+    play_with(by_default, |world| {
+        let rack = world.subject().backups;
+        if world.rng.bool() {
+            let active = world.active_coordinator();
+            world.kill(active);
+        }
+        world.trouble_store(1, SECOND * 3);
+        rack.into_iter().for_each(|id| world.kill(id));
+        world.run_for(SECOND * 12);
+        let status = world.operator().status().expect("a coordinator is active");
+        assert_eq!(status.nodes.iter().filter(|it| !it.member.up).count(), 3);
+    });
+}
+
+#[test]
+fn a_disk_that_has_gone_back_to_an_earlier_clean_stop_does_not_vouch_for_the_store() {
+    play_with(by_default, |world| {
+        let subject = world.subject();
+        let old_disks = subject.backups.map(|id| {
+            world.stop(id);
+            assert!(world.run_until(SECOND * 30, |world| !world.is_running(id)));
+            let disk = world.copy_disk(id);
+            world.start(id);
+            world.run_for(SECOND * 5);
+            (id, disk)
+        });
+        kill_everything(world);
+        for (id, disk) in old_disks {
+            world.cut_power(world.processes[id].machine);
+            world.replace_disk(id, disk);
+        }
+        world.end_faults();
+        world.run_for(SECOND * 10);
+        let reply = world.operator().ask(&AdminRequest::Store);
+        assert!(matches!(reply, Some(AdminReply::Store(store)) if store.doubtful.len() == 3));
+    });
+}
+
+#[test]
 fn a_store_is_not_trusted_while_three_machines_are_silent() {
     play_with(by_default, |world| {
         let absent = world.subject().backups;
-        world.cut_all_power();
+        kill_everything(world);
         start_all_but(world, &absent);
         world.run_for(SECOND / 10);
         let counter = world.store.counter;

@@ -70,6 +70,8 @@ fn rare_messages() -> Vec<Message> {
             members: vec![member],
             behind,
             unheard: vec!["n1".into()],
+            doubtful: vec!["n2".into()],
+            newcomers: vec!["n3".into()],
         })
         .into(),
         ToNode::JoinRefused("why".into()).into(),

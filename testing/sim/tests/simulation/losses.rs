@@ -209,6 +209,9 @@ fn one_confirmation_brings_all_back_after_a_power_cut() {
         let subject = world.subject();
         world.cut_all_power();
         world.end_faults();
+        // The command first vouches for the store, and then for the logs.
+        world.run_for(SECOND * 5);
+        world.operator().confirm_store();
         stays_unavailable(world, subject);
         let waiting = world
             .operator()
@@ -250,6 +253,11 @@ fn disks_go_back_after(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
 pub fn is_whole_or_unavailable(world: &mut World, subject: Subject) {
     world.end_faults();
     world.run_for(SECOND * 10);
+    // A word on the store is none on the logs.
+    if world.operator().status().is_none() {
+        world.operator().confirm_store();
+        world.run_for(SECOND * 10);
+    }
 
     if world
         .operator()

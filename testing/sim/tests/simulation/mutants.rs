@@ -162,7 +162,16 @@ fn script(mutant: Mutant) -> Option<Script> {
         FreeBeforeSynced => {
             return Some((ends::in_memory, ends::power_is_lost_as_a_takeover_ends));
         }
-        SaveBeforeCounterIsHeld => ends::store_goes_back_just_after_a_write,
+        ReadBeforeCounterIsHeard => {
+            return Some((
+                ends::by_default,
+                ends::only_the_new_owner_is_told_of_the_end,
+            ));
+        }
+        SaveBeforeCounterIsHeld => ends::store_goes_back_just_after_a_change_of_head,
+        AdmitUnannounced => {
+            return Some((ends::with_one_master, ends::nodes_return_unknown_to_most));
+        }
         IgnoreDurableMark => losses::all_three_disks_of_a_head_go_back,
         SkipConfirmation => {
             return Some((
