@@ -26,3 +26,6 @@ did not make that trade, and did not try it.
 
 Knowing that the third backup's process has ended does not help. It may have been sealed, and have proven the log's end,
 just before it died.
+
+We also considered making that trade only for heads that a master opens after it has lost the coordinators. That would not help when both fail together, and it would bring back reads only. For writes, the next head would have to count after two closes,
+which two old disks could undo. A cluster whose coordinators were stopped first would also need two backups of each head to restart, where one is enough now.
