@@ -33,7 +33,7 @@ If the nodes too are killed, between the forming and their first sync, the clust
 - *A read showed an unacknowledged write, and an old store took it back.* A new owner now has two backups hear of the counter before it reads a dead log (`no_dead_log_is_read_before_three_machines_know_of_its_end`, which fails with the mutant `ReadBeforeCounterIsHeard`).
 
 **What that cost.** A recovery takes one more round trip, and a node that was dead takes one more write to the store and one round trip to join. After a power cut no coordinator is active until `confirm-disks`, which still needs one run.
-That command is now also needed if a rack fails while no coordinator runs or the store is down for over 4.5 s, and to add new machines to a cluster that is down to two. The store has a new kind of record at feature level 4. The identity file, `Join`, `Pong` and `Ack` have new fields, which earlier releases skip.
+That command is now also needed if a rack fails while no coordinator runs or the store is down for over 4.5 s, and to add new machines to a cluster that is down to two. The store's records (at feature level 4), the identity file, `Join`, `Pong` and `Ack` have new fields, which earlier releases skip.
 
 **What was rejected.** A time limit on the wait for three machines would have left the hole open in just the partitions that lead to it. Counting every dead member as silent would have made a large cluster need an operator at each restart, and would still miss new nodes.
 

@@ -138,6 +138,10 @@ pub struct Record {
     /// What is to be merged into the history. A build that drops this loses nothing else.
     #[n(2)]
     pub news: Option<History>,
+    /// The changes of [`State::witnesses`]. Among the others they would keep an earlier release from
+    /// reading as far as the feature level, which its refusal names.
+    #[n(3)]
+    witnesses: Option<Vec<Change>>,
 }
 
 impl Record {
@@ -202,9 +206,8 @@ impl State {
             if index == 0 && !record.founds() {
                 return Err("the store is damaged: its first record is missing".into());
             }
-            record
-                .changes
-                .into_iter()
+            (record.changes.into_iter())
+                .chain(record.witnesses.unwrap_or_default())
                 .for_each(|change| state.apply(change));
             state.map.version = record.map_version;
             state.history.merge(record.news.unwrap_or_default());
@@ -217,11 +220,14 @@ impl State {
 
     pub fn record(map_version: u64, changes: Vec<Change>, news: History) -> Bytes {
         let mut bytes = vec![FORMAT_VERSION];
+        let is_of_witness = |change: &Change| matches!(change, Change::Witness(..));
+        let (witnesses, changes): (Vec<_>, _) = changes.into_iter().partition(is_of_witness);
         encode_into(
             &Record {
                 map_version,
                 changes,
                 news: Some(news).filter(|news| !news.is_empty()),
+                witnesses: Some(witnesses).filter(|it| !it.is_empty()),
             },
             &mut bytes,
         );
