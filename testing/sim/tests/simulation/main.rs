@@ -21,6 +21,7 @@ mod limits;
 mod losses;
 mod messages;
 mod mutants;
+mod old_stores;
 mod on_demand;
 mod once;
 mod overload;

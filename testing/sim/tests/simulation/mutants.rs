@@ -3,8 +3,8 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
 use crate::{
-    clocks, ends, exits, handovers, limits, losses, messages, on_demand, racks, room, stranded,
-    torn,
+    clocks, ends, exits, handovers, limits, losses, messages, old_stores, on_demand, racks, room,
+    stranded, torn,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -165,12 +165,15 @@ fn script(mutant: Mutant) -> Option<Script> {
         ReadBeforeCounterIsHeard => {
             return Some((
                 ends::by_default,
-                ends::only_the_new_owner_is_told_of_the_end,
+                old_stores::only_the_new_owner_is_told_of_the_end,
             ));
         }
-        SaveBeforeCounterIsHeld => ends::store_goes_back_just_after_a_change_of_head,
+        SaveBeforeCounterIsHeld => old_stores::store_goes_back_just_after_a_change_of_head,
         AdmitUnannounced => {
-            return Some((ends::with_one_master, ends::nodes_return_unknown_to_most));
+            return Some((
+                old_stores::with_one_master,
+                old_stores::nodes_return_unknown_to_most,
+            ));
         }
         IgnoreDurableMark => losses::all_three_disks_of_a_head_go_back,
         SkipConfirmation => {
