@@ -84,7 +84,9 @@ fn what_evicted_clients_have_left_on_a_link_counts_against_the_limit_on_memory()
     let text = "v".repeat(TEXT_BYTES);
     let request = format!("*3\r\n$6\r\nSCRIPT\r\n$4\r\nLOAD\r\n${TEXT_BYTES}\r\n{text}\r\n");
     assert_eq!(rig.connect().ask("PING", 1), "+PONG");
-    for _ in 0..100 {
+    // After 5 s of silence the link is replaced, and the new one has room again.
+    let began = std::time::Instant::now();
+    for _ in (0..100).take_while(|_| began.elapsed().as_secs() < 4) {
         let mut client = rig.connect().0;
         let patience = Duration::from_millis(10);
         client.set_write_timeout(Some(patience)).unwrap();
