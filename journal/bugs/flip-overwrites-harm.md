@@ -11,3 +11,5 @@
 **Test.** `a_flipped_bit_does_not_shorten_the_record_of_a_failing_disk`.
 
 **Cost.** None.
+
+**Attacked.** Only by reading every place that writes the record. A replaced disk still sets it to the present, which is right, since the trouble goes with the old disk. Nothing was found.

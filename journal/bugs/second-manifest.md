@@ -15,3 +15,5 @@
 **What else was tried.** Nothing.
 
 **Attacked,** with scripts in the simulator. Only the owner that had the first manifest left out the higher entries, and it left out their whole segments. [Both are fixed](second-end-outranks.md).
+
+**Attacked by running.** In the simulator, with keys overwritten and deleted at the new owner before the second manifest, and with that owner killed before or during its replay. In 12 seeds of each, every key had its last value.
