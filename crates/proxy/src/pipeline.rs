@@ -135,7 +135,7 @@ impl Pipeline {
         attempts.for_each(|it| it.withdraw(&self.cluster));
     }
 
-    fn withdraw_abandoned(&self) {
+    pub fn withdraw_abandoned(&self) {
         let attempts = self.cluster.abandoned.take().into_iter();
         attempts.for_each(|it| it.withdraw(&self.cluster));
     }

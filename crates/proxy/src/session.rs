@@ -223,9 +223,36 @@ impl Session {
     }
 
     fn note_hang_up(&self) {
-        if !self.has_hung_up.replace(true) && self.pipeline.output.silence() >= GIVEN_UP_AFTER {
+        self.note_hang_up_after(self.pipeline.output.silence());
+    }
+
+    fn note_hang_up_after(&self, silence: Duration) {
+        if !self.has_hung_up.replace(true) && silence >= GIVEN_UP_AFTER {
             self.pipeline.give_up();
         }
+    }
+
+    /// Runs a write that waits alone, unless the client gives up meanwhile.
+    async fn while_wanted<T>(
+        &self,
+        write: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let began = Instant::now();
+        let watch = async {
+            loop {
+                sleep(HANG_UP_POLL).await;
+                if self.tcp.is_some_and(has_hung_up) {
+                    self.note_hang_up_after(began.elapsed());
+                }
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = self.client.unless_given_up(write) => result,
+            never = watch => never,
+        };
+        self.pipeline.withdraw_abandoned();
+        result
     }
 
     /// Nothing is read meanwhile, so only the kernel can tell of a close. One that is still on the
@@ -539,12 +566,20 @@ impl Session {
             "keys" => whole::keys(cluster, &self.client, origin, args).await,
             "scan" => whole::scan(cluster, origin, args).await,
             "randomkey" => whole::random_key(cluster, origin).await,
-            "flushall" | "flushdb" => whole::flush(cluster, origin, args).await,
+            "flushall" | "flushdb" => {
+                let flushed = (self.while_wanted(whole::flush(cluster, origin, args))).await;
+                if self.client.has_given_up.is_set() {
+                    whole::stop_flush(cluster, origin);
+                }
+                flushed
+            }
             "config" if subcommand.as_str() == "set" => {
                 whole::tell_all(cluster, origin, args).await
             }
             "command" | "config" | "slowlog" => question().await,
-            _ if entry.fits_transaction() && self.writes(entry) => ask(Kind::WriteAnywhere).await,
+            _ if entry.fits_transaction() && self.writes(entry) => {
+                self.while_wanted(ask(Kind::WriteAnywhere)).await
+            }
             _ if entry.fits_transaction() && name.starts_with("eval") => ask(Kind::Question).await,
             _ if entry.fits_transaction() => question().await,
             // It might change the state of a link that other clients share.

@@ -81,6 +81,13 @@ pub async fn flush(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<
     sum_up(runs.buffer_unordered(RANGES_AT_ONCE).collect().await)
 }
 
+/// A node stops a flush when its link is reset.
+pub fn stop_flush(cluster: &Cluster, origin: Origin) {
+    for &node in cluster.map().nodes() {
+        cluster.link(node, origin.caller, Lane::Fenced).close();
+    }
+}
+
 pub async fn scan(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
     let given = str::from_utf8(args[1])
         .ok()

@@ -86,6 +86,34 @@ fn nor_is_a_transaction_or_what_waits_behind_it() {
 }
 
 #[test]
+fn nor_is_a_script_without_keys() {
+    assert_eq!(writes_after_giving_up("EVAL old 0"), 0);
+}
+
+#[test]
+fn a_flush_is_stopped_once_its_client_has_given_up() {
+    let rig = Rig::with(
+        1,
+        |it| it.timeout *= 10,
+        |it| it.command.contains("FLUSHALL").then(|| stay_silent()),
+    );
+    let mut client = rig.connect();
+    client.ask("FLUSHALL", 0);
+    let flush = rig.await_request("FLUSHALL", 0);
+    sleep(Duration::from_millis(500));
+    client.0.shutdown(Shutdown::Write).unwrap();
+    assert!(client.read(1).starts_with("-INDOUBT"));
+    flush
+        .socket
+        .set_read_timeout(Some(Duration::from_secs(20)))
+        .unwrap();
+    let end = (&*flush.socket)
+        .read(&mut [0])
+        .map_err(|error| error.kind());
+    assert_eq!(end, Err(ErrorKind::ConnectionReset));
+}
+
+#[test]
 fn nor_are_more_writes_than_the_proxy_reads_ahead() {
     assert_eq!(writes_after_giving_up(&["SET k old"; 3000].join(";")), 0);
 }
