@@ -14,15 +14,16 @@ times `wait-for-members` from when it was last heard. Members name themselves wh
 member cannot miss one that comes and goes between two of its looks. The model has the state `Becoming`, and runs the
 real `rule::delay`.
 
-**Tests.** `an_old_member_cannot_outvote_members_whose_etcd_is_slow_to_start`, in which etcd takes longer to start than
-`wait-for-members`. The model finds the old shortcut as its flaw `TrustOthersWait`.
+A member also shows its log whenever it asks or answers, and the others remember it. While two logs that have been shown are better than all that can vote, nobody starts. That wait has no limit.
 
-**Cost.** A member that returns late, while others are still away, waits its own 5 s. If a member answers and then dies
-for good before there is a quorum, the others wait 20 s for it. An etcd that takes over 20 s to start counts as a member
-that stays away.
+**Tests.** `an_old_member_cannot_outvote_members_whose_etcd_is_slow_to_start`, in which etcd takes longer to start than `wait-for-members`, and `an_old_member_cannot_outvote_members_however_slow_their_etcd_is_to_start`, in which it takes longer than every timer.
+The model finds the old shortcut as its flaw `TrustOthersWait`. It takes the wait for silent members to be long enough, and so does not have the remembered logs.
 
-Merely dropping the shortcut would leave the bug for an etcd that takes over 5 s to start. Waiting for ever for a member
-that has been heard would let one failure stop the store.
+**Cost.** A member that returns late, while others are still away, waits its own 5 s. If a member answers and then dies for good before there is a quorum, the others wait 20 s for it.
+If two do so, and both have shown a write that the other three lack, those wait until an operator restarts them. No rule can avoid that: the three see the same whether that write was never committed and the two are gone,
+or one of their own disks has forgotten it and the two are slow.
+
+Timers alone would not do. With only the 20 s, the bug remained for an etcd that took longer. Waiting for ever for any member that has been heard would let one failure stop the store.
 
 **Attacked,** by reading the waits for members that are silent or becoming etcd. They held, but
 [another fix](store-damaged-database.md) had opened a second way to the same loss.

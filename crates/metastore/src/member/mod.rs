@@ -70,7 +70,7 @@ pub struct Launcher {
 #[derive(Clone, Copy)]
 struct Claim {
     on_disk: Log,
-    /// Until then it counts as damaged. If the others form no quorum meanwhile, it is tried again.
+    /// Until then it is withheld. If the others form no quorum meanwhile, it is tried again.
     withheld_until: Instant,
 }
 
@@ -83,7 +83,9 @@ impl Launcher {
         let log = wal::read(&self.data_dir).map_err(|error| self.folder_error(error))?;
         tracing::info!(etcd = version, ?log, "this member's log");
         let addr = self.myself.client_addr;
-        let starts = Starts::read(&self.data_dir, log);
+        let gateway = Gateway::new(CALL_TIMEOUT, self.tls.as_ref());
+        let others_run = || (self.look_around(&gateway, None).iter()).any(|it| it.1.runs_etcd());
+        let starts = Starts::read(&self.data_dir, log, others_run);
         let mut claim = Claim {
             on_disk: log,
             withheld_until: Instant::now(),
@@ -100,9 +102,11 @@ impl Launcher {
         let announcer = TcpListener::bind(addr)
             .and_then(|listener| Announcer::start(listener, self.tls.clone(), state, others))
             .map_err(|error| Error::Listen(addr, error))?;
-        let (mut etcd, expects_quorum) = self.await_turn(claim, &announcer)?;
-        // Without a quorum even a sound etcd gets nowhere, so that start tells nothing of its disk.
-        if expects_quorum {
+        let (mut etcd, expects_quorum) = self.await_turn(claim, &gateway, &announcer)?;
+        if self.log_now(claim) == Log::Empty {
+            starts.forget();
+        } else if expects_quorum {
+            // Without a quorum even a sound etcd gets nowhere, which tells nothing of its disk.
             starts.note_one();
         }
         let accept_loss = self.data_dir.join(ACCEPT_LOSS_FILE);
@@ -111,34 +115,28 @@ impl Launcher {
     }
 
     /// Returns how to start etcd, and whether enough other members are there to make a quorum.
-    fn await_turn(&self, claim: Claim, announcer: &Announcer) -> Result<(Command, bool), Error> {
-        let gateway = Gateway::new(CALL_TIMEOUT, self.tls.as_ref());
-        // By then the members that were first seen to be damaged have stopped holding back their
-        // logs. It is set only once, since those that really are damaged hold back again and again.
-        let mut retried_at = None;
+    fn await_turn(
+        &self,
+        claim: Claim,
+        gateway: &Gateway,
+        announcer: &Announcer,
+    ) -> Result<(Command, bool), Error> {
         // Since when the rule has let this member start, without a break.
         let mut chosen_since = None;
         let (mut last_decision, mut seen) = (None, Vec::new());
         loop {
             // The attempt to join may take long, so the decision rests on a fresh look.
-            if let Some(via) = self.find_quorum(&gateway, &seen) {
+            if let Some(via) = self.find_quorum(gateway, &seen) {
                 announcer.announce(Seen::Starting(self.log_now(claim)));
-                if let Some(command) = self.join_anew(&gateway, via)? {
+                if let Some(command) = self.join_anew(gateway, via)? {
                     return Ok((command, true));
                 }
             }
             let log = self.log_now(claim);
-            if rule::may_pass_over_a_commit(log, &seen) {
-                let hold = self.start_timeout() + self.wait_for_members * 2;
-                retried_at.get_or_insert(Instant::now() + hold);
-            }
-            let have_retried = retried_at.is_some_and(|at| Instant::now() >= at);
             // A member says that it is starting before its last look at the others. Of two that
             // decide at once, at least one therefore counts the other.
             let is_due = |decision, seen: &[_]| {
-                (have_retried || !rule::may_pass_over_a_commit(log, seen))
-                    && chosen_since
-                        .is_some_and(|since| self.is_due(decision, since, seen, announcer))
+                chosen_since.is_some_and(|since| self.is_due(decision, since, seen, announcer))
             };
             let is_last_look = last_decision.is_some_and(|decision| is_due(decision, &seen));
             announcer.announce(if is_last_look {
@@ -146,17 +144,13 @@ impl Launcher {
             } else {
                 Seen::Waiting(log)
             });
-            seen = self.look_around(&gateway);
-            for (other, _) in (self.others.iter().zip(&seen)).filter(|(_, it)| it.1 != Seen::Silent)
-            {
-                announcer.hear(other.peer_addr);
-            }
-            let decision = rule::decide(&self.myself.name, log, &seen);
+            seen = self.look_around(gateway, Some(log));
+            let decision = self.decide(log, &seen, announcer);
             if last_decision.replace(decision) != Some(decision) {
                 tracing::info!(?seen, ?decision, "this member has not joined a quorum yet");
             } else if is_last_look
                 && is_due(decision, &seen)
-                && let Some(command) = self.carry_out(decision, &gateway, &seen)?
+                && let Some(command) = self.carry_out(decision, gateway, &seen)?
             {
                 return Ok((command, rule::may_make_quorum(&seen)));
             }
@@ -169,13 +163,32 @@ impl Launcher {
         }
     }
 
+    /// Decides by what has just been `seen`, and by the logs that the others have shown before.
+    fn decide(&self, log: Log, seen: &[(&str, Seen)], announcer: &Announcer) -> Decision {
+        let mut shown = Vec::new();
+        for (other, &(_, seen)) in self.others.iter().zip(seen) {
+            if seen != Seen::Silent {
+                announcer.hear(other.peer_addr, seen.log());
+            }
+            shown.push(announcer.last_heard(other.peer_addr).log);
+        }
+        if rule::may_pass_over_a_commit(log, seen, &shown) {
+            return Decision::Wait(
+                "two members that have shown better logs have yet to start etcd",
+            );
+        }
+        rule::decide(&self.myself.name, log, seen)
+    }
+
     /// An attempt to join may have set aside the log that was on the disk at first.
     fn log_now(&self, claim: Claim) -> Log {
         let has = |name| self.data_dir.join(name).exists();
         let log = if !has(LOG_FOLDER) {
             Log::Empty
-        } else if Instant::now() < claim.withheld_until {
-            Log::Damaged
+        } else if let Log::Ends { term, index } = claim.on_disk
+            && Instant::now() < claim.withheld_until
+        {
+            Log::Withheld { term, index }
         } else {
             claim.on_disk
         };
@@ -197,7 +210,7 @@ impl Launcher {
         let step_down = self.election_timeout * 3;
         // A member asks all others just before it becomes etcd, so none that waits can miss it.
         let may_be_starting = |(other, (_, seen)): (&Member, &(&str, Seen))| {
-            let heard = announcer.last_heard(other.peer_addr);
+            let heard = announcer.last_heard(other.peer_addr).at;
             *seen == Seen::Silent && heard.is_some_and(|at| at.elapsed() < self.start_timeout())
         };
         match rule::delay(decision, seen) {
@@ -276,7 +289,7 @@ impl Launcher {
     fn await_settled_members(&self, gateway: &Gateway, via: Addr) -> Option<Value> {
         let began = Instant::now();
         loop {
-            let seen = self.look_around(gateway);
+            let seen = self.look_around(gateway, None);
             // The read that shows a quorum also brings that member's list up to date.
             if !self.is_next_to_join(&seen) || !etcd::has_quorum(gateway, via) {
                 return None;
@@ -407,16 +420,17 @@ impl Launcher {
         lists.into_iter().flatten().collect()
     }
 
-    fn look_around(&self, gateway: &Gateway) -> Vec<(&str, Seen)> {
+    /// Those that are waiting are shown this member's `log`, if it is given.
+    fn look_around(&self, gateway: &Gateway, log: Option<Log>) -> Vec<(&str, Seen)> {
         gateway::at_once(&self.others, |other| {
-            (other.name.as_str(), self.look(gateway, other))
+            (other.name.as_str(), self.look(gateway, other, log))
         })
     }
 
     /// Without a quorum, an etcd that has just started answers only on its peer port.
-    fn look(&self, gateway: &Gateway, other: &Member) -> Seen {
+    fn look(&self, gateway: &Gateway, other: &Member, log: Option<Log>) -> Seen {
         let Ok(members) = gateway.get(other.peer_addr, "/members") else {
-            let asker = Some(self.myself.peer_addr);
+            let asker = log.map(|log| (self.myself.peer_addr, log));
             return waiting::ask(gateway, other.client_addr, asker).unwrap_or(Seen::Silent);
         };
         // An etcd that has yet to replay its log lists nobody, and must not pass for a founder.

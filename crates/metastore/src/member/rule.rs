@@ -11,6 +11,11 @@ pub enum Log {
     /// The disk holds nothing that a leader wrote.
     Empty,
     Damaged,
+    /// The log ends here, but etcd keeps failing on this disk. It counts as damaged for a while.
+    Withheld {
+        term: u64,
+        index: u64,
+    },
     /// The log is empty or damaged, and an operator lets the member vote nevertheless.
     LossAccepted,
     /// The log's last entry. Raft, too, compares logs by term and then by index.
@@ -18,6 +23,16 @@ pub enum Log {
         term: u64,
         index: u64,
     },
+}
+
+impl Log {
+    /// The term and the index of its last entry, whether or not it is withheld.
+    fn end(self) -> Option<(u64, u64)> {
+        match self {
+            Log::Withheld { term, index } | Log::Ends { term, index } => Some((term, index)),
+            Log::Empty | Log::Damaged | Log::LossAccepted => None,
+        }
+    }
 }
 
 /// What one member sees another doing.
@@ -91,7 +106,7 @@ pub fn decide(name: &str, log: Log, others: &[(&str, Seen)]) -> Decision {
         Log::Empty if all(is_new) => Decision::Found,
         Log::LossAccepted if is_needed && is_next && has_survivor => Decision::ElectSurvivor,
         Log::LossAccepted => Decision::Wait("the members that have logs go first"),
-        Log::Empty | Log::Damaged => {
+        Log::Empty | Log::Damaged | Log::Withheld { .. } => {
             Decision::Wait("a member without a log joins only a quorum, or all of a new cluster")
         }
     }
@@ -118,11 +133,21 @@ pub fn delay(decision: Decision, others: &[(&str, Seen)]) -> Delay {
     }
 }
 
-/// Whether this member's log might outvote a commit, together with one old disk. That takes two
-/// members which seem damaged, and they may only have been killed while they started etcd.
-pub fn may_pass_over_a_commit(log: Log, others: &[(&str, Seen)]) -> bool {
-    let damaged = others.iter().filter(|it| it.1.log() == Some(Log::Damaged));
-    matches!(log, Log::Ends { .. }) && damaged.count() >= 2
+/// Whether a quorum of this member and those that are there might lack a commit. `shown` is the log
+/// that each of the `others` has last shown.
+///
+/// A commit is on three disks, and so on two if one has gone back. Two members whose logs are better
+/// than all that can vote now must therefore be waited for, however long they take.
+pub fn may_pass_over_a_commit(log: Log, others: &[(&str, Seen)], shown: &[Option<Log>]) -> bool {
+    let votes = |(&(_, seen), &shown): (&(&str, Seen), &Option<Log>)| match seen {
+        Seen::Silent => None,
+        Seen::Waiting(log) | Seen::Starting(log) => Some(log),
+        Seen::Founding | Seen::Running => shown,
+    };
+    let best = others.iter().zip(shown).filter_map(votes);
+    let best = best.fold(log, Log::max);
+    let better = shown.iter().flatten().filter(|it| it.end() > best.end());
+    matches!(log, Log::Ends { .. }) && better.count() >= 2
 }
 
 /// Whether a member that starts now has enough others with logs to make a quorum with.
@@ -156,6 +181,32 @@ mod tests {
             Decision::Resume
         );
         assert!(matches!(decide_for_c(SHORT, others), Decision::Wait(_)));
+    }
+
+    #[test]
+    fn only_two_better_logs_that_cannot_vote_are_waited_for() {
+        let withheld = Log::Withheld { term: 3, index: 8 };
+        let (silent, laggard) = ((Seen::Silent, Some(LONG)), (RUNNING, Some(SHORT)));
+        let held_back = (Seen::Waiting(withheld), Some(withheld));
+        let waits = |log, others: [(Seen, Option<Log>); 4]| {
+            may_pass_over_a_commit(log, &others.map(|it| ("a", it.0)), &others.map(|it| it.1))
+        };
+        for absent in [silent, held_back] {
+            assert!(waits(SHORT, [silent, absent, laggard, laggard]));
+            assert!(!waits(LONG, [silent, absent, laggard, laggard]));
+            for present in [RUNNING, Seen::Waiting(LONG)] {
+                assert!(!waits(
+                    SHORT,
+                    [silent, absent, (present, Some(LONG)), laggard]
+                ));
+            }
+            for other in [None, Some(Log::Empty), Some(SHORT)] {
+                assert!(!waits(
+                    SHORT,
+                    [(Seen::Silent, other), absent, laggard, laggard]
+                ));
+            }
+        }
     }
 
     #[test]

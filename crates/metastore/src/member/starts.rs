@@ -13,20 +13,29 @@ const FILE: &str = "starts";
 const IN_VAIN_MAX: usize = 2;
 
 /// The file has one line for each start that should have led to a quorum. It names the machine's
-/// boot and the end of the log. Any quorum makes the log longer, and a reboot is no fault of
-/// etcd's. So only lines that are the same as the present one count.
+/// boot and the end of the log. A reboot is no fault of etcd's, so only this boot's lines count.
 pub struct Starts {
     path: PathBuf,
     line: String,
-    in_vain: usize,
+    /// The lines of the starts that count.
+    in_vain: Vec<String>,
 }
 
 impl Starts {
-    pub fn read(data_dir: &Path, log: Log) -> Starts {
+    /// Any quorum makes the log longer, but etcd may fail just after that. So a start that has
+    /// lengthened the log counts too, if `others_run` etcd and so have not stopped with this member.
+    pub fn read(data_dir: &Path, log: Log, others_run: impl FnOnce() -> bool) -> Starts {
         let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        let (path, line) = (data_dir.join(FILE), format!("{} {log:?}\n", boot.trim()));
+        let boot = format!("{} ", boot.trim());
+        let (path, line) = (data_dir.join(FILE), format!("{boot}{log:?}\n"));
         let earlier = std::fs::read_to_string(&path).unwrap_or_default();
-        let in_vain = earlier.matches(&line).count();
+        let earlier = earlier
+            .split_inclusive('\n')
+            .filter(|it| it.starts_with(&boot));
+        let mut in_vain = Vec::from_iter(earlier.take(IN_VAIN_MAX).map(String::from));
+        if in_vain.iter().any(|it| *it != line) && !others_run() {
+            in_vain.retain(|it| *it == line);
+        }
         Starts {
             path,
             line,
@@ -36,17 +45,23 @@ impl Starts {
 
     /// Whether etcd will probably fail again. It would also fail on a disk that takes no writes.
     pub fn keep_failing(&self) -> bool {
-        self.in_vain >= IN_VAIN_MAX || self.write(self.in_vain).is_err()
+        self.in_vain.len() >= IN_VAIN_MAX || self.write(&self.in_vain).is_err()
     }
 
-    pub fn note_one(&self) {
-        if let Err(error) = self.write(IN_VAIN_MAX.min(self.in_vain + 1)) {
+    pub fn note_one(mut self) {
+        self.in_vain.insert(0, self.line.clone());
+        if let Err(error) = self.write(&self.in_vain) {
             tracing::warn!(path = %self.path.display(), %error, "cannot count this start");
         }
     }
 
+    /// etcd starts empty, so what it has failed on is gone.
+    pub fn forget(self) {
+        drop(self.write(&[]));
+    }
+
     /// The last line is empty, so that a full disk refuses even a count of zero.
-    fn write(&self, count: usize) -> io::Result<()> {
-        std::fs::write(&self.path, self.line.repeat(count) + "\n")
+    fn write(&self, lines: &[String]) -> io::Result<()> {
+        std::fs::write(&self.path, lines.concat() + "\n")
     }
 }

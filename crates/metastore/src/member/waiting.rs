@@ -3,7 +3,7 @@
 //!
 //! A member that gets no answer takes this one for silent, so no caller may hold up another.
 
-use super::rule::Seen;
+use super::rule::{Log, Seen};
 use crate::gateway::Gateway;
 use crate::tls::StoreTls;
 use scatterback_protocol::Addr;
@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 const PATH: &str = "/scatterback/waiting";
-/// A member that asks gives its own peer address in this header.
+/// A member that asks gives its own peer address and its log in this header.
 const MEMBER_HEADER: &str = "scatterback-member";
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_BYTES_MAX: u64 = 8192;
@@ -29,8 +29,16 @@ pub struct Announcer(Arc<Mutex<Board>>);
 
 struct Board {
     state: Seen,
-    /// When each other member last asked or answered, by its peer address.
-    heard: BTreeMap<Addr, Option<Instant>>,
+    /// By the other members' peer addresses.
+    heard: BTreeMap<Addr, Heard>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Heard {
+    /// When the member last asked or answered.
+    pub at: Option<Instant>,
+    /// The log that it last showed.
+    pub log: Option<Log>,
 }
 
 impl Announcer {
@@ -41,7 +49,7 @@ impl Announcer {
         state: Seen,
         others: impl Iterator<Item = Addr>,
     ) -> io::Result<Announcer> {
-        let heard = others.map(|other| (other, None)).collect();
+        let heard = others.map(|other| (other, Heard::default())).collect();
         let announcer = Announcer(Arc::new(Mutex::new(Board { state, heard })));
         let server = announcer.clone();
         std::thread::Builder::new().spawn(move || server.serve(&listener, tls))?;
@@ -53,14 +61,15 @@ impl Announcer {
     }
 
     /// Notes a sign of life from the member with this peer address.
-    pub fn hear(&self, member: Addr) {
+    pub fn hear(&self, member: Addr, log: Option<Log>) {
         if let Some(heard) = self.0.lock().unwrap().heard.get_mut(&member) {
-            *heard = Some(Instant::now());
+            (heard.at, heard.log) = (Some(Instant::now()), log.or(heard.log));
         }
     }
 
-    pub fn last_heard(&self, member: Addr) -> Option<Instant> {
-        *self.0.lock().unwrap().heard.get(&member)?
+    pub fn last_heard(&self, member: Addr) -> Heard {
+        let board = self.0.lock().unwrap();
+        board.heard.get(&member).copied().unwrap_or_default()
     }
 
     fn serve(&self, listener: &TcpListener, tls: Option<StoreTls>) {
@@ -102,10 +111,10 @@ impl Announcer {
         let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
         let member = |line: &String| {
             let value = line.strip_prefix(MEMBER_HEADER)?.strip_prefix(": ")?;
-            value.parse().ok()
+            serde_json::from_str(value).ok()
         };
-        if let Some(member) = head.iter().find_map(member) {
-            self.hear(member);
+        if let Some((member, log)) = head.iter().find_map(member) {
+            self.hear(member, Some(log));
         }
         let (status, body) = match head.first().and_then(|line| line.split(' ').nth(1)) {
             Some(PATH) => ("200 OK", json!(self.0.lock().unwrap().state)),
@@ -125,15 +134,14 @@ impl Announcer {
 }
 
 /// What the member at this client address says of itself, if it has yet to start etcd. A member
-/// that asks gives its own peer address as `asker`.
-pub fn ask(gateway: &Gateway, member: Addr, asker: Option<Addr>) -> Option<Seen> {
-    let header = asker.map(|asker| (MEMBER_HEADER, asker.to_string()));
+/// that asks gives its own peer address and its log as `asker`.
+pub fn ask(gateway: &Gateway, member: Addr, asker: Option<(Addr, Log)>) -> Option<Seen> {
+    let header = asker.map(|asker| (MEMBER_HEADER, json!(asker).to_string()));
     serde_json::from_value(gateway.get_with(member, PATH, header).ok()?).ok()
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::rule::Log;
     use super::*;
     use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -175,8 +183,10 @@ mod tests {
     fn a_member_that_asks_is_remembered() {
         let (announcer, addr, gateway) = start();
         assert_eq!(ask(&gateway, addr, None), Some(STATE));
-        assert!(announcer.last_heard(other()).is_none());
-        assert_eq!(ask(&gateway, addr, Some(other())), Some(STATE));
-        assert!(announcer.last_heard(other()).is_some());
+        assert!(announcer.last_heard(other()).at.is_none());
+        let log = Log::Ends { term: 2, index: 3 };
+        assert_eq!(ask(&gateway, addr, Some((other(), log))), Some(STATE));
+        let heard = announcer.last_heard(other());
+        assert!(heard.at.is_some() && heard.log == Some(log));
     }
 }

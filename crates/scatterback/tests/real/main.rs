@@ -10,6 +10,7 @@ mod fixture;
 mod hanging_up;
 mod harness;
 mod intruders;
+mod members;
 mod monitoring;
 mod operations;
 mod overload;

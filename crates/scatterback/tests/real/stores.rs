@@ -1,20 +1,21 @@
 //! One suite for both stores, and then the faults that only one of them can have.
 
 use crate::fixture::Fixture;
-use crate::harness::{PROGRAM, Ports, eventually};
+use crate::harness::{PROGRAM, eventually};
+use crate::members::{ALL, Members, SPARE};
 use bytes::Bytes;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use scatterback::local::{Role, Settings, StoreKind};
 use scatterback_metastore::{ChildStore, Etcd};
+use scatterback_protocol::Timing;
 use scatterback_protocol::message::MESSAGE_BYTES_MAX;
 use scatterback_protocol::store::Store;
 use scatterback_protocol::store::{StoreReply, StoreRequest};
-use scatterback_protocol::{Addr, Timing};
 use std::fs::{self, File};
 use std::net::TcpStream;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::Command;
 use std::time::Duration;
 use tempfile::TempDir;
 
@@ -125,6 +126,22 @@ fn an_old_member_cannot_outvote_members_whose_etcd_is_slow_to_start() {
     members.expect_everywhere(&written);
 }
 
+/// The same, but they are silent for longer than any member is waited for by the clock.
+#[test]
+fn an_old_member_cannot_outvote_members_however_slow_their_etcd_is_to_start() {
+    let (mut members, written) = commit_without_the_last_two();
+    members.kill(&ALL);
+    members.roll_back(2);
+    // Nobody can start before it has seen all five.
+    members.wait_for_members = "10m";
+    members.slow = &[0, 1];
+    members.spawn(&[0, 1]);
+    members.await_waiting(&[0, 1]);
+    members.wait_for_members = "1s";
+    members.spawn(&[2, 3, 4]);
+    members.expect_everywhere(&written);
+}
+
 /// The two that have the commits are restarted twice while they are alone, as an operator might do.
 #[test]
 fn an_old_member_cannot_outvote_members_that_were_restarted_without_a_quorum() {
@@ -190,6 +207,65 @@ fn an_old_member_that_has_waited_long_cannot_outvote_members_that_were_killed_wh
         members.spawn(&[0, 1]);
     }
     members.expect_everywhere(&written);
+}
+
+/// The same, but they are killed again each time that they have held back and try once more.
+#[test]
+fn an_old_member_cannot_outvote_members_that_are_killed_again_and_again_while_they_start() {
+    let (mut members, written) = commit_without_the_last_two();
+    members.kill(&ALL);
+    members.roll_back(2);
+    members.slow = &[0, 1];
+    members.spawn(&[0, 1]);
+    members.await_waiting(&[0, 1]);
+    members.spawn(&[2, 3, 4]);
+    for slow in [members.slow, members.slow, members.slow, &[]] {
+        for member in [0, 1] {
+            let child = members.children[member].as_ref().unwrap().id();
+            eventually("the member is becoming etcd", || {
+                let name = fs::read_to_string(format!("/proc/{child}/comm")).unwrap();
+                (name.trim() == "etcd").then_some(()).ok_or(name)
+            });
+        }
+        members.kill(&[0, 1]);
+        members.slow = slow;
+        members.spawn(&[0, 1]);
+    }
+    members.expect_everywhere(&written);
+}
+
+/// Each time that etcd has failed on member 0, its log is a little longer.
+#[test]
+fn a_member_whose_etcd_lengthens_its_log_before_it_fails_does_not_keep_the_others_from_a_quorum() {
+    let (mut members, mut written) = commit_without_the_last_two();
+    let mut logs = Vec::new();
+    for _ in 0..8 {
+        write_more(&mut *members.store(&ALL), &mut written);
+        logs.push(fs::read(members.log_file(0)).unwrap()[..1 << 18].to_vec());
+    }
+    members.kill(&ALL);
+    let database = members.data_dir(0).join("member/snap/db");
+    let file = File::options().write(true).open(database).unwrap();
+    file.write_all_at(&[0x55; 8192], 0).unwrap();
+    members.wait_for_members = "10m";
+    members.spawn(&[1, 2, 3, 4]);
+    members.await_waiting(&[1, 2, 3, 4]);
+    let mut store = members.store(&ALL);
+    let has_quorum = logs.into_iter().any(|log| {
+        members.overwrite_log(0, |_| (0, log.clone()));
+        members.spawn(&[0]);
+        eventually("etcd fails, or a quorum forms", || {
+            match members.children[0].as_mut().unwrap().try_wait().unwrap() {
+                Some(_) => Ok(false),
+                None => match store.answer(StoreRequest::Load) {
+                    StoreReply::Loaded { .. } => Ok(true),
+                    other => Err(other),
+                },
+            }
+        })
+    });
+    assert!(has_quorum, "member 0 claimed its place every time");
+    members.expect_at(&[1, 2, 3, 4], &written);
 }
 
 #[test]
@@ -610,7 +686,7 @@ fn suite(connect: &(dyn Fn() -> Box<dyn Store> + Sync)) {
     );
 }
 
-fn load(store: &mut dyn Store) -> (u64, Vec<Bytes>) {
+pub fn load(store: &mut dyn Store) -> (u64, Vec<Bytes>) {
     eventually("the store loads", || {
         match store.answer(StoreRequest::Load) {
             StoreReply::Loaded { counter, records } => Ok((counter, records)),
@@ -648,173 +724,5 @@ fn write_more(store: &mut dyn Store, written: &mut Vec<Bytes>) {
             written[counter].clone(),
             false
         ));
-    }
-}
-
-const ALL: [usize; 5] = [0, 1, 2, 3, 4];
-/// A sixth member, which is started to replace member 4.
-const SPARE: usize = 5;
-
-struct Members {
-    children: [Option<Child>; SPARE + 1],
-    /// For the members that are started from now on.
-    wait_for_members: &'static str,
-    /// The members whose etcd takes 8 s to start.
-    slow: &'static [usize],
-    ports: Ports,
-    dir: TempDir,
-}
-
-impl Members {
-    fn start() -> Members {
-        let mut members = Members {
-            children: Default::default(),
-            wait_for_members: "1s",
-            slow: &[],
-            ports: Ports::claim(),
-            dir: TempDir::new().unwrap(),
-        };
-        members.spawn(&ALL);
-        members.expect_everywhere(&[]);
-        members
-    }
-
-    fn client_addr(&self, member: usize) -> Addr {
-        ([127, 0, 0, 1], self.ports.first + 2 * member as u16).into()
-    }
-
-    fn peer_addr(&self, member: usize) -> Addr {
-        ([127, 0, 0, 1], self.client_addr(member).port() + 1).into()
-    }
-
-    fn addrs(&self, members: &[usize]) -> Vec<Addr> {
-        members.iter().map(|&it| self.client_addr(it)).collect()
-    }
-
-    fn data_dir(&self, member: usize) -> PathBuf {
-        self.dir.path().join(member.to_string())
-    }
-
-    fn store(&self, members: &[usize]) -> Box<dyn Store> {
-        Box::new(Etcd::new(self.addrs(members), Timing::default(), None))
-    }
-
-    fn spawn(&mut self, members: &[usize]) {
-        for &member in members {
-            let log = File::options()
-                .create(true)
-                .append(true)
-                .open(self.data_dir(member).with_extension("log"));
-            let mut command = Command::new(PROGRAM);
-            command
-                .args(["store-member", &format!("--name=m{member}")])
-                .args(["--wait-for-members", self.wait_for_members, "--data-dir"])
-                .arg(self.data_dir(member));
-            if self.slow.contains(&member) {
-                command.env("PATH", self.path_with_slow_etcd(member));
-            }
-            if member == SPARE {
-                command.arg(format!("--replaces={}", self.peer_addr(4)));
-            }
-            command.args([0, 1, 2, 3, member.max(4)].map(|other| {
-                let (peer, client) = (self.peer_addr(other), self.client_addr(other));
-                format!("--member=m{other}={peer},{client}")
-            }));
-            self.children[member] = Some(command.stderr(log.unwrap()).spawn().unwrap());
-        }
-    }
-
-    fn path_with_slow_etcd(&self, member: usize) -> String {
-        let (dir, path) = (
-            self.data_dir(member).with_extension("bin"),
-            std::env::var("PATH").unwrap(),
-        );
-        let script =
-            format!("#!/bin/sh\nPATH='{path}'\n[ $1 = --version ] || sleep 8\nexec etcd \"$@\"\n");
-        fs::create_dir_all(&dir).unwrap();
-        fs::write(dir.join("etcd"), script).unwrap();
-        fs::set_permissions(dir.join("etcd"), fs::Permissions::from_mode(0o755)).unwrap();
-        format!("{}:{path}", dir.display())
-    }
-
-    fn signal(&self, members: &[usize], signal: Signal) {
-        for &member in members {
-            let child = self.children[member].as_ref().unwrap();
-            kill_process(Pid::from_child(child), signal).unwrap();
-        }
-    }
-
-    fn kill(&mut self, members: &[usize]) {
-        let mut children: Vec<_> = members
-            .iter()
-            .filter_map(|&member| self.children[member].take())
-            .collect();
-        children.iter_mut().for_each(|child| drop(child.kill()));
-        children.iter_mut().for_each(|child| drop(child.wait()));
-    }
-
-    fn wipe(&self, members: &[usize]) {
-        for &member in members {
-            fs::remove_dir_all(self.data_dir(member)).unwrap();
-        }
-    }
-
-    fn accept_loss(&self, members: &[usize]) {
-        for &member in members {
-            let word = self.data_dir(member).join("accept-loss");
-            eventually("the member has a folder", || fs::write(&word, ""));
-        }
-    }
-
-    fn roll_back(&self, member: usize) {
-        self.wipe(&[member]);
-        fs::rename(self.dir.path().join("copy"), self.data_dir(member)).unwrap();
-    }
-
-    /// `change` is given the member's log file, and returns an offset and the bytes to put there.
-    fn overwrite_log(&self, member: usize, change: impl Fn(&[u8]) -> (usize, Vec<u8>)) {
-        let files = fs::read_dir(self.data_dir(member).join("member/wal")).unwrap();
-        let mut paths = files.map(|entry| entry.unwrap().path());
-        let path = paths
-            .find(|it| it.extension() == Some("wal".as_ref()))
-            .unwrap();
-        let (offset, bytes) = change(&fs::read(&path).unwrap());
-        let file = File::options().write(true).open(path).unwrap();
-        file.write_all_at(&bytes, offset as u64).unwrap();
-    }
-
-    fn expect_everywhere(&self, written: &[Bytes]) {
-        self.expect_at(&ALL, written);
-    }
-
-    fn expect_at(&self, members: &[usize], written: &[Bytes]) {
-        for &member in members {
-            assert_eq!(
-                load(&mut *self.store(&[member])),
-                (written.len() as u64, written.to_vec())
-            );
-        }
-    }
-
-    /// This lasts 4 s.
-    fn expect_no_quorum(&self) {
-        for _ in 0..2 {
-            let reply = self.store(&ALL).answer(StoreRequest::Load);
-            assert!(
-                matches!(reply, StoreReply::Failed(_)),
-                "members that may lack a commit answered {reply:?}"
-            );
-        }
-    }
-}
-
-impl Drop for Members {
-    fn drop(&mut self) {
-        self.kill(&ALL);
-        self.kill(&[SPARE]);
-        if std::thread::panicking() {
-            self.dir.disable_cleanup(true);
-            eprintln!("the members' logs are in {}", self.dir.path().display());
-        }
     }
 }
