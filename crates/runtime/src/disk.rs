@@ -20,7 +20,7 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::num::NonZeroU64;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -40,6 +40,10 @@ pub struct DataDir {
     path: PathBuf,
     /// The lock is on the folder itself, so there is no lock file to be lost, damaged or listed.
     handle: File,
+    /// Its device and its inode.
+    place: (u64, u64),
+    /// The path led elsewhere at the last look.
+    is_hidden: AtomicBool,
     cache: Mutex<OpenFiles>,
     trash: Trash,
     /// The driver is waiting awake, so there are cores for the heads' worker to do the same.
@@ -83,7 +87,7 @@ impl Disk {
                 let work = move |ops: Vec<_>| {
                     Input::Disk(DiskDone {
                         lane,
-                        results: folder.run_on(lane, &ops),
+                        results: folder.run_if_in_place(lane, &ops),
                     })
                 };
                 entry.insert(Worker::start(
@@ -118,14 +122,17 @@ impl DataDir {
         // Otherwise a node would join, look well, and store nothing.
         rustix::fs::access(path, Access::WRITE_OK).map_err(|error| failed(error.into()))?;
         let handle = File::open(path).map_err(failed)?;
+        let place = place_of(handle.metadata().map_err(failed)?);
         let began = Instant::now();
         loop {
             match handle.try_lock() {
                 Ok(()) => {
-                    let (cache, may_spin, slicing) = Default::default();
+                    let (cache, may_spin, slicing, is_hidden) = Default::default();
                     return Ok(DataDir {
                         path: path.into(),
                         handle,
+                        place,
+                        is_hidden,
                         trash: Trash::open(path).map_err(failed)?,
                         cache,
                         may_spin,
@@ -139,6 +146,24 @@ impl DataDir {
                 Err(_) => std::thread::sleep(Duration::from_millis(10)),
             }
         }
+    }
+
+    /// Files are opened by their paths. If those lead to another folder, as when a disk has been
+    /// mounted over this one, nothing there is ours to touch, and a restart would not find what is
+    /// here. So everything fails, as on a dead disk.
+    fn run_if_in_place(&self, lane: DiskLane, ops: &[DiskOp]) -> Vec<DiskResult> {
+        let results = self.is_in_place().then(|| self.run_on(lane, ops));
+        let results = results.filter(|_| self.is_in_place());
+        results.unwrap_or_else(|| disk::run(ops, |_| Err(ErrorKind::StaleNetworkFileHandle)))
+    }
+
+    fn is_in_place(&self) -> bool {
+        let is_hidden = !fs::metadata(&self.path).is_ok_and(|it| place_of(it) == self.place);
+        if !self.is_hidden.swap(is_hidden, Relaxed) && is_hidden {
+            let path = self.path.display();
+            tracing::error!(%path, "the data folder has been moved, or a disk mounted over it");
+        }
+        !is_hidden
     }
 
     /// A background job that begins with a sync is a checkpoint. Copies come in chunks already.
@@ -379,6 +404,10 @@ impl OpenFiles {
     }
 }
 
+fn place_of(metadata: fs::Metadata) -> (u64, u64) {
+    (metadata.dev(), metadata.ino())
+}
+
 fn read(file: &File, offset: u64, length: usize) -> io::Result<Bytes> {
     let mut bytes = Vec::with_capacity(length);
     while bytes.len() < length {
@@ -448,6 +477,27 @@ mod tests {
                 & 0o777
         };
         assert_eq!((mode("new"), mode("new/a")), (0o700, 0o600));
+    }
+
+    /// Mounting takes privileges. Another folder in its place is the same to a path.
+    #[test]
+    fn nothing_is_done_or_confirmed_while_another_folder_has_taken_the_path() {
+        let temp = tempfile::tempdir().unwrap();
+        let [path, hidden] = ["data", "hidden"].map(|it| temp.path().join(it));
+        let folder = DataDir::lock(&path).unwrap();
+        let succeeded = |ops: &[DiskOp]| -> Vec<bool> {
+            let results = folder.run_if_in_place(DiskLane::Head, ops);
+            results.iter().map(Result::is_ok).collect()
+        };
+        assert_eq!(succeeded(&[DiskOp::Create("a".into())]), [true]);
+        fs::rename(&path, &hidden).unwrap();
+        fs::create_dir(&path).unwrap();
+        let create = DiskOp::Create("b".into());
+        let ops = [write("a", 0, b"x"), create, DiskOp::SyncFolder];
+        assert_eq!(succeeded(&ops), [false; 3]);
+        fs::remove_dir(&path).expect("the other folder is untouched");
+        fs::rename(&hidden, &path).unwrap();
+        assert_eq!(succeeded(&ops), [true; 3]);
     }
 
     #[test]
