@@ -164,6 +164,8 @@ A second reviewer read that mend, and ran the first rule and the present one on 
 If the coordinator's clock is behind, a short stretch at the declaration hides an outage that begins just after it. With waits from 1,000 to 1,060 ms and from 1,100 to 2,290 ms, and a declaration at 1,050 ms, the first rule gives 1,190 ms and the present one 60.
 That takes a declaration that seems to precede the outage. Leaving out such later stretches is the rule's purpose, so it was left. The longest stretch still shows 1,190 ms, and a freeze must be read together with that column.
 
+That case has since been mended: stretches that begin up to 100 ms after the declaration now count in any case. This can only raise the length of the chosen stretch, and no test was changed. It has not yet been reviewed.
+
 ## The proxy's scripted nodes
 
 Those in `outcomes.rs` and `doubts.rs` now also answer `CLIENT ORDERED`, `CLIENT FENCE` or `PING`, as real nodes do. Someone else has read that change, and found the tests as strict as before: no fault, limit or assertion differs.

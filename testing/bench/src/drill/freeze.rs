@@ -2,7 +2,8 @@
 //!
 //! - A *stretch* is a time during which some slow request was always waiting. The *outage* is the
 //!   longest stretch up to the one during which the master was declared dead, or the nearest one
-//!   within the clocks' error. If the master never was declared dead, it is the longest of all.
+//!   within the clocks' error. One that begins too soon after that to come from the replay
+//!   counts too. If the master never was declared dead, it is the longest of all.
 //!   The outage begins when its first request was due. That stands for the moment of the
 //!   fault, which nobody knows as well: a machine that loses its power writes no note of it.
 //! - Requests pile up until the slots are served again. So the *backlog* is the outage's requests
@@ -15,6 +16,9 @@ use super::record::{Class, UnixMs, Wait};
 
 /// How far a coordinator's clock may be from that of a record.
 const CLOCK_ERROR_MS: u64 = 200;
+/// New owners pause for 150 ms before they replay. So a stretch that begins this soon after the
+/// declaration is not the replay's, and may be the outage if the coordinator's clock is behind.
+const BEFORE_REPLAY_MS: u64 = 100;
 
 #[derive(Debug, PartialEq)]
 pub struct Freeze {
@@ -34,6 +38,7 @@ pub fn measure(waits: &[Wait], declared_dead: Option<UnixMs>) -> Option<Freeze> 
     let nearest = candidates().min_by_key(distance);
     let nearest = nearest.filter(|it| distance(it) <= CLOCK_ERROR_MS);
     let last_start = nearest.map_or(latest, |(_, waits)| waits[0].due);
+    let last_start = declared_dead.map_or(last_start, |at| last_start.max(at + BEFORE_REPLAY_MS));
     let (_, outage) = candidates()
         .take_while(|(_, waits)| waits[0].due <= last_start)
         .max_by_key(|(length, _)| *length)?;
@@ -151,8 +156,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the outage is reported")]
-    fn known_bug_a_short_stretch_at_the_declaration_hides_the_outage_after_it() {
+    fn a_short_stretch_at_the_declaration_does_not_hide_the_outage_after_it() {
         // The coordinator's clock is behind, so the outage seems to begin after the declaration.
         let waits = [(Cold, 1320, 1380), (Recent, 1400, 2590)];
         let expected = Some((1400, [Some(1190), None, None]));

@@ -15,7 +15,8 @@ use std::path::{Path, PathBuf};
 /// Report each fault's freeze by class of key, other keys' waits, and false deaths
 #[derive(clap::Args)]
 pub struct Report {
-    /// The records that `drill load` wrote. Their machines' clocks must agree
+    /// The records that `drill load` wrote. Their machines' clocks and the coordinators' must agree
+    /// to within 100 ms
     #[arg(required = true, value_name = "RECORD")]
     records: Vec<PathBuf>,
     /// A line for each fault: a Unix time just before it, a word for its kind, and
