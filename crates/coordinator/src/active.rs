@@ -261,7 +261,7 @@ impl Active {
         self.detector.follow_map(state, turn);
         // The next move of these nodes waits for fresh figures, which the heartbeat would be slow
         // to bring.
-        for node in self.balancer.follow_map(&state.map, &self.detector, turn) {
+        for node in (self.balancer).follow_map(self.store.draft(), &self.detector, turn) {
             self.detector.ping(node, state, turn);
         }
         (self.recoveries).follow_map(&mut self.store, &self.detector, turn);

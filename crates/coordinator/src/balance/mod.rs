@@ -36,7 +36,7 @@ use freshness::Freshness;
 use load::{ClusterLoad, MOVE_BYTES_MAX, MOVES_PER_LEAVER_MAX, NodeLoad, Reason};
 use preferred_owners::PreferredOwners;
 use scatterback_probes::Mark;
-use scatterback_protocol::map::{Assignment, ClusterMap, Source};
+use scatterback_protocol::map::{Assignment, ClusterMap, Duty, Source};
 use scatterback_protocol::message::{SlotLoad, ToNode};
 use scatterback_protocol::{AssignmentId, LogId, NodeId, Penalties, SlotRange};
 use selection::Holdings;
@@ -71,13 +71,8 @@ pub struct Balancer {
 
 impl Balancer {
     /// Returns the nodes whose figures do not yet show the end of their last move.
-    pub fn follow_map(
-        &mut self,
-        map: &ClusterMap,
-        detector: &Detector,
-        turn: &Turn,
-    ) -> Vec<NodeId> {
-        self.owners.follow_map(map, turn.now);
+    pub fn follow_map(&mut self, draft: &State, detector: &Detector, turn: &Turn) -> Vec<NodeId> {
+        self.owners.follow_map(&draft.map, turn.now);
         self.freshness.still_stale(detector)
     }
 
@@ -128,6 +123,11 @@ impl Balancer {
         else {
             return;
         };
+        // Its leaving may be committed together with these moves, and then no map would show it with
+        // the slots that it had.
+        if store.draft().map.members[&node].duty != Duty::Full {
+            self.owners.follow_map(&store.draft().map, turn.now);
+        }
         if self.fail_back_early(offer, store, inputs, turn) {
             return;
         }
@@ -376,10 +376,11 @@ mod tests {
     use super::*;
     use crate::membership::duty;
     use crate::testing::{self, Driver, healthy};
+    use scatterback_protocol::Time;
     use std::collections::{BTreeMap, BTreeSet};
 
-    /// The logs that get slots when the first of five nodes leaves, and reaches only these.
-    fn targets_of_a_leaver(reached: &[LogId]) -> BTreeSet<LogId> {
+    /// The first of five nodes leaves, and reaches only these.
+    fn after_a_leavers_offer(reached: &[LogId]) -> (Balancer, Store) {
         let (mut store, mut driver, log) = (testing::store(5), Driver::new(), LogId(1));
         let mut detector = driver.detector(&store, healthy);
         let view = View::new(&store, &detector);
@@ -398,13 +399,32 @@ mod tests {
             loads: &[],
             reached,
         };
-        Balancer::default().consider(offer, &mut store, inputs, &driver.turn());
+        let mut balancer = Balancer::default();
+        balancer.consider(offer, &mut store, inputs, &driver.turn());
+        (balancer, store)
+    }
+
+    fn targets_of_a_leaver(reached: &[LogId]) -> BTreeSet<LogId> {
+        let (_, store) = after_a_leavers_offer(reached);
         let moving = store
             .draft()
             .map
             .assignments()
             .filter(|it| !it.sources.is_empty());
         moving.map(|assignment| assignment.log).collect()
+    }
+
+    #[test]
+    fn a_node_whose_leaving_is_committed_with_its_moves_keeps_its_claim_on_the_slots() {
+        let (mut balancer, store) = after_a_leavers_offer(&[LogId(3)]);
+        let map = &store.draft().map;
+        balancer.owners.follow_map(map, Time(0));
+        let moving = Vec::from_iter(map.assignments().filter(|it| !it.sources.is_empty()));
+        assert!(!moving.is_empty());
+        for assignment in moving {
+            let claims = Vec::from_iter(balancer.owners.displaced(assignment));
+            assert_eq!(claims, [(assignment.slots, NodeId(1))]);
+        }
     }
 
     #[test]
