@@ -21,4 +21,4 @@ several times, and may serve no reads until they return.
 **Attacked.** In the simulator, with and without replication threads: errors on all disks at once, disks that hang and return one after another, a master that dies while all disks hang, two disks that fail again and again,
 and a disk that fails with no coordinator up. These held, and are now in `failed_disks.rs`. So did 600 further seeds that are not kept, in which up to all disks of 4 to 8 nodes hung, or failed their reads, writes, syncs or everything, for 4 to 30 s.
 No master was declared dead in them, and the loss of two servers afterwards cost nothing. One attack succeeded: [a disk that cannot read](unreadable-disk-returns.md).
-By reading only: a disk that fails only some of its operations changes its verdict now and then, and counts in between. And a disk that returns tells masters what it has only one log at a time, so they may copy more than they need to.
+Another was found by reading: [a disk that fails only some of its operations](flaky-disk-counts.md). And, by reading only, a disk that returns tells masters what it has only one log at a time, so they may copy more than they need to.

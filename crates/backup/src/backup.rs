@@ -339,6 +339,8 @@ impl Backup {
         // The writes that have piled up for the dead master's slots are about to come all at once.
         let thawed_at = now + self.config.timing.replay_pause_max();
         self.scheduler.pace().expect_burst(thawed_at);
+        let time = self.scheduler.watch().time_for_recovery(self.config.timing);
+        self.checkpoints.put_off_until(now + time);
     }
 
     fn serve_read(&mut self, now: Time, owner: Addr, read: Read, out: &mut Outbox) {

@@ -4,7 +4,8 @@
 //! a *probe*: a tiny file is made, synced and deleted, and a replica is read,
 //! on a lane of its own. A disk that has synced nothing for a while is probed too. The disk has failed
 //! if several probes in a row do, or if one does not end. A disk that is slow or full
-//! still passes them.
+//! still passes them. One that fails them now and then has failed too, and the more often it
+//! *relapses*, the more probes it must pass to count again.
 //!
 //! Time is counted in ticks, so that a pause of the process is not held against the disk.
 
@@ -16,6 +17,7 @@ use scatterback_protocol::disk::{DiskDone, DiskJob, DiskLane, DiskOp, DiskResult
 use scatterback_protocol::{Time, Timing};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
+use std::time::Duration;
 
 const FILE: &str = "probe";
 /// A probe is due when no sync has succeeded for this many ticks, or a job has taken as long.
@@ -25,23 +27,41 @@ const PROBE_HUNG_TICKS: u32 = 6;
 const JOB_HUNG_TICKS: u32 = 40;
 /// So many probes in a row change the verdict, either way.
 const PROBES_IN_A_ROW: u32 = 4;
+/// About as many as a write to a dead master's key waits for, one after the other, with a margin.
+const SYNCS_PER_RECOVERY: u32 = 16;
+/// So many relapses are a failure.
+const RELAPSES_MAX: usize = 4;
+/// They are forgotten after so many good probes in a row. No disk needs more to count again.
+const PROBES_TO_FORGET: u32 = 64;
 
 #[derive(Default)]
 pub struct DiskWatch {
     jobs: BTreeMap<DiskLane, Job>,
     next_tick: Time,
     ticks_since_sync: u32,
+    /// How long jobs that worked have lately taken. A disk that is slow gets more time, and fewer
+    /// probes, which would only make it slower.
+    slow_ticks: u32,
+    /// What each sync of the last such job took.
+    sync_time: Duration,
     /// An operation has failed since the last probe began.
     has_error: bool,
     last_read: Option<Key>,
-    /// How many probes in a row have spoken against the present verdict.
-    contrary: u32,
+    /// Where in the last probe that replica was read, if it was.
+    replica_read_at: Option<usize>,
+    /// How many probes in a row have failed, or have passed.
+    failed: u32,
+    passed: u32,
+    /// Each probe that has failed after one that passed, with the replica if only that was to blame.
+    /// A replica is listed once, so that one bad file cannot condemn the disk.
+    relapses: Vec<Option<Key>>,
     has_failed: bool,
 }
 
 struct Job {
     ticks: u32,
-    syncs: bool,
+    began: Time,
+    syncs: u32,
 }
 
 impl DiskWatch {
@@ -49,30 +69,62 @@ impl DiskWatch {
         self.has_failed
     }
 
-    pub fn started(&mut self, job: &DiskJob) {
+    /// How long chores that can wait should leave the disk to a recovery. On a quick disk they are
+    /// in nobody's way.
+    pub fn time_for_recovery(&self, timing: Timing) -> Duration {
+        let excess = self.sync_time.saturating_sub(timing.slow_sync());
+        (excess * SYNCS_PER_RECOVERY).min(timing.checkpoint())
+    }
+
+    pub fn started(&mut self, now: Time, job: &DiskJob) {
         let is_sync = |op: &DiskOp| matches!(op, DiskOp::Sync(_) | DiskOp::SyncLastWrite(_));
-        let syncs = job.ops.iter().any(is_sync);
-        self.jobs.insert(job.lane, Job { ticks: 0, syncs });
+        let syncs = job.ops.iter().filter(|op| is_sync(op)).count() as u32;
+        let (ticks, began) = (0, now);
+        self.jobs.insert(
+            job.lane,
+            Job {
+                ticks,
+                began,
+                syncs,
+            },
+        );
     }
 
     pub fn finished(&mut self, now: Time, done: &DiskDone, timing: Timing) {
-        let syncs = self.jobs.remove(&done.lane).is_some_and(|job| job.syncs);
+        let job = self.jobs.remove(&done.lane);
         let has_error = done.results.iter().any(is_fault);
         self.has_error |= has_error;
-        if syncs && !has_error {
+        if let Some(job) = job.filter(|job| job.syncs > 0 && !has_error) {
+            self.sync_time = (now - job.began) / job.syncs;
             self.ticks_since_sync = 0;
+            let ticks = if self.has_failed { 0 } else { job.ticks };
+            self.slow_ticks = ticks.max(self.slow_ticks.saturating_sub(1));
         }
         if done.lane != DiskLane::Probe {
             return;
         }
-        if has_error == self.has_failed {
-            self.contrary = 0;
+        if !has_error {
+            (self.failed, self.passed) = (0, self.passed.saturating_add(1));
+            if self.passed >= PROBES_IN_A_ROW * (self.relapses.len() as u32).max(1) {
+                self.conclude(false);
+            }
+            if self.passed >= PROBES_TO_FORGET {
+                self.relapses.clear();
+            }
             return;
         }
-        self.contrary += 1;
-        if self.contrary == PROBES_IN_A_ROW {
-            self.conclude(has_error);
-        } else if has_error {
+        let is_replica_to_blame = done.results.iter().position(is_fault) == self.replica_read_at;
+        let replica = self.last_read.filter(|_| is_replica_to_blame);
+        if self.failed == 0
+            && (replica.is_none() || !self.relapses.contains(&replica))
+            && PROBES_IN_A_ROW * (self.relapses.len() as u32) < PROBES_TO_FORGET
+        {
+            self.relapses.push(replica);
+        }
+        (self.failed, self.passed) = (self.failed.saturating_add(1), 0);
+        if self.failed >= PROBES_IN_A_ROW || self.relapses.len() >= RELAPSES_MAX {
+            self.conclude(true);
+        } else if !self.has_failed {
             self.next_tick = self.next_tick.min(now + timing.retry());
         }
     }
@@ -90,24 +142,29 @@ impl DiskWatch {
         self.next_tick = now + timing.disk_watch();
         self.ticks_since_sync = self.ticks_since_sync.saturating_add(1);
         self.jobs.values_mut().for_each(|job| job.ticks += 1);
-        let is_hung = |(&lane, job): (&DiskLane, &Job)| match lane {
-            DiskLane::Probe => job.ticks >= PROBE_HUNG_TICKS,
-            _ => job.ticks >= JOB_HUNG_TICKS,
+        let is_hung = |(&lane, job): (&DiskLane, &Job)| {
+            // A probe that waits behind syncs which end is not hung.
+            let stalled = job.ticks.min(self.ticks_since_sync);
+            lane == DiskLane::Probe && stalled >= PROBE_HUNG_TICKS + 2 * self.slow_ticks
+                || job.ticks >= JOB_HUNG_TICKS
         };
         if self.jobs.iter().any(is_hung) {
+            self.passed = 0;
             self.conclude(true);
         } else if !self.jobs.contains_key(&DiskLane::Probe) && self.wants_probe(catalog) {
             let job = self.probe(catalog);
-            self.started(&job);
+            self.started(now, &job);
             return Some(job);
         }
         None
     }
 
     fn wants_probe(&self, catalog: &Catalog) -> bool {
-        let is_quiet = self.ticks_since_sync >= QUIET_TICKS && catalog.len() > 0;
-        let is_waiting = self.jobs.values().any(|job| job.ticks >= QUIET_TICKS);
-        self.has_failed || self.has_error || is_quiet || is_waiting
+        let quiet_ticks = QUIET_TICKS + 2 * self.slow_ticks;
+        let is_quiet = self.ticks_since_sync >= quiet_ticks && catalog.len() > 0;
+        let is_waiting = self.jobs.values().any(|job| job.ticks >= quiet_ticks);
+        let is_suspect = self.has_failed || self.has_error || !self.relapses.is_empty();
+        is_suspect || is_quiet || is_waiting
     }
 
     fn probe(&mut self, catalog: &Catalog) -> DiskJob {
@@ -131,7 +188,9 @@ impl DiskWatch {
             offset: 0,
             length: BLOCKS_BYTES,
         };
-        match self.last_read.filter(is_sound) {
+        let replica = self.last_read.filter(is_sound);
+        self.replica_read_at = replica.map(|_| ops.len() + 1);
+        match replica {
             Some(key) => ops.extend([DiskOp::Delete(file), read(key.file_name())]),
             // A disk that cannot read soon has no sound replica, and must not pass for that.
             None => ops.extend([read(file.clone()), DiskOp::Delete(file)]),
@@ -148,7 +207,7 @@ impl DiskWatch {
         } else if self.has_failed && !has_failed {
             tracing::warn!("the disk works again");
         }
-        (self.has_failed, self.contrary) = (has_failed, 0);
+        self.has_failed = has_failed;
     }
 }
 
@@ -228,6 +287,21 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_disk_that_fails_some_of_its_syncs_does_not_count_in_between() {
+        for (seed, odds) in (0..30).zip([2, 3, 4].into_iter().cycle()) {
+            let rng = std::cell::RefCell::new(fastrand::Rng::with_seed(seed));
+            let some = |op: &DiskOp| {
+                let fails = matches!(op, DiskOp::Sync(_)) && rng.borrow_mut().u32(..odds) == 0;
+                fails.then_some(ErrorKind::Other)
+            };
+            let watch = &mut DiskWatch::default();
+            run(watch, 0..120_000, 0, some);
+            assert_eq!(run(watch, 120_000..720_000, 0, some), [true], "{seed}");
+            assert_eq!(run(watch, 720_000..780_000, 0, |_| None), [true, false]);
+        }
+    }
+
     /// Masters free the replicas on a failed disk, and the scrubber condemns those that stay.
     #[test]
     fn a_disk_that_cannot_read_does_not_work_again_for_having_no_replica_to_read() {
@@ -248,9 +322,16 @@ mod tests {
         let hung = run(&mut DiskWatch::default(), 0..8000, 9000, |_| None);
         assert_eq!(hung, [false, true]);
         let (mut watch, lane, ops) = (DiskWatch::default(), DiskLane::Read, Vec::new());
-        watch.started(&DiskJob { lane, ops });
+        watch.started(at(0), &DiskJob { lane, ops });
         assert_eq!(run(&mut watch, 0..30_000, 0, |_| None), [false]);
         assert_eq!(run(&mut watch, 30_000..90_000, 0, |_| None), [false, true]);
+    }
+
+    #[test]
+    fn a_disk_that_has_become_slow_gets_longer_for_its_probes() {
+        let watch = &mut DiskWatch::default();
+        assert_eq!(run(watch, 0..7000, 3500, |_| None), [false]);
+        assert_eq!(run(watch, 7000..90_000, 7000, |_| None), [false]);
     }
 
     #[test]

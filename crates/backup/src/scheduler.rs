@@ -39,6 +39,9 @@ const CHUNK_BYTES_MAX: u64 = 256_000;
 /// On a disk with seeks, a chunk is a run that takes as long as this many of them.
 const SEEKS_PER_RUN: u32 = 5;
 const RUN_BYTES_MAX: u64 = 4 << 20;
+/// Heads may have to wait for a scrub's read, so on a slow disk each is to take about this long.
+const SCRUB_READ_TIME: Duration = Duration::from_millis(50);
+const SCRUB_READ_BYTES_MIN: usize = 16 << 10;
 /// Without a limit, classes still share a lane by their bytes, as if the disk had this rate.
 const NOMINAL_RATE: u64 = 1_000_000_000;
 /// Look-ups come in bursts. One of this length goes ahead of a replay before they share equally.
@@ -64,6 +67,10 @@ pub struct Scheduler {
     heads_owe: f64,
     /// How much more of the disk's time the copies of ends have had than the heads.
     ends_lead: Duration,
+    /// When the last read began, and its bytes.
+    last_read: (Time, u64),
+    /// What the disk reads in [`SCRUB_READ_TIME`], to judge by the last read that has ended.
+    scrub_read_bytes: usize,
     syncs: Syncs,
     throughput: Throughput,
     pace: Pace,
@@ -92,6 +99,8 @@ impl Scheduler {
             virtual_time: Duration::ZERO,
             heads_owe: 0.0,
             ends_lead: Duration::ZERO,
+            last_read: (Time(0), 0),
+            scrub_read_bytes: 0,
             syncs: Syncs::default(),
             throughput: Throughput::default(),
             pace: Pace::default(),
@@ -145,6 +154,14 @@ impl Scheduler {
         };
         let run = self.bytes_in(self.seek * SEEKS_PER_RUN).min(RUN_BYTES_MAX);
         chunk.clamp(CHUNK_BYTES_MIN, CHUNK_BYTES_MAX).max(run) as usize
+    }
+
+    /// The same for a routine scrub. A disk may be far slower than its limit says, if it has one.
+    pub fn scrub_chunk_bytes(&self) -> usize {
+        match self.seek.is_zero() {
+            true => (self.chunk_bytes()).min(self.scrub_read_bytes.max(SCRUB_READ_BYTES_MIN)),
+            false => self.chunk_bytes(),
+        }
     }
 
     /// The same for the heads. Each of their jobs ends with a sync, which on a busy device takes
@@ -225,10 +242,11 @@ impl Scheduler {
             DiskLane::Head => self.syncs.begin(now),
             DiskLane::LargeWrites => self.throughput.begin(now, bytes),
             DiskLane::Background => self.pace.background_starts(now),
+            DiskLane::Read => self.last_read = (now, bytes),
             _ => {}
         }
         let job = DiskJob { lane, ops };
-        self.watch.started(&job);
+        self.watch.started(now, &job);
         out.disk.push(job);
     }
 
@@ -253,6 +271,11 @@ impl Scheduler {
         match lane {
             DiskLane::Head => self.pace.heads_written(now, self.syncs.end(now)),
             DiskLane::LargeWrites => self.throughput.end(now),
+            DiskLane::Read => {
+                let (began, bytes) = self.last_read;
+                let reads = SCRUB_READ_TIME.div_duration_f64(now - began);
+                self.scrub_read_bytes = (bytes as f64 * reads) as usize;
+            }
             _ => {}
         }
     }
@@ -544,5 +567,26 @@ mod tests {
         start(&mut scheduler, Time(0), Copy, vec![read("a", 0, 4096)]);
         scheduler.set_rate(Time(0), RATE);
         assert_eq!(scheduler.admit(Time(1_000_000), Copy), Ok(()));
+    }
+
+    #[test]
+    fn a_scrub_reads_less_at_a_time_from_a_disk_that_is_slow_to_read() {
+        for (took_ms, expected) in [(1, 256_000), (100, 50_000), (1000, SCRUB_READ_BYTES_MIN)] {
+            let (mut scheduler, lane) = (Scheduler::new(0, Duration::ZERO), DiskLane::Read);
+            let ops = vec![DiskOp::Read {
+                file: "a".into(),
+                offset: 0,
+                length: 100_000,
+            }];
+            scheduler.start(
+                Time(0),
+                DiskClass::Background,
+                lane,
+                ops,
+                &mut Outbox::default(),
+            );
+            scheduler.finished(Time(0) + Duration::from_millis(took_ms), lane);
+            assert!(scheduler.scrub_chunk_bytes().abs_diff(expected) < 1000);
+        }
     }
 }

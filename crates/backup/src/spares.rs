@@ -9,6 +9,7 @@ use bytes::Bytes;
 use scatterback_format::replica::BLOCKS_BYTES;
 use scatterback_protocol::disk::{DiskOp, FileName};
 use scatterback_protocol::{Retry, Time};
+use std::time::Duration;
 
 const PREFIX: &str = "spare-";
 const SPARES: usize = 3;
@@ -22,6 +23,8 @@ pub struct Spares {
     stale: Vec<u64>,
     /// When more may be made, after a failure.
     retry: Retry,
+    /// Since when too few have been ready.
+    low_since: Option<Time>,
 }
 
 impl Spares {
@@ -32,6 +35,7 @@ impl Spares {
             being_made: Vec::new(),
             stale: Vec::new(),
             retry: Retry::default(),
+            low_since: None,
         }
     }
 
@@ -44,8 +48,12 @@ impl Spares {
         self.stale.extend(number_of(name));
     }
 
-    pub fn should_make_more(&self, now: Time) -> bool {
-        self.ready.len() <= SPARES / 2 && self.retry.is_due(now)
+    /// Several go at once when a crash makes masters change heads. Making more takes many syncs,
+    /// which on a slow disk would hold those heads up, so it begins after a `pause`.
+    pub fn should_make_more(&mut self, now: Time, pause: Duration) -> bool {
+        self.ready.len() <= SPARES / 2
+            && now >= *self.low_since.get_or_insert(now) + pause
+            && self.retry.is_due(now)
     }
 
     /// The operations that make more. [`made`](Self::made) or [`failed`](Self::failed) must follow.
@@ -84,6 +92,7 @@ impl Spares {
 
     pub fn made(&mut self) {
         self.ready.append(&mut self.being_made);
+        self.low_since = None;
     }
 
     pub fn failed(&mut self, retry_at: Time) {
@@ -110,10 +119,13 @@ mod tests {
         spares.found("spare-7");
         assert!(matches!(&spares.make()[0], DiskOp::Delete(name) if &**name == "spare-7"));
         spares.failed(Time(5));
-        assert!(!spares.should_make_more(Time(4)) && spares.should_make_more(Time(5)));
+        assert!(
+            !spares.should_make_more(Time(4), Duration::ZERO)
+                && spares.should_make_more(Time(5), Duration::ZERO)
+        );
         assert_eq!(spares.take(), None);
         spares.make();
         spares.made();
-        assert!(!spares.should_make_more(Time(5)) && spares.take().is_some());
+        assert!(!spares.should_make_more(Time(5), Duration::ZERO) && spares.take().is_some());
     }
 }

@@ -201,8 +201,12 @@ impl Timing {
         disk_retry = 16;
         /// Between the looks at whether the disk still works.
         disk_watch = 16;
+        /// On a disk whose syncs take longer than this, chores stand back for a recovery.
+        slow_sync = 1 / 2;
         /// The least time between the replicas that are scrubbed.
         scrub_pause = 1;
+        /// The most that grows to because the disk is slow to read them.
+        scrub_rest_max = 96;
     }
 
     // Membership and balance.

@@ -21,6 +21,8 @@ pub struct Checkpoints {
     running: Vec<Key>,
     /// When the last checkpoint began. None if the next should not wait.
     last_began: Option<Time>,
+    /// None that the journal lets wait is due before this.
+    put_off_until: Time,
     /// How many checkpoints have begun, and how many have ended.
     begun: u64,
     ended: u64,
@@ -43,6 +45,7 @@ impl Checkpoints {
             has_new_files: false,
             running: Vec::new(),
             last_began: None,
+            put_off_until: Time(0),
             begun: 0,
             ended: 0,
             has_unwritten_watermark: false,
@@ -61,6 +64,13 @@ impl Checkpoints {
     /// Makes the next checkpoint due at once.
     pub fn hurry(&mut self) {
         self.last_began = None;
+    }
+
+    /// The next checkpoint is put off only once, so that a run of crashes cannot keep it away.
+    pub fn put_off_until(&mut self, until: Time) {
+        if self.durability == Durability::Disk && self.put_off_until == Time(0) {
+            self.put_off_until = until;
+        }
     }
 
     /// Has a file synced at once. Returns the number of the checkpoint that will do it.
@@ -100,8 +110,8 @@ impl Checkpoints {
         match self.last_began {
             _ if !self.has_requests() => Time::NEVER,
             None => Time(0),
-            Some(last) if can_wait => last + self.timing.idle_checkpoint(),
-            Some(last) => last + self.timing.checkpoint(),
+            Some(last) if can_wait => self.put_off_until.max(last + self.timing.idle_checkpoint()),
+            Some(last) => self.put_off_until.max(last + self.timing.checkpoint()),
         }
     }
 
@@ -113,6 +123,7 @@ impl Checkpoints {
         is_open: impl Fn(Key) -> bool,
     ) -> Checkpoint {
         (self.last_began, self.begun) = (Some(now), self.begun + 1);
+        self.put_off_until = Time(0);
         let mut ops = Vec::new();
         for key in std::mem::take(&mut self.requested) {
             let Some(stored) = catalog.get(key) else {

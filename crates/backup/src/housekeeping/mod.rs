@@ -185,9 +185,10 @@ impl Housekeeping {
 
     fn add_spares(&self, job: &mut Job, cx: &mut Context) {
         let Some(me) = cx.me else { return };
+        let pause = cx.scheduler.watch().time_for_recovery(self.timing);
         if me.is_draining() {
             job.ops.extend(cx.spares.discard());
-        } else if self.durability == Durability::Disk && cx.spares.should_make_more(cx.now) {
+        } else if self.durability == Durability::Disk && cx.spares.should_make_more(cx.now, pause) {
             job.add(Chore::MakeSpares, cx.spares.make());
         }
     }

@@ -227,6 +227,7 @@ impl Reads {
             offset: task.unread.start as u64,
             length: task.unread.len().min(match task.goal.skips_errors() {
                 true => PAGE_BYTES,
+                false if class == DiskClass::Background => scheduler.scrub_chunk_bytes(),
                 false => scheduler.chunk_bytes(),
             }),
         };

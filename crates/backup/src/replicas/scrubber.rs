@@ -23,6 +23,8 @@ pub struct Scrubber {
     scrubbed_at: Time,
     /// The least time after that, so that scrubbing keeps to its share of the disk.
     rest: Duration,
+    /// When a routine scrub began that has yet to end. Its time will count toward `rest`.
+    began: Option<Time>,
     /// Damage seldom comes alone. After some is found, this many replicas are scrubbed as fast as
     /// `rest` allows.
     hurried: usize,
@@ -38,6 +40,7 @@ impl Scrubber {
             last_scrubbed: None,
             scrubbed_at: Time(0),
             rest: Duration::ZERO,
+            began: None,
             hurried: 0,
             unreadable: VecDeque::new(),
         }
@@ -70,6 +73,13 @@ impl Scrubber {
         catalog: &mut Catalog,
         directories: &mut Directories,
     ) -> bool {
+        // A disk may be far slower than its limit says, if it has one.
+        if self.last_scrubbed == Some(key)
+            && let Some(began) = self.began.take()
+        {
+            let share = (now - began).mul_f64(SCRUB_SHARE);
+            self.rest = self.rest.max(share.min(self.timing.scrub_rest_max()));
+        }
         let Some(stored) = catalog.get(key).filter(|stored| !stored.is_damaged()) else {
             return false;
         };
@@ -131,6 +141,7 @@ impl Scrubber {
             return;
         };
         self.last_scrubbed = Some(key);
+        self.began = (self.hurried == 0).then_some(now);
         self.hurried = self.hurried.saturating_sub(1);
         if !Mutant::NoScrubbing.is_on() {
             reads.scrub(catalog, key, DiskClass::Background);
@@ -163,6 +174,20 @@ mod tests {
         assert!(scrubber.finds_damage(at(4000), file, Ok(()), &mut catalog, directories));
         let next = scrubber.poll(at(4000), 0, &catalog, &mut reads);
         assert_eq!(next, at(4000) + timing.scrub_pause());
+    }
+
+    #[test]
+    fn a_disk_without_a_limit_rests_for_as_long_as_its_last_scrub_calls_for() {
+        for (took_ms, rest_ms) in [(0, 50), (20, 1000), (9000, 4800)] {
+            let (mut catalog, mut reads) = (catalog_of(&[head(1)]), Reads::default());
+            let mut scrubber = Scrubber::new(Duration::ZERO, Timing::default());
+            scrubber.poll(at(0), 0, &catalog, &mut reads);
+            let header = catalog.get(head(1)).unwrap().header().unwrap();
+            let scrub = Scrub::new(header.clone(), segment(b"an unsaved tail"), false);
+            let (file, directories) = ((head(1), &scrub), &mut Directories::default());
+            scrubber.finds_damage(at(took_ms), file, Ok(()), &mut catalog, directories);
+            assert_eq!(scrubber.due(&catalog), at(rest_ms));
+        }
     }
 
     #[test]

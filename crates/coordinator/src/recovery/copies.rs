@@ -7,7 +7,7 @@ use crate::Turn;
 use crate::view::View;
 use bytes::Bytes;
 use scatterback_probes::Mark;
-use scatterback_protocol::copies::{BackupId, Transfers};
+use scatterback_protocol::copies::{BackupId, Transfer, Transfers};
 use scatterback_protocol::map::{Duty, Member};
 use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Origin, Purpose};
 use scatterback_protocol::segment::{Replica, ReplicaState, SegmentInfo};
@@ -185,7 +185,14 @@ impl Copies {
                     && !taken.contains(machine(answer.node, view))
             };
             let holders = || replica_map.holders(wanted.segment);
-            let sound = holders().filter(|(answer, _)| !answer.is_disk_failed);
+            let sound = || holders().filter(|(answer, _)| !answer.is_disk_failed);
+            // A rival that reads from the same disk would only slow the copy that it is to overtake.
+            let readers = |answer: &Answer| {
+                let reads = |it: &&Transfer| matches!(it.order.from, Origin::Backup(addr) if addr == answer.addr);
+                self.transfers.of(wanted.segment.id).filter(reads).count()
+            };
+            let fewest = sound().map(|(answer, _)| readers(answer)).min();
+            let sound = sound().filter(|(answer, _)| Some(readers(answer)) == fewest);
             let origin = turn.rng.choose_multiple(sound, 1).pop();
             let origin = origin.or_else(|| turn.rng.choose_multiple(holders(), 1).pop());
             let stays =

@@ -47,6 +47,8 @@ pub struct Head {
     renewed: Time,
     /// When a backup last came to hold more.
     progressed: Time,
+    /// How long the quickest backup took over the newest thing that any has confirmed.
+    quickest_trip: Duration,
     is_broken: bool,
 }
 
@@ -157,6 +159,7 @@ impl Head {
             unconfirmed: [Unconfirmed::new(0, now)].into(),
             renewed: now,
             progressed: now,
+            quickest_trip: Duration::ZERO,
             is_broken: false,
         }
     }
@@ -370,6 +373,9 @@ impl Head {
         let news = self.unconfirmed.range_mut(known..);
         let mut first_confirmed = now;
         for item in news.take_while(|item| item.held <= answer.held) {
+            if item.confirmed_at[0].is_none() && !link.missed_open {
+                self.quickest_trip = now - item.sent_at;
+            }
             first_confirmed = first_confirmed.min(item.confirmed_at[0].unwrap_or(now));
             if let Some(place) = item.confirmed_at.iter_mut().find(|at| at.is_none()) {
                 *place = Some(now);
@@ -427,11 +433,12 @@ impl Head {
         if now >= silent_at {
             return Ok(Trouble::Silent(self.those(|link| now >= stalls_at(link))));
         }
+        let for_slow_syncs = hedging.wait_for_slow_syncs(self.quickest_trip);
         let Some(oldest) = self.unconfirmed.front() else {
             let Some(counter) = self.counter_awaited() else {
                 return Err(silent_at);
             };
-            let late_at = self.progressed + hedging.wait_for_all(now);
+            let late_at = self.progressed + hedging.wait_for_all(now).max(for_slow_syncs);
             return match now >= late_at {
                 true => Ok(Trouble::Late(self.those(|link| link.counter < counter))),
                 false => Err(late_at.min(silent_at)),
@@ -448,8 +455,14 @@ impl Head {
                 second + resending + hedging.wait_for_one(their_lag.unwrap_or_default(), now)
             }
             [Some(first), _] => first + hedging.wait_for_two(now),
-            [None, _] => oldest.sent_at.max(self.progressed) + hedging.wait_for_all(now),
+            [None, _] => {
+                // A counter takes a second sync.
+                let syncs = 1 + u32::from(self.counter_awaited().is_some());
+                oldest.sent_at.max(self.progressed) + hedging.wait_for_all(now) * syncs
+            }
         };
+        let since = oldest.confirmed_at[0].unwrap_or(oldest.sent_at);
+        let late_at = late_at.max(since + for_slow_syncs);
         if now >= late_at {
             return Ok(Trouble::Late(self.those(|link| link.held < oldest.held)));
         }
@@ -672,6 +685,16 @@ pub(super) mod tests {
             }
             assert_eq!(head.usual_lag(at(41)).as_millis(), lag_ms);
         }
+    }
+
+    #[test]
+    fn a_backup_is_given_many_trips_if_even_the_quickest_is_slow() {
+        let (mut head, hedging) = (open_head(1), Hedging::new(Timing::default(), at(0)));
+        append(&mut head, 10, 10, at(50_000));
+        for number in [0, 1] {
+            head.acked(backup(number).addr, answer(at(50_000), 10), at(50_150));
+        }
+        assert_eq!(head.trouble(&hedging, true, at(51_000)), Err(at(52_390)));
     }
 
     #[test]

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// How many times longer a head waits when two of its backups are late, and again when all are.
 const WEAKER_EVIDENCE: u32 = 8;
+/// What a change of head costs a backup, with its spare files, its checkpoints and a deletion.
+const TRIPS_PER_CHANGE: u32 = 16;
 /// Changes of head that could wait take at most one part in this many of the time.
 const CHANGING_SHARE: u32 = 20;
 
@@ -55,6 +57,13 @@ impl Hedging {
     pub fn wait_for_two(&self, now: Time) -> Duration {
         let wait = self.wait_for_one(Duration::ZERO, now) * WEAKER_EVIDENCE;
         wait.clamp(self.timing.slow_disk(), self.timing.slow_disk_max())
+    }
+
+    /// For any backup, if the quickest has needed this long. A change of head costs three disks
+    /// several such trips each, most of them afterwards, and so makes slow disks slower still.
+    pub fn wait_for_slow_syncs(&self, quickest_trip: Duration) -> Duration {
+        let excess = quickest_trip.saturating_sub(self.timing.hedge() * 2);
+        (excess * TRIPS_PER_CHANGE).min(self.timing.slow_disk_max() * 2)
     }
 
     /// If all three disks are slow, the next three probably are too.

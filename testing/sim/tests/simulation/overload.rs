@@ -2,7 +2,7 @@
 //! reading, declares no live node dead, still recovers a real death, and soon is itself again.
 
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
-use scatterback_protocol::message::{Message, ToBackup, ToMaster, ToNode};
+use scatterback_protocol::message::{Message, Origin, ToBackup, ToMaster, ToNode};
 use scatterback_sim::clients::{Command, KeyKind, Request};
 use scatterback_sim::world::costs::Costs;
 use scatterback_sim::world::network::Fate;
@@ -166,6 +166,30 @@ fn the_end_of_a_log_is_copied_soon_although_writers_fill_the_disks() {
     });
 }
 
+#[test]
+fn the_rival_of_a_slow_copy_of_an_end_reads_from_another_disk() {
+    play_with(setup, |world| {
+        let victim = world.subject();
+        world.obstruct(Fate::Lost, SECOND * 2, |packet| {
+            matches!(packet.message, Message::Backup(ToBackup::Fetched { .. }))
+        });
+        world.kill(victim.master);
+        world.kill(victim.backups[0]);
+        let mut origins = BTreeSet::new();
+        let mut targets = BTreeSet::new();
+        world.await_sent(|packet| {
+            if let Message::Backup(ToBackup::Copy(order)) = &packet.message
+                && let (true, Origin::Backup(origin)) = (order.log == victim.log, order.from)
+            {
+                origins.insert(origin);
+                targets.insert(packet.to);
+            }
+            targets.len() == 2
+        });
+        assert_eq!(origins.len(), 2);
+    });
+}
+
 /// The keys that are read are never written, but they share their slots' wait for the others.
 #[test]
 fn a_drain_during_an_overload_makes_no_read_wait_for_seconds() {
@@ -227,21 +251,48 @@ fn a_drain_or_a_clean_stop_moves_all_slots_while_the_overload_lasts() {
     });
 }
 
+/// Kills a master while every disk takes so long for each sync, and returns how long a write to its
+/// key then takes, up to 30 s. No disk may be taken for failed meanwhile.
+fn freeze_with_slow_syncs(world: &mut World, trip: Duration) -> Duration {
+    let subject = world.subject();
+    world.costs.disk_trip = trip;
+    world.run_for(SECOND * 5);
+    world.kill(subject.master);
+    let write = world.new_value(subject.key);
+    let (began, writer) = (world.now, world.begin_patiently(&[write]));
+    world.run_until(SECOND * 30, |world| {
+        let has_failed = world.observer.map.up().any(|it| it.is_disk_failed);
+        assert!(!has_failed, "a slow disk is taken for a failed one");
+        world.is_done(writer)
+    });
+    let took = world.now - began;
+    world.costs = Costs::default();
+    world.finish(writer, SECOND * 60);
+    took
+}
+
+#[test]
+fn a_crash_freezes_writes_for_under_2_s_when_every_sync_takes_70_ms() {
+    play_with(setup, |world| {
+        let took = freeze_with_slow_syncs(world, MS * 70);
+        assert!(took < SECOND * 2, "{took:?}");
+    });
+}
+
+#[test]
+fn a_crash_is_recovered_and_no_disk_fails_when_every_sync_takes_300_ms() {
+    play_with(setup, |world| {
+        let took = freeze_with_slow_syncs(world, MS * 300);
+        assert!(took < SECOND * 30, "{took:?}");
+    });
+}
+
 /// A recovery takes several syncs, one after the other, before the new owner can save a write.
 #[test]
 #[should_panic(expected = "a write to the dead master's key took")]
 fn known_bug_a_crash_freezes_writes_for_over_2_s_when_every_disk_is_slow() {
     play_with(setup, |world| {
-        let subject = world.subject();
-        world.costs.disk_trip = MS * 400;
-        world.run_for(SECOND * 5);
-        world.kill(subject.master);
-        let write = world.new_value(subject.key);
-        let (began, writer) = (world.now, world.begin_patiently(&[write]));
-        world.run_until(SECOND * 30, |world| world.is_done(writer));
-        let took = world.now - began;
-        world.costs = Costs::default();
-        world.finish(writer, SECOND * 60);
+        let took = freeze_with_slow_syncs(world, MS * 400);
         assert!(
             took < SECOND * 2,
             "a write to the dead master's key took {took:?} or more"

@@ -1,0 +1,15 @@
+# A disk that failed only some of its operations counted as a copy in between
+
+**State:** fixed.
+
+**How it showed.** By reading [the verdict on dead disks](dead-disk-counts.md), and then in the test below.
+
+**Cause.** Only four failed probes in a row were a failure, and any four good ones undid it.
+
+**Fix.** A probe that fails after a good one is a *relapse*, unless its only fault is a replica that has been blamed before. A disk with a relapse is probed every 0.8 s, and four relapses are a failure.
+It counts again after four good probes for each relapse, and 64 in a row wipe out its record.
+
+**Test.** `a_disk_that_fails_some_of_its_syncs_does_not_count_in_between`, with disks that fail every second to fourth sync.
+
+**Cost.** After one failed probe, a disk is probed for 51 s. One that has been flaky needs up to that long to count again. A disk that fails fewer than about one probe in fifty mostly still counts,
+and its replicas are judged one by one, when a sync or a read of them fails.
