@@ -225,3 +225,10 @@ Not yet reviewed. After a power cut, [no coordinator takes over until an operato
 - The simulated operator gives it whenever a coordinator asks and all silent nodes are gone for good. It used to give it only for wiped disks. It counts as a confirmation, which `a_kill_of_everything_needs_no_confirmation` forbids.
 - `a_node_that_has_lost_its_disk_does_not_vouch_for_the_store` and `a_store_is_not_trusted_while_three_machines_are_silent` kill all processes where they cut the power, and `one_sound_disk_that_knows_better_is_enough_to_refuse_an_old_store` has `confirm-disks` off. They could not have failed otherwise.
 - The mutant `SaveBeforeCounterIsHeld` has that last script, because in its old one the new owner's renewals now bring the counter to the disks anyway.
+## The return of slots after an overload
+
+`an_overloaded_cluster_puts_off_rebalancing_and_reads_on` demanded that a restarted node own a certain key within 20 s of the burst's end. After [a change to slow disks](bugs/slow-syncs-long-freeze.md), in seed 6 all its slots came back 2.5 s before that end.
+The burst had made it one of the fullest nodes, so the balancer rightly moved a sixth of them on, with that key, just before the test looked. The test now also accepts a return during the burst, as it did before if the key stayed.
+Its faults, seeds and limits are the same. Not yet reviewed.
+
+The expected failure for slow syncs now also fails, for another reason than its expected one, if a disk is taken for failed. Not yet reviewed.
