@@ -1,24 +1,30 @@
 # When every disk is slow, a crash freezes requests for over 2 s
 
-**State:** open.
+**State:** partly fixed.
 
-**How it showed.** `redis_py_rides_out_failures` once took 2.54 s on a busy machine ([the run](../stock-clients.md#what-failed)). We ran that test again with a preloaded library that delays every `fsync` and `fdatasync` of every process, once for each delay, at a load of about 110 on 32 cores.
+**How it showed.** `redis_py_rides_out_failures` once took 2.54 s on a busy machine ([the run](../stock-clients.md#what-failed)). With a preloaded library that delays every `fsync` and `fdatasync` of every process, its longest wait was 1.07 s at 50 ms,
+1.98 s at 150 ms and 5.65 s at 400 ms. In the simulator, whose disks do one job at a time, 50 ms could break the limit. At 400 ms masters kept changing their backups, sound disks were [taken for failed](dead-disk-counts.md), and a write was unanswered after 30 s.
 
-| added to each sync | longest wait, master killed | master frozen |
-|---|---|---|
-| nothing | 0.34 s | 0.63 s |
-| 50 ms | 0.60 s | 1.07 s |
-| 150 ms | 1.52 s | 1.98 s |
-| 400 ms | 5.65 s | 5.23 s |
+**Cause.** We logged every sync of six real nodes and their SQLite store. A write to a killed master's key waits for five or six, one after the other. Three or four are the store's: the death, what was proposed meanwhile, the new owners and the log's end.
+Two are its backups': the write, and the store's counter. Up to eight more were our own doing.
 
-The runs with 50 and 150 ms were stopped after these figures, in the test's second half.
+- Masters left heads on which a backup was one or two syncs late. Each new head needs a sync, a min open segment in the store, and that counter on three disks again. Later it costs its backups spare files, checkpoints and a deletion.
+- Backups made new spare files and began checkpoints at the moment of the crash, ahead of the heads that writes were waiting for.
+- A probe that queued behind all this for 5 s failed its disk, and every master on that disk changed its head again.
 
-The simulator's disks do one thing at a time, and fare worse. When each sync, creation and deletion took 20 ms, a write to the dead master's key was saved within 2 s in all twelve seeds.
-The first seed that missed the limit took 2.1 s at 50 and at 100 ms, 3.0 s at 150 ms, and 7.4 s at 200 ms. At 400 ms the write was still unanswered after 30 s, and was saved once the disks were quick again.
-In that run the masters kept changing their backups, which added to the disks' queues, and sound disks were [taken for failed](dead-disk-counts.md) for a while. With the verdicts on hung disks switched off, six seeds took from 21 s to over 30 s, and with them all six took over 30 s. So they make it worse, but are not the cause.
+**Fix.**
 
-**Cause.** Busy processors alone did not break the test, and slow syncs did. Its longest request takes as long as 10 to 14 of them. The coordinator's store, the new owners' heads and the write itself each need syncs, one after the other. In the test all processes share one disk, so another program that keeps that disk busy slows all of them at once.
+- A master waits for a late backup for at least 16 times as long as the quickest took, not counting the first 10 ms, and up to 6.4 s. If none has answered and a counter is due, it waits twice as long as before.
+- A disk whose syncs take over 25 ms puts off new spare files, and after a seal its next checkpoint, by 16 times the excess, and up to 2.4 s.
+- A probe counts as hung only while no other sync ends. A disk whose jobs have lately been slow gets longer for it, and is probed less often.
 
-**Why it is open.** No write can be saved faster than the disks sync, so fewer syncs would only move the threshold. We did not try that. Putting the test's cluster on a file system in memory would hide the disk, but the test would then pass however many syncs a recovery took. So the test is unchanged. It has the machine to itself within `scripts/test`, and can still fail if another program makes syncs take over about 150 ms.
+With 400 ms added to each sync of real processes, the slowest of ten writes took 3.7 to 5.3 s before, and 2.8 to 4.1 s afterwards, in nine runs each on a busy machine. The medians were 4.5 and 3.3 s. Of three further runs afterwards, one took 4.9 s.
+In the simulator, 132 seeds keep the limit at 70 ms, and recover at 300 ms with no disk taken for failed.
 
-**Test.** `known_bug_a_crash_freezes_writes_for_over_2_s_when_every_disk_is_slow`.
+**Tests.** `a_crash_freezes_writes_for_under_2_s_when_every_sync_takes_70_ms`, `a_crash_is_recovered_and_no_disk_fails_when_every_sync_takes_300_ms`, `a_backup_is_given_many_trips_if_even_the_quickest_is_slow` and `a_disk_that_has_become_slow_gets_longer_for_its_probes`.
+
+**Cost.** Where even the quickest of a head's disks takes over 10 ms, a disk that hangs is left later: after 0.3 s at 30 ms, and after 2.2 s at 150 ms. A backup that dies or falls silent is left as soon as before. A slow disk that then hangs is taken for failed later, and at most after 30 s.
+
+**What is left.** No write can be saved faster than the disks sync, so some delay will always break the limit. One or two of the store's writes could probably be saved by holding back the second until the end is proven, and one of the backups' by putting the counter into the journal.
+We have tried neither. A write that meets the change of head at the end of the replay waits for up to six more. In the simulator a checkpoint is one job of up to 16 syncs, for which a head must wait. The tests of the examples are unchanged, and can still fail if another program makes every sync take over about 150 ms.
+`known_bug_a_crash_freezes_writes_for_over_2_s_when_every_disk_is_slow` shows this at 400 ms.
