@@ -1,6 +1,6 @@
 # After `accept-loss`, large collections contradicted themselves for good
 
-**State:** partly fixed.
+**State:** fixed.
 
 **How it showed.** `loss/torn_collections`: `HLEN`, `LLEN`, `ZCARD` and `XLEN` said 6000 of collections with 4800 to 5700 items, `HKEYS` repeated fields, and `ZSCORE` and `ZRANGE`
 disagreed. [Trims deleted new items](trim-deletes-new-items.md), [pops repeated them](new-writes-after-loss.md), [two keys shared one tree](lost-rename.md), and [restores failed](restore-after-loss.md).
@@ -22,10 +22,13 @@ A torn collection is removed and not rebuilt. What is left may have an item twic
 - A deletion needs three backups. With too few machines, a takeover that has found a torn collection serves no large collection, scan or snapshot until a machine is added.
 - The manifest, the recorded end and two reports have one new field each, which the last release ignores. A coordinator or a new owner of that release checks nothing.
 
-**What remains.**
-- Pages that no anchor leads to any more stay in memory, as they did before.
-- If `accept-loss` is interrupted, or fails because an owner has not heard of the loss, a write that this owner takes before it hears can go with its collection. So can one that it takes while the command waits.
-  `known_bug_a_write_to_an_owner_that_has_not_heard_of_the_gap_goes_with_its_collection` shows that. We have not tried a fix, which would have to tell the owners before the loss takes effect.
+Pages that no anchor leads to any more stay in memory, as they did before.
+
+**An owner that had not heard of the loss.** An owner may have read a segment just before it was lost. Until it heard that the loss was accepted, it took writes to collections that the next owner would remove.
+The coordinator now tells the owners first, and records the loss only when each has said that it knows. If one dies before that, the operator's consent is dropped and the command fails, since that owner may have taken
+writes that the operator did not know of. So no write that is sent after the loss has taken effect can go with its collection. One that is sent earlier, even while the command waits, is among the items that a torn collection takes with it.
+The test is `a_write_to_an_owner_that_has_not_heard_of_the_gap_does_not_go_with_its_collection`, with the mutant `GiveUpUnannounced`. The loss takes effect one round trip later, and a living owner that the coordinator cannot reach delays it for all.
+The messages `Manifest` and `Incomplete` have one new field each.
 
 **Attacked.** An owner that had replayed the segment before it was lost was told of the gap only once. With that message lost, it acknowledged a write to a collection that the next owner would remove.
 Each report now says whether the owner knows, the coordinator repeats the manifest until it does, and `accept-loss` ends only then, or fails after 60 s. Such an owner could also hand its slots back to the returned node, which

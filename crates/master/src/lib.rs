@@ -315,8 +315,12 @@ impl Master {
                 fence,
                 sizes,
                 counter,
+                is_giving_up,
             } => {
                 self.replication.rely_on(counter);
+                if is_giving_up {
+                    self.takeovers.expect_gap(source);
+                }
                 self.replication.tell_counter(counter, turn.now);
                 let manifest = EarlyManifest {
                     encoded: manifest,
@@ -330,7 +334,16 @@ impl Master {
             ToMaster::Postpone { assignment, time } => {
                 self.takeovers.postpone_copying(assignment, turn.now + time)
             }
-            ToMaster::Incomplete { source, why } => self.takeovers.note_incomplete(source, &why),
+            ToMaster::Incomplete {
+                source,
+                why,
+                is_giving_up,
+            } => {
+                if is_giving_up {
+                    self.takeovers.expect_gap(source);
+                }
+                self.takeovers.note_incomplete(source, &why)
+            }
             ToMaster::Directory(runs) => self
                 .takeovers
                 .take_directory(from, runs, &self.log, turn.now),

@@ -396,7 +396,8 @@ pub struct RecoveryReport {
     /// The first few large collections that were removed, because an accepted loss tore them.
     #[cbor(n(13), default)]
     pub removed: Vec<String>,
-    /// A loss is accepted, and the owners of so many assignments have yet to say that they know.
+    /// An operator has accepted a loss, and the owners of so many assignments have yet to say that
+    /// they know.
     #[cbor(n(14), default)]
     pub unaware_of_loss: usize,
 }

@@ -235,6 +235,9 @@ pub enum ToMaster {
         /// A counter of the store at which that end was on record.
         #[cbor(n(6), default)]
         counter: u64,
+        /// An operator wants to give up part of the log, which waits until every owner knows.
+        #[cbor(n(7), default)]
+        is_giving_up: bool,
     },
     /// A dead log's end cannot be found yet, for this reason.
     #[n(9)]
@@ -243,6 +246,9 @@ pub enum ToMaster {
         source: LogId,
         #[n(1)]
         why: String,
+        /// As in [`ToMaster::Manifest`].
+        #[cbor(n(2), default)]
+        is_giving_up: bool,
     },
     /// The assignment's slots may soon fail back, so copying them can wait for so much longer.
     #[n(16)]

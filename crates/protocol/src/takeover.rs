@@ -191,7 +191,8 @@ pub struct TakeoverReport {
     /// The first few large collections that it has removed, because an accepted loss tore them.
     #[cbor(n(5), default)]
     pub removed: Vec<String>,
-    /// Whether it has heard that this source has a gap. The last release does not say.
+    /// Whether it has heard that this source has a gap, or is about to. The last release does not
+    /// say.
     #[n(6)]
     pub knows_gap: Option<bool>,
 }

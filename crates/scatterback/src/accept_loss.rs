@@ -12,6 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(2);
+const EFFECT_TIMEOUT: Duration = Duration::from_secs(20);
 const OWNERS_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -69,18 +70,29 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     }
     let consent = incomplete.consent(flags.master_is_off);
     match admin.ask(&AdminRequest::AcceptLoss(log, Some(consent)), TIMEOUT)? {
-        AdminReply::Done => println!("Accepted. The slots are being recovered from what is left."),
+        AdminReply::Done => await_owners(&mut admin, log)?,
         AdminReply::Refused(why) => bail!("the coordinator refused: {why}"),
         other => bail!("the coordinator gave an unexpected answer: {other:?}"),
     }
-    if let Some(left) = what_is_left(&mut admin, incomplete)? {
+    let left = what_is_left(&mut admin, incomplete)?;
+    ensure!(
+        !left.as_ref().is_some_and(|it| is_unchanged(incomplete, it)),
+        "nothing has been given up yet. A new owner or the coordinator may have failed meanwhile, \
+         so run this again"
+    );
+    println!("Accepted. The slots are being recovered from what is left.");
+    if let Some(left) = left {
         println!("\n{}\n", describe_incomplete(&left).join("\n"));
         println!("So its keys are not all served yet. To give that up too, run this again.");
     }
-    await_owners(&mut admin, log)
+    Ok(())
 }
 
-/// An owner that has not heard of the loss takes writes to collections that may yet be removed.
+fn is_unchanged(shown: &IncompleteLog, left: &IncompleteLog) -> bool {
+    shown.end_proven && left.end_proven && left.missing_segments == shown.missing_segments
+}
+
+/// Nothing is given up until every new owner has heard that it will be.
 fn await_owners(admin: &mut Admin, log: LogId) -> anyhow::Result<()> {
     let began = Instant::now();
     loop {
@@ -90,8 +102,8 @@ fn await_owners(admin: &mut Admin, log: LogId) -> anyhow::Result<()> {
         }
         ensure!(
             began.elapsed() < OWNERS_TIMEOUT,
-            "the loss is accepted, but some new owner has not heard of it. Until it has, what \
-             clients write to its large collections may be lost too"
+            "some new owner has not heard of the loss. The coordinator goes on telling it, and the \
+             loss takes effect once it has heard"
         );
         std::thread::sleep(POLL_INTERVAL);
     }
@@ -110,7 +122,11 @@ fn what_is_left(admin: &mut Admin, shown: &IncompleteLog) -> anyhow::Result<Opti
             Some(left) => left.end_proven && left.missing_segments != shown.missing_segments,
             None => is_located,
         };
-        if is_settled || began.elapsed() > OUTCOME_TIMEOUT {
+        let timeout = match &left {
+            Some(left) if is_unchanged(shown, left) => EFFECT_TIMEOUT,
+            _ => OUTCOME_TIMEOUT,
+        };
+        if is_settled || began.elapsed() > timeout {
             return Ok(left);
         }
     }

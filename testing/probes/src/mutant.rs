@@ -275,6 +275,8 @@ listed_enum! {
         ScanDuringReplay,
         /// Large collections are served unchecked after an accepted loss.
         KeepTornCollections,
+        /// Part of a log is given up before all of its new owners have heard of that.
+        GiveUpUnannounced,
         /// The scrubber leaves a missing or wrong directory as it is
         /// (rule: directories-are-scrubbed).
         NoDirectoryScrubbing,

@@ -49,15 +49,17 @@ pub struct Recovery {
     /// Exists once the end is recorded and its digest is known.
     locator: Option<Locator>,
     recovery_masters: RecoveryMasters,
-    /// An operator has just run `accept-loss`. It is good for one decision.
+    /// An operator has just run `accept-loss`. It is good for one decision, which waits until every
+    /// owner has heard of it.
     consent: Option<Consent>,
     /// A guess at the end takes no later head than this.
     newest_guess: SegmentId,
     ask_for_prefixes: Retry,
+    announce_loss: Retry,
     restarted: Restarted,
     /// When an owner last reported, the log was incomplete.
     is_stuck: bool,
-    /// The recorded end says that an operator has given up part of the log.
+    /// The end that is recorded or proposed says that an operator has given up part of the log.
     has_gap: bool,
     report: RecoveryReport,
 }
@@ -93,6 +95,7 @@ impl Recovery {
             consent: None,
             newest_guess: SegmentId(u64::MAX),
             ask_for_prefixes: Retry::default(),
+            announce_loss: Retry::default(),
             restarted: match turn.config.confirm_disks {
                 ConfirmDisks::Always => Restarted::Doubted,
                 ConfirmDisks::InDoubt => Restarted::IfWhole,
@@ -144,7 +147,21 @@ impl Recovery {
     /// Whether its owner may stand in for this log. It may not for one with a gap, since the next
     /// owner would serve without hearing of that (rule: no-torn-collections).
     pub fn has_replayed(&self, assignment: AssignmentId) -> bool {
-        !self.has_gap && self.recovery_masters.has_replayed(assignment)
+        !self.expects_gap() && self.recovery_masters.has_replayed(assignment)
+    }
+
+    fn expects_gap(&self) -> bool {
+        self.has_gap || self.is_giving_up()
+    }
+
+    pub fn is_giving_up(&self) -> bool {
+        self.consent.is_some()
+    }
+
+    /// An owner may have read a part before that was lost. Until it knows that the part is given
+    /// up, it takes writes that the next owner would remove (rule: no-torn-collections).
+    fn do_owners_know(&self) -> bool {
+        self.recovery_masters.unaware_count() == 0 || Mutant::GiveUpUnannounced.is_on()
     }
 
     /// Says how much longer a new owner may put off copying, if that differs from its own plan. It
@@ -181,6 +198,7 @@ impl Recovery {
 
     pub fn accept_loss(&mut self, consent: Consent) {
         (self.consent, self.newest_guess) = (Some(consent), SegmentId(u64::MAX));
+        self.recovery_masters.tell_all_again();
         self.confirm_disks();
     }
 
@@ -190,6 +208,11 @@ impl Recovery {
 
     pub fn follow_map(&mut self, view: View, turn: &mut Turn) {
         self.replica_map.follow_map(view, turn);
+        // It may have taken writes since the operator decided, which the loss would now take too.
+        if self.recovery_masters.has_unaware_died(&view.state.map) && self.consent.take().is_some()
+        {
+            tracing::warn!(log = %self.log, "a new owner has died, so the loss is not accepted");
+        }
         self.recovery_masters
             .follow_map(self.dependents(view), &view.state.map);
         let count = self.recovery_masters.count();
@@ -224,9 +247,8 @@ impl Recovery {
     ) {
         self.report.note_removed(&report.removed);
         let located = self.locator.as_ref().and_then(Locator::located);
-        let lacks_manifest =
-            self.recovery_masters
-                .heard(report, located.map(|it| it.checksum), self.has_gap);
+        let (checksum, expects_gap) = (located.map(|it| it.checksum), self.expects_gap());
+        let lacks_manifest = self.recovery_masters.heard(report, checksum, expects_gap);
         let (progress, took) = (self.recovery_masters.progress(), turn.now - self.declared);
         if progress >= Some(Progress::Answering) {
             self.report.answering.get_or_insert(took);
@@ -250,7 +272,15 @@ impl Recovery {
             let why = format!(
                 "log {source} of dead master {node} is incomplete: {what}; see `scatterback status`"
             );
-            turn.out.send(owner, ToMaster::Incomplete { source, why });
+            let is_giving_up = false;
+            turn.out.send(
+                owner,
+                ToMaster::Incomplete {
+                    source,
+                    why,
+                    is_giving_up,
+                },
+            );
         }
     }
 
@@ -381,7 +411,7 @@ impl Recovery {
 
     pub fn report(&self) -> RecoveryReport {
         let mut report = self.report.clone();
-        if self.has_gap {
+        if self.expects_gap() {
             report.unaware_of_loss = self.recovery_masters.unaware_count();
         }
         report
@@ -503,10 +533,15 @@ impl Recovery {
         if self.locator.is_none() {
             let mut segments = Vec::from_iter(end.head);
             if let Some(head) = end.head {
+                let do_owners_know = self.do_owners_know();
                 if let Some(consent) = &mut self.consent
                     && consent.segments.contains(&head.id)
                     && !self.replica_map.has_digest(head.id)
                 {
+                    if !do_owners_know {
+                        self.announce_loss_of_end(turn);
+                        return None;
+                    }
                     // Its master was fenced before that end was recorded.
                     (consent.end, consent.master_is_off) = (true, true);
                     return Some(Decision::ForgetEnd);
@@ -537,12 +572,15 @@ impl Recovery {
         if missing_before.is_some_and(|before| before != located.missing.len()) {
             self.recovery_masters.tell_all_again();
         }
-        if let Some(consent) = self.consent.take() {
+        if self.do_owners_know()
+            && let Some(consent) = self.consent.take()
+        {
             let lost = self.lost_segments().into_iter().map(|segment| segment.id);
             let lost = lost.filter(|id| consent.segments.contains(id));
             let given_up: Vec<SegmentId> = end.given_up.iter().copied().chain(lost).collect();
             if given_up != end.given_up {
                 Mark::LossAccepted.hit();
+                self.has_gap = true;
                 return Some(Decision::Record(End {
                     given_up,
                     ..end.clone()
@@ -552,6 +590,28 @@ impl Recovery {
         self.repair(end, view, turn);
         self.tell_recovery_masters(is_early, view.state.counter, turn);
         None
+    }
+
+    /// There is no manifest to say it with, though owners may have an earlier coordinator's.
+    fn announce_loss_of_end(&mut self, turn: &mut Turn) {
+        if !self
+            .announce_loss
+            .fire(turn.now, turn.config.timing.retry())
+        {
+            return;
+        }
+        let (source, is_giving_up) = (self.log, true);
+        for owner in self.recovery_masters.unaware_owners() {
+            let why = format!("the end of log {source} is being given up");
+            turn.out.send(
+                owner,
+                ToMaster::Incomplete {
+                    source,
+                    why,
+                    is_giving_up,
+                },
+            );
+        }
     }
 
     /// Has the segments that lack a copy copied again.
@@ -600,8 +660,9 @@ impl Recovery {
         self.report.fenced = Some(fence - self.declared);
         self.report.backups_read = self.report.backups_read.max(located.readers);
         let size_of = |slot| self.digests.size_of(slot);
+        let is_giving_up = self.is_giving_up();
         self.recovery_masters
-            .tell(located, (fence, counter), size_of, turn);
+            .tell(located, (fence, counter), is_giving_up, size_of, turn);
     }
 
     /// The end is slow to be proven, and the slots will soon be divided without it. The newest

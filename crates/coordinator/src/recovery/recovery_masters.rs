@@ -26,6 +26,7 @@ pub struct RecoveryMasters {
 
 struct Heard {
     owner: Addr,
+    owners_log: LogId,
     slots: SlotRange,
     progress: Progress,
     /// If the log has a gap, this owner has yet to say that it knows.
@@ -67,6 +68,17 @@ impl RecoveryMasters {
         self.assignments.values().filter(|it| it.is_unaware).count()
     }
 
+    pub fn unaware_owners(&self) -> BTreeSet<Addr> {
+        let unaware = self.assignments.values().filter(|it| it.is_unaware);
+        unaware.map(|it| it.owner).collect()
+    }
+
+    /// Whether an owner has died that had not said that it knows of the gap.
+    pub fn has_unaware_died(&self, map: &ClusterMap) -> bool {
+        let mut unaware = self.assignments.values().filter(|it| it.is_unaware);
+        unaware.any(|it| map.master_of(it.owners_log).is_none())
+    }
+
     pub fn damaged(&self) -> impl Iterator<Item = SegmentId> {
         self.damaged.iter().copied()
     }
@@ -86,6 +98,7 @@ impl RecoveryMasters {
                 self.untold.insert(owner);
                 Heard {
                     owner,
+                    owners_log: assignment.log,
                     slots: assignment.slots,
                     progress: Progress::Waiting,
                     is_unaware: true,
@@ -132,6 +145,7 @@ impl RecoveryMasters {
         &mut self,
         located: &Located,
         (fence, counter): (Time, u64),
+        is_giving_up: bool,
         size_of: impl Fn(Slot) -> Option<Size>,
         turn: &mut Turn,
     ) {
@@ -146,6 +160,7 @@ impl RecoveryMasters {
                 manifest: located.manifest.clone(),
                 fence: fence - turn.now,
                 counter,
+                is_giving_up,
                 sizes: slots.filter_map(|it| Some((it, size_of(it)?))).collect(),
             };
             turn.out.send(owner, manifest);

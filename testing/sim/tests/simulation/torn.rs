@@ -145,24 +145,29 @@ fn an_owner_that_has_replayed_is_told_of_the_gap_until_it_has_heard() {
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged write has gone with its collection")]
-fn known_bug_a_write_to_an_owner_that_has_not_heard_of_the_gap_goes_with_its_collection() {
-    play_with(races::setup, |world| {
-        let (subject, owner) = lose_segment_after_its_replay(world);
-        world.obstruct(Fate::Lost, FOREVER, move |packet| {
-            packet.to == owner && matches!(packet.message, Master(ToMaster::Manifest { .. }))
-        });
-        accept_loss(world, subject);
-        let reply = ask(world, owner, "RPUSH @torn late");
-        world.kill(owner);
-        world.heal_network();
-        world.run_for(SECOND * 5);
-        let next_owner = world.subject_of(subject.key).master;
-        let last = ask(world, next_owner, "LINDEX @torn -1");
-        if show(reply.as_ref()) == "62" && show(last.as_ref()) == "nil" {
-            Promise::RightAnswers.fail("an acknowledged write has gone with its collection");
-        }
+fn a_write_to_an_owner_that_has_not_heard_of_the_gap_does_not_go_with_its_collection() {
+    play_with(races::setup, owner_does_not_hear_of_the_gap);
+}
+
+pub fn owner_does_not_hear_of_the_gap(world: &mut World) {
+    let (subject, owner) = lose_segment_after_its_replay(world);
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        packet.to == owner && matches!(packet.message, Master(ToMaster::Manifest { .. }))
     });
+    accept_loss(world, subject);
+    let reply = ask(world, owner, "RPUSH @torn late");
+    world.kill(owner);
+    world.heal_network();
+    world.run_for(SECOND * 5);
+    let next_owner = world.subject_of(subject.key).master;
+    let last = ask(world, next_owner, "LINDEX @torn -1");
+    if show(reply.as_ref()) == "62" && show(last.as_ref()) == "nil" {
+        Promise::RightAnswers.fail("an acknowledged write has gone with its collection");
+    }
+    // Nothing was given up, so the operator has to decide again.
+    assert_eq!(show(last.as_ref()), "late");
+    accept_loss(world, subject);
+    expect_only_sound_collections(world, subject);
 }
 
 /// The node that gets them would not read the dead log, and so could serve before it has heard of
