@@ -49,7 +49,7 @@ The review's 98 scripts, which all fail on 3f21284, ran once on the same build. 
 
 | script | result |
 |---|---|
-| `loss/torn_transactions` | It fails: after `accept-loss`, 1,739 of 8,000 `MSET`s were half there. That is [a known issue](bugs/torn-transactions.md). |
+| `loss/torn_transactions` | It fails: after `accept-loss`, 1,739 of 8,000 `MSET`s were half there. That was [a known issue](bugs/torn-transactions.md). |
 | `loss/paused_clock` | It fails: the paused master served an old value. That is [a known issue](bugs/paused-clock.md) of the default setting. [The copy](../testing/reproductions/loss/paused_clock.py) that sets `confirm-lease` behaves. |
 | `proxy/long_pop`, `proxy/future_watermark` | Both are in error, since their set-up does not see the clock move. Their [corrected copies](changed-fault-tests.md) behave. |
 | `control/limit_backup_fails_without_coordinator` | It counts as behaving, because no key is redirected for ever. But the keys of three of five living masters could not be read, which is the breach of P5 above. |

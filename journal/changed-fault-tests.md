@@ -232,3 +232,7 @@ The burst had made it one of the fullest nodes, so the balancer rightly moved a 
 Its faults, seeds and limits are the same. Not yet reviewed.
 
 The expected failure for slow syncs now also fails, for another reason than its expected one, if a disk is taken for failed. Not yet reviewed.
+## Torn transactions and the owner that has not heard of a loss
+
+Not yet reviewed. Two expected failures in the simulator's `torn.rs` have become ordinary tests, with the same faults and the same assertions, and each checks more afterwards. Like `loss/torn_transactions`, the one of transactions takes a refusal for a right answer.
+`a_copied_entry_does_not_tell_whether_it_was_part_of_a_transaction` has a new name and keeps its comparison, and now also shows that the entries differ at feature level 4.

@@ -14,6 +14,7 @@ and a stream's last id. It deletes a collection that fails, and names it in its 
 A torn collection is removed and not rebuilt. What is left may have an item twice or in two versions, a list has no order to rebuild it by, and a key that exists would keep `restore` from bringing back the whole.
 
 **Tests.** `torn.rs` in the simulator's scripts, with the mutant `KeepTornCollections`. `torn.rs` in the client port's tests drops random records, and compares each collection that survives with a fresh copy.
+`an_end_that_was_guessed_counts_as_a_gap` fails if the manifest ignores a guess. `the_check_removes_no_collection_that_has_lost_nothing` fails if the check refuses a key that equals its boundary, or a stream's entry that has the last id.
 
 **Cost.**
 - The items of a torn collection that were not lost go with it.
@@ -31,7 +32,7 @@ The test is `a_write_to_an_owner_that_has_not_heard_of_the_gap_does_not_go_with_
 The messages `Manifest` and `Incomplete` have one new field each.
 
 **Attacked.** An owner that had replayed the segment before it was lost was told of the gap only once. With that message lost, it acknowledged a write to a collection that the next owner would remove.
-Each report now says whether the owner knows, the coordinator repeats the manifest until it does, and `accept-loss` ends only then, or fails after 60 s. Such an owner could also hand its slots back to the returned node, which
+Each report now says whether the owner knows, the coordinator repeats the manifest until it does, and `accept-loss` waits for that for 60 s. Such an owner could also hand its slots back to the returned node, which
 would serve without reading the dead log's manifest. A log with a gap now has no early failback. The simulator's tests are `an_owner_that_has_replayed_is_told_of_the_gap_until_it_has_heard` and
 `slots_with_a_gap_do_not_fail_back_although_their_owner_had_replayed_them_before`. The test of the command's own wait is `the_command_ends_only_when_every_owner_has_heard_of_the_loss`. The cost is one more field in each of two reports. An owner of the last release is not waited for.
 

@@ -1,33 +1,29 @@
-# After `accept-loss`, transactions are left half applied
+# After `accept-loss`, transactions were left half applied
 
-**State:** open.
+**State:** partly fixed.
 
-**How it shows.** `loss/torn_transactions`: after a move and the loss of one segment, 200 to 1725 of 8000 pairs that `MSET` wrote are half there.
+**How it showed.** `loss/torn_transactions`: after a move and the loss of one segment, 200 to 1725 of 8000 pairs that `MSET` wrote were half there.
 
-**Cause.** A record is whole only in the segment to which it was appended. A move, a recovery and the cleaner copy its entries one by one, each as a record of its own.
+**Cause.** A record is whole only in the segment to which it was appended. A move, a recovery and the cleaner copy its entries one by one, and a copy did not show that it had been part of a transaction.
 
-**Why no fix is possible with what the log stores.** Take two histories. In one, `MSET x y` writes both keys. In the other, `SET x` and `SET y` do. After a copy, the entry of `y` has the same bytes in both,
-which the test `a_copied_entry_does_not_tell_whether_it_was_part_of_a_transaction` shows. Once the segment with `x` is lost, nothing that is left tells them apart. The value of `x` is gone, so the only way not to serve
-half of the first history is to delete `y`, and that deletes it in the second as well. The same holds for every entry that is not newer than the lost segment. So the only safe rule deletes all those, which is
-most of the master's data, and `accept-loss` exists to keep that data.
+**Fix.** The rule [`no-torn-transactions`](../../docs/rules.md#no-torn-transactions), from feature level 4 on. Each entry of a record with several keys lists the others ([`ties.rs`](../../crates/keyspace/src/ties.rs)), and a write that reads the key carries the list on.
+The list is in the entry itself, so it cannot be lost apart from it, and needs no sweeper. After an accepted loss, the check withholds each key that has a missing or older partner. Nothing is deleted: the key gets `-TORN` until it is
+[replaced, deleted or released](../../docs/snapshots.md#after-a-loss), and `status` and the node's log name it. In one run of the script, 6192 pairs were whole, 123 were gone and none was half there. The other 1685 were refused.
 
-**What else was considered.** None of these was built.
+**Tests.** `an_accepted_loss_leaves_no_transaction_half_applied` and three more in the simulator's `torn.rs`, with the mutants `ServeTornTransactions` and `ChangeDropsTies`. In the client port's `torn.rs`,
+`whatever_entries_are_lost_a_transaction_is_served_whole_or_not_at_all` drops random entries of random transactions. 3,000 random seeds of the simulator passed with the fix.
 
-- *Keeping a record's entries together when they are copied.* That would make the script pass, but not keep the promise. If a later write to `x` is in the lost segment, and the cleaner has dropped the value that it replaced, `y` is still left without `x`.
-- *Going back to the instant before the first lost write.* The cleaner has dropped the values of that instant.
+**Cost.**
+- The entry's format has two new bits in its kind, and a list after its value. The list takes 8 bytes, and for each partner 3 bytes and what differs in its name, and 7 more for each further transaction. It is at most 129 bytes.
+- A key that was only ever written alone, or has been replaced since, is stored as before. A change such as `INCR` to a key with ties copies its list.
+- A list that would be too long, or would not fit the segment or the memory, is left out, and the entry only says that it has partners. Any accepted loss in that master's log withholds such a key. So it does one whose partner was deleted, renamed or expired since, once the tombstone has been dropped.
+- After an accepted loss, keys with ties answer only when the check has ended, and take writes only when there are new copies. A request that reads and writes, such as `INCR`, or `GET` of a key that has just expired, waits for the check whatever its key.
+- A snapshot leaves out the keys that are withheld.
 
-**A new format could fix it,** for data that is written after the feature level has been raised. The argument above holds only for the present one. Neither design has been built.
+**What was not built.** Keeping a record's entries together would pass the script, but a later write to one key can be lost after the cleaner has dropped the value that it replaced. A mark without a list would withhold every key that was ever in a transaction.
 
-- *A mark on each entry of a record that has several keys.* The byte for an entry's kind has room for it. A write that reads a marked key must keep the mark, or an `INCR` would carry on half of a transfer.
-  After a loss, the check that removes torn collections deletes every marked key that was inherited. No half of a transaction is then served, and the script would pass. But one lost segment would take
-  all of that master's keys that were ever written together with another, while the bug harms only those whose partners were in that segment. That loses far more saved writes than it repairs.
-- *A list of the transaction's keys, which each of its entries has or names.* After a loss, a key is deleted if its list is gone, or if a partner has no entry that is at least as new as the transaction. That is repeated for the partners of the deleted keys.
-  A partner that was deleted on purpose looks like a lost one once its tombstone has been dropped. Keeping tombstones is not needed for safety, but without them such keys are deleted needlessly.
-  This design deletes much less. It needs a longer entry, memory for the lists, a sweeper for those that no entry names any more, a rule for merging them when a key is written again, and a hold on the marked keys until the check has ended.
-  It changes every write of several keys, and a mistake in it would delete sound data.
-
-**Test.** `known_bug_an_accepted_loss_leaves_transactions_half_applied` in the simulator is expected to fail.
-
-**What an operator can do.** `accept-loss` warns of this before it acts. A snapshot has each slot at one instant, and a transaction is within one slot, so `restore --replace` of the affected keys makes the snapshot's transactions whole again.
-
-**Attacked.** By reading only. The proof for the present format holds. An earlier claim, that no other format could help without keeping tombstones for ever, did not, and the two designs above replace it. So the bug has a fix left to try.
+**What remains.**
+- *Transactions from below level 4.* No fix is possible. After a copy, the entry of `y` has the same bytes whether `MSET x y` or two `SET`s wrote it, which `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` shows.
+  Once `x` is lost, nothing tells the two histories apart. The test is `known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied`.
+- *A write to one large collection alone.* If it changes items in several pages, and one of those goes back to a version with as many items and bytes, the collection passes its check with half of that write.
+  The test is `known_bug_a_write_to_several_pages_of_one_collection_is_left_half_applied`. A sum of the items' hashes in the collection's header would show it, at a cost to every write to a large collection.

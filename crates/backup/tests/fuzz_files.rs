@@ -7,7 +7,7 @@ use bytes::Bytes;
 use scatterback_backup::{Backup, Config};
 use scatterback_format::directory::{Builder, Directory};
 use scatterback_format::replica::{BLOCKS_BYTES, Block, Closing, Header, IDENTITY_FILE, Watermark};
-use scatterback_log::{Kind, Log, SlotState, Write};
+use scatterback_log::{Kind, Log, SlotState, Ties, Write};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskDone, DiskOp, DiskResult, DiskValue, Durability, FileName};
 use scatterback_protocol::level::FeatureLevel;
@@ -367,6 +367,7 @@ pub static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
             expires_at_ms: None,
             key,
             value: b"some value",
+            ties: Ties::None,
         };
         log.append(
             Slot::at(count),

@@ -16,7 +16,7 @@ use crate::view::{Effects, FRESH_BYTE_WORK, REQUEST_WORK_MAX, STEP_WORK, View};
 use bumpalo::Bump;
 use scatterback_log::{AppendError, Kind, Write};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::{Clock, Seq, Slot, SlotRange, Time};
+use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
 
 /// One request, and all that it may touch. Commands about the node or the connection are given
 /// this.
@@ -155,7 +155,11 @@ impl<'a> Request<'a> {
         let slot = slot.unwrap_or_default();
         // Writing adds work without checking the limit, so that is checked once more at the end.
         let result = body(&mut call).and_then(|result| call.keys.charge(0).map(|()| result));
-        let result = result.and_then(|result| call.keys.check_gap().map(|()| result));
+        let may_tie = call.shared.feature_level >= Some(FeatureLevel::SAFEGUARDS);
+        let result = result.and_then(|result| {
+            call.keys.tie_writes(may_tie);
+            call.keys.check_gap().map(|()| result)
+        });
         let (first_sent_ms, is_repeated) = (call.first_sent_ms, call.is_repeated);
         let (effects, publications) = (call.keys.into_effects(), call.publications);
         self.tally.work += effects.work;

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use scatterback_format::directory::{Builder, KeyHash, Runs};
-use scatterback_format::entry::{Kind, Write};
+use scatterback_format::entry::{Kind, Ties, Write};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{AssignmentId, LogId, Seq, Slot};
@@ -61,6 +61,7 @@ fn runs(keys: std::ops::Range<u64>) -> Runs {
             expires_at_ms: None,
             key: &key.to_le_bytes(),
             value: &[],
+            ties: Ties::None,
         };
         let start = records.len();
         records.resize(start + write.encoded_bytes(), 0);

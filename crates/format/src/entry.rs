@@ -8,10 +8,14 @@
 //! +----------+-------+--------+------+-----+--------+----------+-----------+-----+-------+
 //!
 //! label: bits 0-13 the slot, bit 14 "has an expiry", bit 15 "the record goes on"
+//! kind:  bits 0-5 the [`Kind`], bits 6-7 the sort of [`Ties`]
 //! ```
 //!
 //! A *record* is a run of entries of which only the last has bit 15 clear. It counts whole or not
 //! at all.
+//!
+//! [`Ties::Listed`] follow the value, and are followed by their length in one byte. The value
+//! length includes both, so whoever only walks entries need not know of ties.
 //!
 //! The checksum is the CRC-32C of everything from `kind` on, xored with a scramble of label and
 //! assignment. So a copy can be restamped without reading its value, and still has the checksum it
@@ -34,6 +38,11 @@ const VALUE_LENGTH_AT: usize = 20;
 const EXPIRES: u16 = 1 << 14;
 const GOES_ON: u16 = 1 << 15;
 
+const TIES: u8 = 3 << 6;
+const LISTED: u8 = 1 << 6;
+const UNLISTED: u8 = 2 << 6;
+const BROKEN: u8 = 3 << 6;
+
 /// Zero is no kind, so that blank space never passes for an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -53,6 +62,19 @@ pub enum Kind {
     DedupWatermark = 8,
 }
 
+/// Which other keys were written together with a key's value, or with one that it was made from.
+/// Only the keys of clients have ties (rule: no-torn-transactions).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ties<'a> {
+    None,
+    /// At most 255 bytes, which the log does not read.
+    Listed(&'a [u8]),
+    /// There are some, but there was no room to list them.
+    Unlisted,
+    /// One of those writes may have been lost, so the value is not served.
+    Broken,
+}
+
 /// An entry as readers see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry<'a> {
@@ -63,6 +85,7 @@ pub struct Entry<'a> {
     pub expires_at_ms: Option<u64>,
     pub key: &'a [u8],
     pub value: &'a [u8],
+    pub ties: Ties<'a>,
 }
 
 /// An entry before it is appended, which is when it gets its slot, assignment and number.
@@ -72,6 +95,7 @@ pub struct Write<'a> {
     pub expires_at_ms: Option<u64>,
     pub key: &'a [u8],
     pub value: &'a [u8],
+    pub ties: Ties<'a>,
 }
 
 /// An entry whose checksum has not been looked at.
@@ -137,6 +161,7 @@ impl Kind {
         matches!(self, Kind::String | Kind::Collection | Kind::Root)
     }
 
+    #[inline]
     fn from_byte(byte: u8) -> Option<Kind> {
         use Kind::*;
         const ALL: [Kind; 8] = [
@@ -149,7 +174,29 @@ impl Kind {
             Receipts,
             DedupWatermark,
         ];
-        ALL.get(usize::from(byte).wrapping_sub(1)).copied()
+        let kind = *ALL.get(usize::from(byte & !TIES).wrapping_sub(1))?;
+        (byte & TIES == 0 || kind.is_key()).then_some(kind)
+    }
+}
+
+impl Ties<'_> {
+    /// The room that they take in the log.
+    #[inline]
+    pub fn encoded_bytes(self) -> usize {
+        match self {
+            Ties::Listed(list) => list.len() + 1,
+            _ => 0,
+        }
+    }
+
+    #[inline]
+    fn bits(self) -> u8 {
+        match self {
+            Ties::None => 0,
+            Ties::Listed(_) => LISTED,
+            Ties::Unlisted => UNLISTED,
+            Ties::Broken => BROKEN,
+        }
     }
 }
 
@@ -160,6 +207,7 @@ impl<'a> Write<'a> {
             expires_at_ms: None,
             key,
             value: &[],
+            ties: Ties::None,
         }
     }
 
@@ -169,6 +217,7 @@ impl<'a> Write<'a> {
             + self.expires_at_ms.map_or(0, |_| EXPIRY_BYTES)
             + self.key.len()
             + self.value.len()
+            + self.ties.encoded_bytes()
     }
 
     /// Fills `out`, which is [`Self::encoded_bytes`] long.
@@ -182,14 +231,21 @@ impl<'a> Write<'a> {
     ) {
         let expires = self.expires_at_ms.map_or(0, |_| EXPIRES);
         let label = u16::from(slot) | expires | if ends_record { 0 } else { GOES_ON };
-        put(out, KIND_AT, &(seq.0 << 8 | self.kind as u64).to_le_bytes());
+        let kind = self.kind as u8 | self.ties.bits();
+        let value_length = self.value.len() + self.ties.encoded_bytes();
+        put(out, KIND_AT, &(seq.0 << 8 | u64::from(kind)).to_le_bytes());
         put(out, KEY_LENGTH_AT, &self.key.len().to_le_bytes()[..2]);
-        put(out, VALUE_LENGTH_AT, &self.value.len().to_le_bytes()[..3]);
+        put(out, VALUE_LENGTH_AT, &value_length.to_le_bytes()[..3]);
         if let Some(at_ms) = self.expires_at_ms {
             put(out, HEADER_BYTES, &at_ms.to_le_bytes());
         }
         put(out, key_at(label), self.key);
         put(out, key_at(label) + self.key.len(), self.value);
+        if let Ties::Listed(list) = self.ties {
+            let last = out.len() - 1;
+            put(out, last - list.len(), list);
+            out[last] = u8::try_from(list.len()).expect("a longer list is left unlisted");
+        }
         stamp(out, checksum(&out[KIND_AT..]), label, assignment);
     }
 }
@@ -238,6 +294,7 @@ impl<'a> Encoded<'a> {
 
     #[inline]
     pub fn decode(self) -> Entry<'a> {
+        let (value, ties) = self.value_and_ties();
         Entry {
             slot: self.slot(),
             assignment: self.assignment(),
@@ -245,7 +302,24 @@ impl<'a> Encoded<'a> {
             kind: self.kind(),
             expires_at_ms: self.expires_at_ms(),
             key: self.key(),
-            value: &self.bytes[self.value_at()..],
+            value,
+            ties,
+        }
+    }
+
+    #[inline]
+    fn value_and_ties(self) -> (&'a [u8], Ties<'a>) {
+        let all = &self.bytes[self.value_at()..];
+        let split = || {
+            let (&length, rest) = all.split_last()?;
+            let (value, list) = rest.split_at(rest.len().checked_sub(length.into())?);
+            Some((value, Ties::Listed(list)))
+        };
+        match self.header[KIND_AT] & TIES {
+            0 => (all, Ties::None),
+            LISTED => split().unwrap_or((all, Ties::Broken)),
+            UNLISTED => (all, Ties::Unlisted),
+            _ => (all, Ties::Broken),
         }
     }
 
@@ -348,6 +422,7 @@ mod tests {
         expires_at_ms: Some(0x0a0b),
         key: b"k",
         value: b"vv",
+        ties: Ties::None,
     };
 
     fn record() -> Vec<u8> {
@@ -366,6 +441,25 @@ mod tests {
             b"\x7d\xc0\xef\xb8\x23\x01\x07\0\0\0\x01\x06\x04\0\0\0\0\0\x04\0\0\0\0gone",
         ];
         assert_eq!((FORMAT_VERSION, record()), (1, golden.concat()));
+    }
+
+    #[test]
+    fn ties_are_no_part_of_the_value_and_are_copied_with_it() {
+        for (ties, kind, end) in [
+            (Ties::Listed(b"list"), 0x42, &b"kvvlist\x04"[..]),
+            (Ties::Unlisted, 0x82, b"kvv"),
+            (Ties::Broken, 0xc2, b"kvv"),
+        ] {
+            let write = Write { ties, ..SET };
+            let mut bytes = vec![0; write.encoded_bytes()];
+            write.encode(Slot::at(1), AssignmentId(7), Seq(9), false, &mut bytes);
+            assert!(bytes[KIND_AT] == kind && bytes.ends_with(end));
+            let mut copy = vec![0; bytes.len()];
+            (Encoded::checked(&bytes).unwrap()).copy_to(AssignmentId(8), &mut copy);
+            let entry = Encoded::checked(&copy).unwrap().decode();
+            assert_eq!((entry.kind, entry.seq), (SET.kind, Seq(9)));
+            assert_eq!((entry.value, entry.ties), (SET.value, ties));
+        }
     }
 
     #[test]

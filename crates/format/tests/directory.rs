@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use scatterback_format::directory::{Builder, Directory, KeyHash, PAGE_BYTES, Runs};
-use scatterback_format::entry::{Encoded, Kind, Write};
+use scatterback_format::entry::{Encoded, Kind, Ties, Write};
 use scatterback_protocol::checksum::{self, checksum};
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{AssignmentId, LogId, SegmentId, Seq, Slot, SlotRange};
@@ -238,6 +238,7 @@ pub fn records(plans: &[Plan]) -> Vec<u8> {
             expires_at_ms: None,
             key: &key.to_le_bytes(),
             value: &vec![b'v'; value_bytes.into()],
+            ties: Ties::None,
         };
         let (slot, start) = (Slot::at(slot.into()), records.len());
         records.resize(start + write.encoded_bytes(), 0);

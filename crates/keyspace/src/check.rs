@@ -1,19 +1,25 @@
-//! Finding and removing the large collections that an accepted loss has torn.
+//! Finding the large collections and the transactions that an accepted loss has torn.
 //!
 //! A log with a gap can have pages of one collection from different times, and can lack others. No
 //! command can work on such a tree (rule: no-torn-collections). Each page is sound by itself, so
 //! the check is of how they fit together. A collection that passes may have older values in it, as
-//! any key may, but it does not contradict itself.
+//! any key may, but it does not contradict itself. One that fails is removed.
+//!
+//! The check then goes through the slots again, and marks each key whose [ties](crate::ties) it
+//! cannot show to be whole (rule: no-torn-transactions). That comes second, because a collection
+//! that is removed takes its part of a transaction with it.
 
 use crate::collection::header::{Header, Paged, Shape};
 use crate::item::Item;
 use crate::order::{Order, SortKey};
 use crate::pages::Pages;
 use crate::stream::{History, StreamId};
+use crate::ties;
 use crate::tree::{Branch, Tree};
 use crate::types::Type;
 use crate::view::LOOKUP_WORK;
-use scatterback_log::{Entry, Kind, Log, Write};
+use scatterback_log::{Entry, Kind, Log, Ties, Write};
+use scatterback_probes::Mutant;
 use scatterback_protocol::{Seq, Slot, SlotRange};
 use siphasher::sip::SipHasher13;
 use std::collections::BTreeSet;
@@ -22,11 +28,16 @@ use std::hash::{Hash, Hasher};
 const ENTRIES_PER_STEP: usize = 64;
 /// What decoding and hashing a page costs for each of its bytes.
 const PAGE_BYTE_WORK: usize = 8;
+/// For an append, and a line in the node's log.
+const WITHHOLDING_WORK: usize = 16 * LOOKUP_WORK;
 
 /// Goes through some slots, all of whose entries are in the log, a little at a time. Until it has
-/// ended, no request may read a large collection of theirs. Requests may replace or create one.
-pub struct CollectionCheck {
-    last_slot: Slot,
+/// ended, no request may read a large collection of theirs, or a key with ties. Requests may
+/// replace one.
+pub struct LossCheck {
+    slots: SlotRange,
+    /// It is done with the collections.
+    is_at_ties: bool,
     /// Where the search for keys goes on, unless it has ended.
     cursor: Option<(Slot, u32)>,
     /// The keys that are found and not judged yet. The last is being checked.
@@ -35,15 +46,24 @@ pub struct CollectionCheck {
     last_write: Seq,
 }
 
-/// How far a call of [`CollectionCheck::advance`] has come.
+/// How far a call of [`LossCheck::advance`] has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Checked {
     /// It has done the work that it was allowed.
     Partly,
     /// It waits for the log to take a write, or to save one.
     Waiting,
-    /// Every large collection is sound, and what it took to make that so is saved.
+    /// All that can be served is sound, and what it took to make that so is saved.
     All,
+}
+
+/// What the check has done to a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    /// It was a torn collection.
+    Removed,
+    /// It may hold half of a transaction, and is not served.
+    Withheld,
 }
 
 struct Found {
@@ -88,11 +108,12 @@ struct Sums {
     hashes: u64,
 }
 
-impl CollectionCheck {
+impl LossCheck {
     /// A check that has not begun.
-    pub fn new(slots: SlotRange) -> CollectionCheck {
-        CollectionCheck {
-            last_slot: slots.last,
+    pub fn new(slots: SlotRange) -> LossCheck {
+        LossCheck {
+            slots,
+            is_at_ties: false,
             cursor: Some((slots.first, 0)),
             found: Vec::new(),
             walk: None,
@@ -100,24 +121,48 @@ impl CollectionCheck {
         }
     }
 
-    /// Goes on until `work_left`, in bytes copied, is used up. It calls `removed` with each key
-    /// that it deletes, and writes nothing unless it `may_append`.
+    /// Goes on until `work_left`, in bytes copied, is used up. It calls `harmed` with each key
+    /// that it deletes or withholds, and writes nothing unless it `may_append`.
     pub fn advance(
         &mut self,
         log: &mut Log,
         may_append: bool,
         work_left: &mut usize,
-        mut removed: impl FnMut(&[u8]),
+        mut harmed: impl FnMut(Harm, &[u8]),
     ) -> Checked {
         while *work_left > 0 {
             let mut work = LOOKUP_WORK;
             match (self.found.last(), self.cursor, &mut self.walk) {
+                (None, None, _) if !self.is_at_ties && !Mutant::ServeTornTransactions.is_on() => {
+                    (self.is_at_ties, self.cursor) = (true, Some((self.slots.first, 0)));
+                }
                 (None, None, _) if log.is_saved(self.last_write) => return Checked::All,
                 (None, None, _) => return Checked::Waiting,
                 (None, Some(cursor), _) => work += self.search(log, cursor),
                 // A client has written the key since, without reading it.
                 (Some(found), ..) if log.seq_of(found.slot, &found.key) != Some(found.seq) => {
                     (self.walk, _) = (None, self.found.pop());
+                }
+                (Some(found), ..) if self.is_at_ties => {
+                    let entry = log.get(found.slot, &found.key).expect("it has that number");
+                    if !ties::are_whole(entry, log, &mut work) {
+                        let value = entry.value.to_vec();
+                        let write = Write {
+                            kind: entry.kind,
+                            expires_at_ms: entry.expires_at_ms,
+                            key: &found.key,
+                            value: &value,
+                            ties: Ties::Broken,
+                        };
+                        let appended = may_append.then(|| log.append_removal(found.slot, &[write]));
+                        let Some(Ok(seq)) = appended else {
+                            return Checked::Waiting;
+                        };
+                        self.last_write = seq;
+                        work += WITHHOLDING_WORK + write.encoded_bytes();
+                        harmed(Harm::Withheld, &found.key);
+                    }
+                    self.found.pop();
                 }
                 (Some(found), _, Some(walk)) if !walk.has_ended() => {
                     work += walk.step(log, found.slot);
@@ -139,7 +184,7 @@ impl CollectionCheck {
                         };
                         self.last_write = seq;
                     }
-                    repair.doomed.as_deref().map(&mut removed);
+                    repair.doomed.inspect(|key| harmed(Harm::Removed, key));
                     (self.walk, _) = (None, self.found.pop());
                 }
             }
@@ -148,20 +193,24 @@ impl CollectionCheck {
         Checked::Partly
     }
 
-    /// Finds some more keys of large collections, and returns the work that this took.
+    /// Finds some more keys to judge, and returns the work that this took.
     fn search(&mut self, log: &Log, (slot, from): (Slot, u32)) -> usize {
         let mut work = 0;
         let next = log.scan_visible(slot, from, ENTRIES_PER_STEP, |entry| {
             let Some(entry) = entry else { return };
             work += LOOKUP_WORK + crate::view::check_work(&entry);
-            if entry.kind == Kind::Root {
+            let is_wanted = match self.is_at_ties {
+                true => matches!(entry.ties, Ties::Listed(_) | Ties::Unlisted),
+                false => entry.kind == Kind::Root,
+            };
+            if is_wanted {
                 let (key, seq) = (entry.key.to_vec(), entry.seq);
                 self.found.push(Found { slot, key, seq });
             }
         });
         self.cursor = match next {
             Some(position) => Some((slot, position)),
-            None => (slot < self.last_slot).then(|| (Slot::at(slot.index() + 1), 0)),
+            None => (slot < self.slots.last).then(|| (Slot::at(slot.index() + 1), 0)),
         };
         work
     }
@@ -211,8 +260,12 @@ impl Repair {
             expires_at_ms: None,
             key,
             value,
+            ties: Ties::None,
         });
-        let tombstone = self.doomed.iter().map(|key| Write::tombstone(key));
+        let tombstone = self.doomed.iter().map(|key| Write {
+            value: ties::REMOVED_AS_TORN,
+            ..Write::tombstone(key)
+        });
         tombstone.chain(anchor).collect()
     }
 }

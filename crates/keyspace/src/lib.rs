@@ -17,7 +17,8 @@
 //! | `read_ahead` | overlapping the cache misses of pipelined requests |
 //! | `contents` | reading and writing a whole value of any type |
 //! | `captured` | the same from a copy of a slot's entries, away from the log |
-//! | `check` | removing the collections that an accepted loss has torn |
+//! | `ties` | which keys were written together |
+//! | `check` | finding the collections and transactions that an accepted loss has torn |
 
 #![warn(missing_docs)]
 
@@ -32,6 +33,7 @@ mod pages;
 pub mod read_ahead;
 pub mod sorted_set;
 pub mod stream;
+mod ties;
 mod tree;
 mod types;
 pub mod view;

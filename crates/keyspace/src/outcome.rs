@@ -74,6 +74,11 @@ pub const TOO_MUCH: Stop = refused("ERR the request reads or writes too much at 
 pub const TOO_SLOW: Stop = refused("ERR the request ran for too long, and has had no effect");
 /// A value has passed its checksum, but is not in the format of its type.
 pub const CORRUPT: Stop = refused("ERR the stored value cannot be decoded");
+/// The key may hold part of a transaction whose rest was lost (rule: no-torn-transactions).
+pub const TORN: Stop = refused(
+    "TORN the key may hold half of a transaction, since a loss was accepted: overwrite it, delete \
+     it, or rename it to itself to keep its value",
+);
 
 /// Makes a [`Stop::Error`]. The text begins with the error's code, and has no leading `-`.
 pub const fn error(text: &'static str) -> Stop {

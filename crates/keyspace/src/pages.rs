@@ -218,7 +218,7 @@ pub fn sweep(keys: &mut View, id: u64) -> Outcome<bool> {
         return Ok(false);
     };
     let key = keys.keep(key);
-    let owner = keys.get(key)?;
+    let owner = keys.get_even_if_torn(key)?;
     if owner.is_some_and(|it| pages.belong_to(it.kind, it.bytes)) {
         return Ok(false);
     }

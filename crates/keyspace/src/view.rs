@@ -3,16 +3,18 @@
 //! A view changes nothing in the log. It notes the newest entry that was looked at, which the reply
 //! must wait for, and collects the writes, which become one record or are dropped together.
 
-use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, WRONG_TYPE};
+use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN, WRONG_TYPE};
 use crate::read_ahead::Hint;
+use crate::ties::{self, Inherited};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
 use scatterback_cost::Deadline;
-use scatterback_log::{Entry, Gap, Kind, Log, Superseded, Write, hidden_tag};
+use scatterback_log::{Entry, Gap, Kind, Log, Superseded, Ties, Write, hidden_tag};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 use siphasher::sip::SipHasher13;
+use std::mem::ManuallyDrop;
 
 /// Work is counted in bytes copied. Finding an entry that is in no cache is like copying this many.
 pub const LOOKUP_WORK: usize = 2048;
@@ -74,6 +76,11 @@ pub struct View<'a: 'log, 'log> {
     effects: Effects<'a>,
     /// Where each key is in `effects.writes`, once they are more than [`UNINDEXED_WRITES`].
     positions: HashTable<usize>,
+    /// The ties of the values that it has read, which pass to what it writes in their place.
+    /// The arena frees them, and a destructor would prolong the borrow of the log.
+    inherited: ManuallyDrop<ArenaVec<'log, Inherited<'log>>>,
+    /// Whether the entry that was last looked up has [`Ties::Broken`].
+    has_met_torn: bool,
 }
 
 /// What a request has done, none of it to the log yet.
@@ -148,13 +155,46 @@ impl<'a, 'log> View<'a, 'log> {
             arena,
             effects,
             positions: HashTable::new(),
+            inherited: ManuallyDrop::new(ArenaVec::new_in(arena)),
+            has_met_torn: false,
         }
     }
 
     /// The key's value, with this request's own writes applied. Holds the request if that is not
     /// final yet.
+    #[inline]
     pub fn get(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
+        match self.get_even_if_torn(key)? {
+            Some(_) if self.has_met_torn => Err(TORN),
+            value => Ok(value),
+        }
+    }
+
+    /// Whether the key exists, for a command that only deletes or replaces it. It may be torn.
+    pub fn is_there_to_replace(&mut self, key: &'a [u8]) -> Outcome<bool> {
+        let inherited = self.inherited.len();
+        let is_there = self.get_even_if_torn(key)?.is_some();
+        self.inherited.truncate(inherited);
+        Ok(is_there)
+    }
+
+    /// If the key is torn, lets it be served again as it is.
+    pub fn release_if_torn(&mut self, key: &'a [u8]) -> Outcome {
+        if let Some(value) = self.get_even_if_torn(key)?.filter(|_| self.has_met_torn) {
+            self.removing(|keys| keys.put_copy(key, value, value.expires_at_ms));
+        }
+        Ok(())
+    }
+
+    /// Says that the value that was read from one key is written to another.
+    pub fn pass_ties(&mut self, from: &[u8], to: &'a [u8]) {
+        ties::pass(&mut self.inherited, from, to);
+    }
+
+    /// As [`Self::get`], for those who show nothing of the value.
+    pub(crate) fn get_even_if_torn(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
         self.charge(STEP_WORK + key_work(key))?;
+        self.has_met_torn = false;
         let value = match self
             .position(key)
             .map(|position| &self.effects.writes[position])
@@ -271,7 +311,9 @@ impl<'a, 'log> View<'a, 'log> {
     /// Says that the request is likely to read this key. It is fetched if it is not settled.
     pub fn foresee(&mut self, key: &'a [u8]) -> Outcome {
         self.charge(STEP_WORK + key_work(key))?;
+        let inherited = self.inherited.len();
         drop(self.look_up(key));
+        self.inherited.truncate(inherited);
         Ok(())
     }
 
@@ -294,6 +336,7 @@ impl<'a, 'log> View<'a, 'log> {
             expires_at_ms,
             key,
             value,
+            ties: Ties::None,
         };
         self.effects.work += key_work(key);
         self.effects.only_expiries = None;
@@ -458,13 +501,37 @@ impl<'a, 'log> View<'a, 'log> {
         self.log.value_bytes_max()
     }
 
-    /// Holds a request that has changed a large collection which may have pages in a missing
-    /// segment. The change could yet be removed with the collection (rule: no-torn-collections).
+    /// Gives the writes their ties, once the request has run. New ones need `may_tie`, since the
+    /// last release cannot read them (rule: no-torn-transactions).
+    #[inline]
+    pub fn tie_writes(&mut self, may_tie: bool) {
+        let writes = &mut self.effects.writes;
+        if writes.len() > 1 || !writes.is_empty() && !self.inherited.is_empty() {
+            let place = (self.log, self.slot);
+            ties::tie(writes, &mut self.inherited, may_tie, place, self.arena);
+        }
+    }
+
+    /// Holds a request whose writes a check after a loss could yet undo, or be misled by.
     pub fn check_gap(&self) -> Outcome {
-        let newest_at_risk = match self.log.gap(self.slot) {
-            None => return Ok(()),
-            Some(Gap::Uncopied(inherited_up_to)) => inherited_up_to,
-            Some(Gap::Open | Gap::Accepted) => self.final_above.unwrap_or_default(),
+        let Some(gap) = self.log.gap(self.slot) else {
+            return Ok(());
+        };
+        // A write that is made from a lost or older value would pass for its successor, and one with
+        // ties might be withheld (rule: no-torn-transactions).
+        let has_read = self.effects.hits + self.effects.misses > 0;
+        let must_wait = |write: &Write| match gap {
+            Gap::Open => false,
+            Gap::Accepted => write.ties != Ties::None || has_read,
+            Gap::Uncopied(_) => write.ties != Ties::None,
+        };
+        if self.effects.writes.iter().any(must_wait) {
+            return Err(Stop::Held(self.slot, Cause::NotReady));
+        }
+        // A large collection may have pages in a missing segment (rule: no-torn-collections).
+        let newest_at_risk = match gap {
+            Gap::Uncopied(inherited_up_to) => inherited_up_to,
+            Gap::Open | Gap::Accepted => self.final_above.unwrap_or_default(),
         };
         // A collection's id is the number of its first entry.
         let is_at_risk = |id: &[u8; 8]| Seq(u64::from_le_bytes(*id)) <= newest_at_risk;
@@ -512,8 +579,8 @@ impl<'a, 'log> View<'a, 'log> {
                     self.effects.awaited.push(key);
                     return Err(Stop::Held(self.slot, Cause::NotReady));
                 };
-                // (rule: no-torn-collections)
-                if entry.is_some_and(|it| it.kind == Kind::Root)
+                // (rule: no-torn-collections) (rule: no-torn-transactions)
+                if entry.is_some_and(|it| it.kind == Kind::Root || it.ties != Ties::None)
                     && self.log.gap(self.slot) == Some(Gap::Accepted)
                 {
                     return Err(Stop::Held(self.slot, Cause::NotReady));
@@ -531,6 +598,17 @@ impl<'a, 'log> View<'a, 'log> {
             && !Mutant::ReadShowsUnsaved.is_on()
         {
             self.effects.newest_seen = self.effects.newest_seen.max(seq);
+        }
+        match entry.map_or(Ties::None, |entry| entry.ties) {
+            Ties::None => {}
+            Ties::Broken => self.has_met_torn = true,
+            _ if Mutant::ChangeDropsTies.is_on() => {}
+            _ if entry.is_some_and(|it| self.is_past(it.expires_at_ms)) => {}
+            ties => self.inherited.push(Inherited {
+                by: key,
+                from: key,
+                ties,
+            }),
         }
         Ok(entry.map(|entry| Value {
             kind: entry.kind,

@@ -9,7 +9,9 @@
 #![allow(clippy::disallowed_methods)]
 
 use fastrand::Rng;
-use scatterback_log::{AppendError, BufferId, Config, Kind, Log, ReplayError, SlotState, Write};
+use scatterback_log::{
+    AppendError, BufferId, Config, Kind, Log, ReplayError, SlotState, Ties, Write,
+};
 use scatterback_protocol::pages::PageOrder;
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
 use std::collections::BTreeMap;
@@ -218,6 +220,7 @@ impl Master {
             expires_at_ms: None,
             key,
             value,
+            ties: Ties::None,
         };
         loop {
             match self

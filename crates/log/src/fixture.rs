@@ -5,7 +5,7 @@ use crate::memory::{Budget, Memory};
 use crate::observers::Observers;
 use crate::store::{Handle, Store};
 use crate::tail::Tail;
-use crate::{Config, Kind, SlotState, Write};
+use crate::{Config, Kind, SlotState, Ties, Write};
 use scatterback_protocol::{AssignmentId, Slot};
 
 pub const SLOT: Slot = Slot::at(5);
@@ -30,6 +30,7 @@ pub fn string<'a>(key: &'a [u8], value: &'a [u8]) -> Write<'a> {
         expires_at_ms: None,
         key,
         value,
+        ties: Ties::None,
     }
 }
 

@@ -49,6 +49,6 @@ pub use memory::{AppendError, Usage};
 pub use observers::{CaptureStep, OrphanCandidate, OrphanCandidates, ReceiptCursor};
 pub use remains::Remains;
 pub use replay::{ReplayError, ReplayNeeds, Unsettled};
-pub use scatterback_format::entry::{Entry, Kind, Write, entries, whole_records};
+pub use scatterback_format::entry::{Entry, Kind, Ties, Write, entries, whole_records};
 pub use store::{BufferId, PLACE_STEP, SlotState, hidden_tag};
 pub use tail::{Appended, Superseded};

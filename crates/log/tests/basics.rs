@@ -1,7 +1,7 @@
 //! The log's interface, one behaviour at a time.
 
 use scatterback_log::{
-    AppendError, Config, Kind, Log, ReplayError, SlotState, Write, whole_records,
+    AppendError, Config, Kind, Log, ReplayError, SlotState, Ties, Write, whole_records,
 };
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange, checksum::checksum};
 use std::collections::BTreeSet;
@@ -24,6 +24,7 @@ fn set<'a>(key: &'a [u8], value: &'a [u8]) -> Write<'a> {
         expires_at_ms: None,
         key,
         value,
+        ties: Ties::None,
     }
 }
 

@@ -1,7 +1,7 @@
 //! A log that is full to its capacity goes on for ever, within its memory.
 
 use fastrand::Rng;
-use scatterback_log::{AppendError, Config, Kind, Log, ReplayError, SlotState, Usage, Write};
+use scatterback_log::{AppendError, Config, Kind, Log, ReplayError, SlotState, Ties, Usage, Write};
 use scatterback_protocol::{AssignmentId, Slot, SlotRange};
 
 const SLOT: Slot = Slot::at(0);
@@ -48,6 +48,7 @@ impl Master {
             expires_at_ms,
             key,
             value,
+            ties: Ties::None,
         });
         for _ in 0..100_000 {
             match self.log.append(SLOT, &[write]) {
@@ -219,6 +220,7 @@ fn a_buffer_whose_replicas_are_lost_is_written_again() {
             expires_at_ms: None,
             key: b"k",
             value: b"v",
+            ties: Ties::None,
         }],
     )
     .unwrap();

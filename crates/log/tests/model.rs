@@ -7,7 +7,7 @@ use fastrand::Rng;
 use scatterback_log::{
     AppendError, Appended, BufferId, Config, Entry, Kind, Log, ReplayError, Revision,
 };
-use scatterback_log::{RevisionId, SlotState, Write, entries, whole_records};
+use scatterback_log::{RevisionId, SlotState, Ties, Write, entries, whole_records};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange, checksum::checksum};
 use std::collections::{BTreeMap, VecDeque};
@@ -478,6 +478,7 @@ fn as_write<'a>(key: &'a [u8], value: Option<&'a Value>) -> Write<'a> {
         expires_at_ms: *expires_at_ms,
         key,
         value: bytes,
+        ties: Ties::None,
     }
 }
 

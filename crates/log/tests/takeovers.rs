@@ -1,6 +1,8 @@
 //! What a log owes to its next owner, and what a takeover may cost the log that makes it.
 
-use scatterback_log::{AppendError, BufferId, Config, Kind, Log, ReplayError, SlotState, Write};
+use scatterback_log::{
+    AppendError, BufferId, Config, Kind, Log, ReplayError, SlotState, Ties, Write,
+};
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
 use std::collections::BTreeMap;
 
@@ -80,6 +82,7 @@ fn string<'a>(key: &'a [u8], value: &'a [u8]) -> Write<'a> {
         expires_at_ms: None,
         key,
         value,
+        ties: Ties::None,
     }
 }
 

@@ -400,14 +400,19 @@ pub struct RecoveryReport {
     /// they know.
     #[cbor(n(14), default)]
     pub unaware_of_loss: usize,
+    /// The first few keys that were withheld, because they may hold half of a transaction.
+    #[cbor(n(15), default)]
+    pub withheld: Vec<String>,
 }
 
 impl RecoveryReport {
     /// Adds those of these names that are new, as far as there is room for them.
-    pub fn note_removed(&mut self, names: &[String]) {
-        for name in names {
-            if self.removed.len() < REMOVED_NAMES_MAX && !self.removed.contains(name) {
-                self.removed.push(name.clone());
+    pub fn note_harm(&mut self, removed: &[String], withheld: &[String]) {
+        for (known, names) in [(&mut self.removed, removed), (&mut self.withheld, withheld)] {
+            for name in names {
+                if known.len() < REMOVED_NAMES_MAX && !known.contains(name) {
+                    known.push(name.clone());
+                }
             }
         }
     }

@@ -195,9 +195,12 @@ pub struct TakeoverReport {
     /// say.
     #[n(6)]
     pub knows_gap: Option<bool>,
+    /// The first few keys that it withholds, because they may hold half of a transaction.
+    #[cbor(n(7), default)]
+    pub withheld: Vec<String>,
 }
 
-/// So many removed collections are named in a report. The new owners' own logs name them all.
+/// A report names so many removed keys, and as many withheld ones. The owners' logs name them all.
 pub const REMOVED_NAMES_MAX: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]

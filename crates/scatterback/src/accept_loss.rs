@@ -54,7 +54,12 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     println!(
         "Any key in these slots may vanish, go back to an older value, or return after being deleted."
     );
-    println!("A transaction may be left with only some of its changes.");
+    println!(
+        "A key that may be left with half of a transaction gets -TORN, and `scatterback status` names it."
+    );
+    println!(
+        "A transaction from before feature level 4 may be served with only some of its changes."
+    );
     println!(
         "A large collection that is left torn is removed whole, and `scatterback status` names it."
     );

@@ -277,6 +277,11 @@ listed_enum! {
         KeepTornCollections,
         /// Part of a log is given up before all of its new owners have heard of that.
         GiveUpUnannounced,
+        /// Keys are served after an accepted loss whatever became of their partners
+        /// (rule: no-torn-transactions).
+        ServeTornTransactions,
+        /// A value that is made from one with ties has none (rule: no-torn-transactions).
+        ChangeDropsTies,
         /// The scrubber leaves a missing or wrong directory as it is
         /// (rule: directories-are-scrubbed).
         NoDirectoryScrubbing,

@@ -74,6 +74,7 @@ fn encoded_bytes(
         expires_at_ms,
         key,
         value,
+        ties,
         ..
     }: &Entry,
 ) -> usize {
@@ -82,6 +83,7 @@ fn encoded_bytes(
         expires_at_ms,
         key,
         value,
+        ties,
     }
     .encoded_bytes()
 }

@@ -39,16 +39,19 @@ pub(crate) enum State {
     Retired,
 }
 
-/// The large collections that an accepted loss has torn.
-fn describe_removed(recovery: &RecoveryReport) -> Vec<String> {
-    let mut lines = Vec::from_iter(recovery.removed.iter().map(|key| format!("  {key}")));
-    if lines.len() >= REMOVED_NAMES_MAX {
-        lines.push("  There may be more. The nodes' logs name them all.".into());
-    }
-    if !lines.is_empty() {
-        let log = recovery.log;
-        let title = format!("These collections were torn by the loss in log {log}, and removed:");
-        lines.insert(0, title);
+/// The large collections and the transactions that an accepted loss has torn.
+fn describe_harm(recovery: &RecoveryReport) -> Vec<String> {
+    let (log, mut lines) = (recovery.log, Vec::new());
+    let removed = format!("These collections were torn by the loss in log {log}, and removed:");
+    let withheld = format!(
+        "The loss in log {log} may have left half of a transaction in these keys, so they were withheld:"
+    );
+    for (title, keys) in [(removed, &recovery.removed), (withheld, &recovery.withheld)] {
+        lines.extend((!keys.is_empty()).then_some(title));
+        lines.extend(keys.iter().map(|key| format!("  {key}")));
+        if keys.len() >= REMOVED_NAMES_MAX {
+            lines.push("  There may be more. The nodes' logs name them all.".into());
+        }
     }
     lines
 }
@@ -132,7 +135,7 @@ pub fn render(status: &Status, all: bool) -> String {
         let newest = recoveries.iter().rev().take(RECOVERIES_SHOWN_MAX);
         let mut lines = table(header, newest.map(recovery_row));
         lines.push(RECOVERY_LEGEND.into());
-        lines.extend(recoveries.iter().rev().flat_map(describe_removed));
+        lines.extend(recoveries.iter().rev().flat_map(describe_harm));
         sections.push(lines);
     }
     sections

@@ -48,7 +48,7 @@ fn dialect(call: &Call) -> Dialect {
 
 pub fn restore(call: &mut Call) -> Outcome {
     let (key, options) = (call.args[1], RestoreOptions::parse(&call.args[4..])?);
-    if call.keys.get(key)?.is_some() && !options.replaces {
+    if call.keys.is_there_to_replace(key)? && !options.replaces {
         return Err(error("BUSYKEY Target key name already exists."));
     }
     let expires_at_ms = match integer(call.args[2])? {

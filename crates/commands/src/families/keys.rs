@@ -8,7 +8,7 @@ use scatterback_keyspace::collection::{Collection, Type};
 pub fn del(call: &mut Call) -> Outcome {
     let mut deleted = 0;
     for key in &call.args[1..] {
-        if call.keys.get(key)?.is_some() {
+        if call.keys.is_there_to_replace(key)? {
             call.keys.delete(key);
             deleted += 1;
         }
@@ -34,6 +34,9 @@ pub fn type_of(call: &mut Call) -> Outcome {
 }
 
 pub fn rename(call: &mut Call) -> Outcome {
+    if call.args[1] == call.args[2] {
+        call.keys.release_if_torn(call.args[1])?;
+    }
     move_value(call, true)?;
     call.reply.ok();
     Ok(())
@@ -64,6 +67,7 @@ pub fn copy(call: &mut Call) -> Outcome {
         value = None;
     }
     if let Some(value) = value {
+        call.keys.pass_ties(from, to);
         match Collection::of_value(&mut call.keys, from, value)? {
             Some(collection) => collection.copy_to(&mut call.keys, to)?,
             None => call.keys.put_copy(to, value, value.expires_at_ms),
@@ -82,6 +86,7 @@ fn move_value(call: &mut Call, overwrite: bool) -> Outcome<bool> {
     if let Some(collection) = Collection::of_value(&mut call.keys, from, value)? {
         collection.note_renamed(&mut call.keys, to);
     }
+    call.keys.pass_ties(from, to);
     call.keys.put_copy(to, value, value.expires_at_ms);
     call.keys.delete(from);
     Ok(true)

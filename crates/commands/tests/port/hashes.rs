@@ -2,7 +2,7 @@
 
 use crate::rig::Rig;
 use scatterback_commands::Access;
-use scatterback_log::{Kind, Write};
+use scatterback_log::{Kind, Ties, Write};
 use scatterback_protocol::Slot;
 use std::collections::BTreeSet;
 
@@ -54,6 +54,7 @@ fn a_hash_that_has_lost_a_page_can_still_be_read_and_mended() {
         expires_at_ms: None,
         key: &pages[0],
         value: &[],
+        ties: Ties::None,
     };
     rig.host.log.append(slot, &[loss]).unwrap();
     rig.save();

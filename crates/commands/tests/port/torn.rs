@@ -1,10 +1,10 @@
-//! Large collections in a log from which some records are missing.
+//! Large collections and transactions in a log from which some records are missing.
 
 use crate::rig::{Rig, encode};
 use fastrand::Rng;
-use scatterback_keyspace::check::{Checked, CollectionCheck};
-use scatterback_log::Kind;
-use scatterback_protocol::{Slot, SlotRange};
+use scatterback_keyspace::check::{Checked, Harm, LossCheck};
+use scatterback_log::{Kind, Ties};
+use scatterback_protocol::{FeatureLevel, Slot, SlotRange};
 use std::ops::Range;
 
 const KEYS: [&str; 5] = ["{t}hash", "{t}set", "{t}list", "{t}board", "{t}stream"];
@@ -57,10 +57,16 @@ fn lose(rig: &mut Rig, lost: Range<usize>) -> Vec<String> {
 
 /// Returns the keys that the check removes.
 fn check(rig: &mut Rig) -> Vec<String> {
+    check_for(Harm::Removed, rig)
+}
+
+fn check_for(wanted: Harm, rig: &mut Rig) -> Vec<String> {
     let slot = Slot::of(b"t");
     let (first, last) = (slot, slot);
-    let (mut check, mut removed) = (CollectionCheck::new(SlotRange { first, last }), Vec::new());
-    let mut note = |key: &[u8]| removed.push(String::from_utf8_lossy(key).into_owned());
+    let (mut check, mut removed) = (LossCheck::new(SlotRange { first, last }), Vec::new());
+    let mut note = |harm, key: &[u8]| {
+        removed.extend((harm == wanted).then(|| String::from_utf8_lossy(key).into_owned()))
+    };
     loop {
         match check.advance(&mut rig.host.log, true, &mut 5000, &mut note) {
             Checked::Partly => {}
@@ -213,11 +219,10 @@ fn the_sweeper_spares_a_collection_whose_rename_was_lost_and_whose_old_key_is_re
     assert_eq!(rig.ask("HGET {t}new field-499"), "$3 499");
 }
 
-/// This is why an accepted loss cannot leave every transaction whole or gone.
+/// This is why nothing can protect a transaction that was written below feature level 4.
 #[test]
-fn a_copied_entry_does_not_tell_whether_it_was_part_of_a_transaction() {
-    let [together, apart] = ["MSET {t}x 1 {t}y 2", "SET {t}x 1;SET {t}y 2"].map(|commands| {
-        let mut rig = Rig::new();
+fn a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on() {
+    let copies = |mut rig: Rig, commands: &str| {
         rig.ask(commands);
         rig.recover();
         let copy = |key| {
@@ -228,6 +233,237 @@ fn a_copied_entry_does_not_tell_whether_it_was_part_of_a_transaction() {
                 .to_vec()
         };
         [copy(b"{t}x"), copy(b"{t}y")]
+    };
+    let (together, apart) = ("MSET {t}x 1 {t}y 2", "SET {t}x 1;SET {t}y 2");
+    let plain = copies(Rig::new(), apart);
+    assert_eq!(copies(Rig::new(), together), plain);
+    assert_eq!(copies(rig_with_ties(), apart), plain);
+    assert_ne!(copies(rig_with_ties(), together), plain);
+}
+
+fn rig_with_ties() -> Rig {
+    let mut rig = Rig::new();
+    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::SAFEGUARDS;
+    rig
+}
+
+/// Recovers from copies of the entries that are in use, as a move or the cleaner leaves them,
+/// without those that `is_lost` picks by their keys. Returns the keys that are then withheld.
+fn lose_copies(rig: &mut Rig, mut is_lost: impl FnMut(&[u8]) -> bool) -> Vec<String> {
+    let (log, slot, mut kept) = (&rig.host.log, Slot::of(b"t"), Vec::new());
+    log.scan(slot, 0, usize::MAX, |entry| {
+        if entry.kind != Kind::Tombstone && !is_lost(entry.key) {
+            kept.extend(log.export_key(slot, entry.key).unwrap());
+        }
     });
-    assert_eq!(together, apart);
+    rig.saved = kept;
+    rig.recover();
+    let mut withheld = check_for(Harm::Withheld, rig);
+    withheld.sort();
+    withheld
+}
+
+/// Each transaction appends its name to some keys, so a value shows which ones it has in it.
+#[test]
+fn whatever_entries_are_lost_a_transaction_is_served_whole_or_not_at_all() {
+    let (mut withheld_count, mut served_count) = (0, 0);
+    for seed in 0..300 {
+        let (mut rig, mut rng) = (rig_with_ties(), Rng::with_seed(seed));
+        let (count, padding) = (
+            rng.usize(3..60),
+            "k".repeat([0, 0, 30, 300][rng.usize(..4)]),
+        );
+        let key = |it: usize| format!("{}{padding}{{t}}{}", it % 3, it / 3);
+        let transactions = Vec::from_iter((0..rng.usize(1..60)).map(|name| {
+            let width = [1, 1, 2, 2, 2, 3, 4, 50][rng.usize(..if seed % 4 == 0 { 8 } else { 7 })];
+            let keys = rng.choose_multiple(0..count, width);
+            let appends = keys
+                .iter()
+                .map(|&it| format!("APPEND {} <{name}>;", key(it)));
+            rig.ask(&format!("MULTI;{}EXEC", String::from_iter(appends)));
+            keys
+        }));
+        // Some keys vanish, and others go back to an older value.
+        let all = std::mem::take(&mut rig.saved);
+        let entries = scatterback_log::entries(&all).flatten();
+        let kept = entries.filter(|_| rng.usize(..10) > 0);
+        rig.saved = Vec::from_iter(kept.flat_map(|it| it.bytes).copied());
+        rig.recover();
+        withheld_count += check_for(Harm::Withheld, &mut rig).len();
+        let values = Vec::from_iter((0..count).map(|it| rig.ask(&format!("GET {}", key(it)))));
+        for (name, keys) in transactions.iter().enumerate() {
+            let served = keys
+                .iter()
+                .map(|&it| &values[it])
+                .filter(|it| !it.starts_with("-TORN"));
+            let has_it = Vec::from_iter(served.map(|it| it.contains(&format!("<{name}>"))));
+            assert!(
+                has_it.iter().all(|&it| it == has_it[0]),
+                "seed {seed}, transaction {name}"
+            );
+            served_count += usize::from(has_it.len() > 1 && has_it[0]);
+        }
+    }
+    assert!(withheld_count > 300 && served_count > 300);
+}
+
+#[test]
+fn only_the_keys_whose_partners_are_lost_are_withheld() {
+    let mut rig = rig_with_ties();
+    for pair in 0..5 {
+        rig.ask(&format!("MSET x{{t}}{pair} 1 y{{t}}{pair} 1"));
+    }
+    rig.ask("SET y{t}1 new;INCR y{t}2;COPY y{t}3 {t}copy;RENAME y{t}4 {t}renamed");
+    rig.ask("MSET {t}a 1 {t}b 1;INCR {t}a;SET {t}b 2;SET {t}old 1;RENAME {t}old {t}new");
+    let withheld = lose_copies(&mut rig, |key| key.starts_with(b"x"));
+    assert_eq!(
+        withheld,
+        ["y{t}0", "y{t}2", "y{t}3", "{t}copy", "{t}renamed"]
+    );
+}
+
+#[test]
+fn a_key_is_served_if_a_tombstone_shows_that_its_partner_was_deleted_later() {
+    let mut rig = rig_with_ties();
+    rig.ask("MSET {t}x 1 {t}y 1;DEL {t}x");
+    rig.recover();
+    assert_eq!(check_for(Harm::Withheld, &mut rig), [""; 0]);
+}
+
+#[test]
+fn a_key_is_withheld_if_its_partner_is_removed_as_a_torn_collection() {
+    let mut rig = rig_with_ties();
+    rig.ask("MULTI;HSET {t}hash first 1;SET {t}y 1;EXEC");
+    rig.ask(&large_hash("{t}hash"));
+    assert_eq!(
+        lose_copies(&mut rig, |key| key.starts_with(b"{a}p")),
+        ["{t}y"]
+    );
+}
+
+#[test]
+fn a_key_is_withheld_if_the_page_that_was_written_with_it_is_older() {
+    let mut rig = rig_with_ties();
+    rig.ask(&large_hash("{t}hash"));
+    let record = write(&mut rig, "MULTI;HSET {t}hash field-0 9;SET {t}y 1;EXEC");
+    lose_first_page(&mut rig, record);
+    assert_eq!(rig.ask("HGET {t}hash field-0").get(..5), Some("-TORN"));
+    assert_eq!(rig.ask("GET {t}y").get(..5), Some("-TORN"));
+    // The sweeper must not take the withheld collection for a deleted one.
+    rig.wait_ms(1000);
+    rig.save();
+    assert_eq!(
+        rig.ask("RENAME {t}hash {t}hash;HGET {t}hash field-499"),
+        "+OK $3 499"
+    );
+}
+
+/// Recovers without the first page in this part of the log.
+fn lose_first_page(rig: &mut Rig, record: Range<usize>) {
+    let (mut entries, mut at) = (
+        scatterback_log::entries(&rig.saved[record.clone()]),
+        record.start,
+    );
+    let is_page = |bytes: &[u8]| bytes.windows(4).any(|it| it == b"{a}p") && bytes.len() > 300;
+    let page = entries.find_map(|entry| {
+        let bytes = entry.unwrap().bytes;
+        at += bytes.len();
+        is_page(bytes).then_some(at - bytes.len()..at)
+    });
+    drop(entries);
+    lose(rig, page.unwrap());
+}
+
+#[test]
+fn a_withheld_key_can_only_be_replaced_deleted_or_released() {
+    let mut rig = rig_with_ties();
+    rig.ask("MSET {t}x 1 {t}0 1 {t}1 1 {t}2 1 {t}3 1;PEXPIRE {t}3 500");
+    assert_eq!(lose_copies(&mut rig, |key| key == b"{t}x").len(), 4);
+    for command in [
+        "GET @",
+        "EXISTS @",
+        "INCR @",
+        "DUMP @",
+        "RENAME @ {t}z",
+        "SETNX @ 1",
+    ] {
+        let reply = rig.ask(&command.replace('@', "{t}0"));
+        assert!(reply.starts_with("-TORN"), "{command}: {reply}");
+    }
+    assert!(rig.ask("MULTI;SET {t}z 1;INCR {t}0;EXEC").contains("-TORN"));
+    let capture = rig.host.log.begin_capture(Slot::of(b"t"), 0).unwrap();
+    assert_eq!((capture.entries, capture.next), (vec![], None));
+    rig.wait_ms(1000);
+    assert_eq!(
+        rig.ask("SET {t}0 2;DEL {t}1;RENAME {t}2 {t}2"),
+        "+OK :1 +OK"
+    );
+    assert_eq!(
+        rig.ask("INCR {t}0;INCR {t}1;INCR {t}2;EXISTS {t}3 {t}z"),
+        ":3 :1 :2 :0"
+    );
+}
+
+#[test]
+fn a_key_that_is_written_alone_has_no_ties() {
+    let [without, with] = [Rig::new(), rig_with_ties()].map(|mut rig| {
+        rig.ask("SET {t}x 1;INCR {t}x;MULTI;GET {t}x;SET {t}y 1;INCR {t}y;EXEC;RPUSH {t}list 1");
+        rig.ask(&large_hash("{t}hash"));
+        rig.host.log.scan(Slot::of(b"t"), 0, usize::MAX, |it| {
+            assert_eq!(it.ties, Ties::None)
+        });
+        rig.host.log.get(Slot::of(b"t"), b"{t}y").map(|it| it.seq)
+    });
+    assert_eq!(without, with);
+}
+
+#[test]
+fn ties_do_not_make_a_transaction_too_large() {
+    let mut rig = rig_with_ties();
+    let keys = [
+        "{t}0", "{t}1", "{t}2", "{t}3", "{t}4", "{t}5", "{t}6", "{t}7",
+    ];
+    let value = "v".repeat(rig.host.log.record_bytes_max() / keys.len() - 27);
+    let pairs = keys.iter().flat_map(|&key| [key, &value]);
+    rig.send_bytes(
+        0,
+        &encode(&Vec::from_iter(["MSET"].into_iter().chain(pairs))),
+    );
+    rig.save();
+    assert_eq!(rig.read(0), "+OK");
+    assert_eq!(lose_copies(&mut rig, |key| key == b"{t}0"), keys[1..]);
+}
+
+#[test]
+#[should_panic(expected = "half of a transaction is served")]
+fn known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied() {
+    let mut rig = Rig::new();
+    rig.ask("MSET {t}x 1 {t}y 1");
+    lose_copies(&mut rig, |key| key == b"{t}x");
+    assert_ne!(
+        rig.ask("EXISTS {t}x {t}y"),
+        ":1",
+        "half of a transaction is served"
+    );
+}
+
+#[test]
+#[should_panic(expected = "half of a write is served")]
+fn known_bug_a_write_to_several_pages_of_one_collection_is_left_half_applied() {
+    let mut rig = rig_with_ties();
+    rig.ask(&large_hash("{t}hash"));
+    let fields = Vec::from_iter((100..130).map(|it| format!("field-{it}")));
+    let record = write(
+        &mut rig,
+        &format!("HSET {{t}}hash {} new", fields.join(" new ")),
+    );
+    lose_first_page(&mut rig, record);
+    let count = rig
+        .ask(&format!("HMGET {{t}}hash {}", fields.join(" ")))
+        .matches("new")
+        .count();
+    assert!(
+        count == 0 || count == fields.len(),
+        "half of a write is served"
+    );
 }

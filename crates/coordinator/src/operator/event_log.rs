@@ -254,7 +254,7 @@ fn resume(earlier: &RecoveryReport, later: RecoveryReport) -> RecoveryReport {
         unaware_of_loss: later.unaware_of_loss,
         ..earlier.clone()
     };
-    whole.note_removed(&later.removed);
+    whole.note_harm(&later.removed, &later.withheld);
     whole
 }
 

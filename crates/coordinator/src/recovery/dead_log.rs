@@ -245,7 +245,7 @@ impl Recovery {
         view: View,
         turn: &mut Turn,
     ) {
-        self.report.note_removed(&report.removed);
+        self.report.note_harm(&report.removed, &report.withheld);
         let located = self.locator.as_ref().and_then(Locator::located);
         let (checksum, expects_gap) = (located.map(|it| it.checksum), self.expects_gap());
         let lacks_manifest = self.recovery_masters.heard(report, checksum, expects_gap);

@@ -33,7 +33,7 @@ pub struct Config {
 pub enum Gap {
     /// A segment cannot be found at present.
     Open,
-    /// An operator has given up part of a source, and large collections are yet to be checked.
+    /// An operator has given up part of a source, and the keys are yet to be checked.
     Accepted,
     /// They are checked, but this log has no copies of the entries that it has inherited, which go
     /// up to this number. It may have read some of them from the part that was given up.
@@ -359,6 +359,13 @@ impl Log {
     /// The most that the [`Write::encoded_bytes`] of one record may add up to.
     pub fn record_bytes_max(&self) -> usize {
         self.budget.limits().segment_bytes
+    }
+
+    /// Whether a record of this size would be taken even if it replaced nothing.
+    pub fn has_room_for_record(&self, slot: Slot, bytes: usize) -> bool {
+        let (memory, state) = (self.memory(), self.store.index().state(slot));
+        bytes <= self.record_bytes_max()
+            && state.is_some_and(|state| self.budget.has_room_for(bytes, &memory, state))
     }
 
     /// Returns the size of the record, and its writes in the order in which to append them.

@@ -11,6 +11,7 @@ const VICTIM: Write = Write {
     expires_at_ms: Some(1 << 20),
     key: b"victim",
     value: b"precious",
+    ties: crate::Ties::None,
 };
 const FIRST_BUFFER: BufferId = BufferId(1);
 

@@ -9,7 +9,7 @@
 
 use crate::store::damage::Verify;
 use crate::store::{KeyHash, Observer, Store};
-use scatterback_format::entry::{Encoded, Kind};
+use scatterback_format::entry::{Encoded, Kind, Ties};
 use scatterback_protocol::{Seq, Slot};
 use std::collections::VecDeque;
 
@@ -177,7 +177,10 @@ impl Capture {
     }
 
     fn includes(&self, entry: Encoded) -> bool {
-        entry.seq() <= self.last_seq && (entry.kind().is_key() || entry.kind() == Kind::Page)
+        entry.seq() <= self.last_seq
+            && (entry.kind().is_key() || entry.kind() == Kind::Page)
+            // A restore would serve it (rule: no-torn-transactions).
+            && entry.decode().ties != Ties::Broken
     }
 }
 

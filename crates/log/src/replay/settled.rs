@@ -103,7 +103,7 @@ fn widen(hash: u32) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use scatterback_format::entry::{Kind, Write};
+    use scatterback_format::entry::{Kind, Ties, Write};
     use scatterback_protocol::AssignmentId;
 
     const ABSENT: Verdict = Verdict {
@@ -122,6 +122,7 @@ mod tests {
             expires_at_ms: None,
             key,
             value: b"value",
+            ties: Ties::None,
         };
         let mut bytes = vec![0; write.encoded_bytes()];
         write.encode(Slot::at(1), AssignmentId(1), Seq(7), true, &mut bytes);

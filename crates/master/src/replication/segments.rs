@@ -413,7 +413,7 @@ impl Segment {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use scatterback_log::{Config, SlotState, Write};
+    use scatterback_log::{Config, SlotState, Ties, Write};
     use scatterback_protocol::{AssignmentId, SlotRange};
 
     #[test]
@@ -431,6 +431,7 @@ mod tests {
                 expires_at_ms: None,
                 key: &number.to_le_bytes(),
                 value: b"value",
+                ties: Ties::None,
             };
             log.append(Slot::at(0), &[write]).unwrap();
             let appended = log.take_appended(usize::MAX).unwrap();

@@ -388,7 +388,7 @@ impl KeySet {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use scatterback_format::entry::{Kind, Write};
+    use scatterback_format::entry::{Kind, Ties, Write};
     use scatterback_log::{Config, SlotState, Unsettled};
     use scatterback_protocol::SlotRange;
     use scatterback_protocol::message::ToMaster;
@@ -495,6 +495,7 @@ mod tests {
             expires_at_ms: None,
             key,
             value: b"value",
+            ties: Ties::None,
         };
         let mut bytes = vec![0; write.encoded_bytes()];
         write.encode(Slot::at(slot), epoch, Seq(seq), true, &mut bytes);

@@ -4,7 +4,7 @@
 use super::Scenario;
 use bytes::Bytes;
 use scatterback_format::directory::{Builder, PAGE_BYTES};
-use scatterback_format::entry::{Kind, Write};
+use scatterback_format::entry::{Kind, Ties, Write};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::message::encode;
 use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
@@ -137,6 +137,7 @@ fn append_entry(key: Key, epoch: AssignmentId, value: &[u8], out: &mut Vec<u8>) 
         expires_at_ms: None,
         key: &key.name,
         value,
+        ties: Ties::None,
     };
     let ((segment, place), start) = (key.position(), out.len());
     out.resize(start + write.encoded_bytes(), 0);

@@ -67,6 +67,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         ExpireDuringReplay => on_demand::expired_version_is_replayed_long_before_its_successor,
         ServeBeforeCopies => return Some((handovers::few_keys, handovers::crash_loop)),
         KeepTornCollections => torn::collection_is_torn,
+        ServeTornTransactions => torn::transactions_are_scattered_and_torn,
+        ChangeDropsTies => torn::half_of_a_transfer_is_changed_and_the_other_is_lost,
         GiveUpUnannounced => torn::owner_does_not_hear_of_the_gap,
         ScanDuringReplay => on_demand::keys_are_counted_before_the_replay,
         SettleWithoutEntry => {

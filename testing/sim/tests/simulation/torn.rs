@@ -216,34 +216,108 @@ fn an_end_that_was_guessed_counts_as_a_gap() {
     });
 }
 
-/// The cleaner has the same effect as this move, which stores entries in the order of the index.
 #[test]
-#[should_panic(expected = "half of a transaction is served")]
-fn known_bug_an_accepted_loss_leaves_transactions_half_applied() {
+fn an_accepted_loss_leaves_no_transaction_half_applied() {
+    play_with(races::setup, transactions_are_scattered_and_torn);
+}
+
+/// The cleaner has the same effect as this move, which stores entries in the order of the index.
+pub fn transactions_are_scattered_and_torn(world: &mut World) {
+    let first = world.subject();
+    for index in 0..40 {
+        let value = "v".repeat(200);
+        let commands = format!("MSET @x{index} pair-{index}-{value} @y{index} {value}");
+        expect(world, first.master, &commands, "OK");
+    }
+    world.operator().drain(first.master, false);
+    world.run_for(SECOND * 10);
+    let subject = world.subject();
+    let lost = segment_with(world, subject.log, "pair-20-");
+    destroy_segment(world, subject.log, lost);
+    world.kill(subject.master);
+    let owner = world.await_recovery_master(subject);
+    await_missing(world, lost);
+    accept_loss(world, subject);
+    world.run_for(SECOND * 3);
+    for index in 0..40 {
+        let reply = ask(world, owner, &format!("EXISTS @x{index} @y{index}"));
+        if show(reply.as_ref()) == "1" {
+            Promise::RightAnswers.fail("half of a transaction is served");
+        }
+        // A key is withheld only if its partner is gone.
+        if show(reply.as_ref()) == "-TORN" {
+            expect(world, owner, &format!("DEL @x{index} @y{index}"), "1");
+        }
+    }
+}
+
+#[test]
+fn a_key_that_has_changed_since_its_transaction_is_withheld_and_named() {
+    play_with(
+        races::setup,
+        half_of_a_transfer_is_changed_and_the_other_is_lost,
+    );
+}
+
+pub fn half_of_a_transfer_is_changed_and_the_other_is_lost(world: &mut World) {
+    let (subject, _) = tear_transfer(world);
+    accept_loss(world, subject);
+    expect_only_whole_transfers(world, subject);
+    let status = world.operator().status().expect("a coordinator answers");
+    let recoveries = status.history.recoveries.iter();
+    let mut names = recoveries.flat_map(|it| &it.withheld);
+    assert!(names.any(|name| name.ends_with("}payee")));
+}
+
+/// A new value of the payer would pass for one that has the transfer in it.
+#[test]
+fn until_the_check_has_ended_a_tied_key_is_not_served_and_no_key_is_changed() {
     play_with(races::setup, |world| {
-        let first = world.subject();
-        for index in 0..40 {
-            let value = "v".repeat(200);
-            let commands = format!("MSET @x{index} pair-{index}-{value} @y{index} {value}");
-            expect(world, first.master, &commands, "OK");
-        }
-        world.operator().drain(first.master, false);
-        world.run_for(SECOND * 10);
-        let subject = world.subject();
-        let lost = segment_with(world, subject.log, "pair-20-");
-        destroy_segment(world, subject.log, lost);
-        world.kill(subject.master);
-        let owner = world.await_recovery_master(subject);
-        await_missing(world, lost);
+        world.hinder_replays(1, Fate::Lost);
+        let (subject, owner) = tear_transfer(world);
         accept_loss(world, subject);
-        world.run_for(SECOND * 3);
-        for index in 0..40 {
-            let reply = ask(world, owner, &format!("EXISTS @x{index} @y{index}"));
-            if show(reply.as_ref()) == "1" {
-                Promise::RightAnswers.fail("half of a transaction is served");
-            }
-        }
+        world.run_for(SECOND);
+        expect(world, owner, "GET @payee", "no reply");
+        expect(world, owner, "INCR @payer", "no reply");
+        expect(world, owner, "SET @other 1; GET @other", "1");
+        world.heal_network();
+        expect_only_whole_transfers(world, subject);
     });
+}
+
+#[test]
+fn a_key_is_withheld_although_its_new_owner_dies_meanwhile_or_later() {
+    for delay_us in [0, 300, 600, 1000, 3000, 400_000, 3_000_000] {
+        play_with(races::setup, |world| {
+            let (subject, owner) = tear_transfer(world);
+            await_gap(world, subject, owner);
+            world.run_for(SECOND * delay_us / 1_000_000);
+            world.kill(owner);
+            expect_only_whole_transfers(world, subject);
+        });
+    }
+}
+
+/// The record of a transfer is destroyed, but a later change of the payee is not.
+fn tear_transfer(world: &mut World) -> (Subject, Id) {
+    let subject @ Subject { master, .. } = world.subject();
+    expect(world, master, "SET @payer 10; MSET @left 1 @right 1", "OK");
+    write_in_own_segment(world, subject, "MSET @payer 0 @payee 10 @note a-transfer");
+    write_in_own_segment(world, subject, "INCR @left; INCR @payee");
+    let lost = segment_with(world, subject.log, "a-transfer");
+    destroy_segment(world, subject.log, lost);
+    world.kill(subject.master);
+    let owner = world.await_recovery_master(subject);
+    await_missing(world, lost);
+    (subject, owner)
+}
+
+fn expect_only_whole_transfers(world: &mut World, subject: Subject) {
+    world.run_for(SECOND * 5);
+    let owner = world.subject_of(subject.key).master;
+    expect(world, owner, "GET @payee", "-TORN");
+    expect(world, owner, "MGET @left @right", "[2 1]");
+    expect(world, owner, "RENAME @payee @payee; GET @payee", "11");
 }
 
 /// Some additions to a list are in a segment that is destroyed. Returns the dead master's subject,

@@ -1,0 +1,225 @@
+//! What a key remembers of the transactions that wrote it (rule: no-torn-transactions).
+//!
+//! A record is whole only where it was appended. Moves and the cleaner copy its entries one by one,
+//! and later writes replace some of them. So each key that is written together with others names
+//! those, its *partners*, and a value that is made from it goes on naming them. Only the check
+//! after an accepted loss looks at the partners.
+//!
+//! A list is a run of ties. A partner's key is given by how it differs from the entry's own:
+//!
+//! ```text
+//! | flags and length | same at the start | same at the end | after: 7 bytes or 0 | the middle |
+//!
+//! flags: bit 7 "it was deleted", bit 6 "has `after`", which is otherwise the last tie's
+//! ```
+
+use crate::view::{LOOKUP_WORK, check_work};
+use bumpalo::Bump;
+use bumpalo::collections::Vec as ArenaVec;
+use scatterback_log::{Entry, Kind, Log, Ties, Write, hidden_tag};
+use scatterback_protocol::{Seq, Slot};
+
+/// This bounds what ties cost in memory.
+const LIST_BYTES_MAX: usize = 128;
+/// No list could name so many partners.
+const PARTNERS_MAX: usize = LIST_BYTES_MAX / 3;
+const WAS_DELETED: u8 = 1 << 7;
+const HAS_AFTER: u8 = 1 << 6;
+const MIDDLE_BYTES_MAX: u8 = HAS_AFTER - 1;
+const SEQ_BYTES: usize = 7;
+/// The value of the tombstone of a torn collection, which no client has asked to delete.
+pub(crate) const REMOVED_AS_TORN: &[u8] = b"torn";
+
+/// A key that a request has read, or has copied a value to, and the ties of that value.
+#[derive(Clone, Copy)]
+pub(crate) struct Inherited<'v> {
+    pub by: &'v [u8],
+    /// The key whose entry had them.
+    pub from: &'v [u8],
+    pub ties: Ties<'v>,
+}
+
+#[derive(Clone, Copy)]
+struct Tie<'v> {
+    /// The partner's key is these parts joined.
+    key: [&'v [u8]; 3],
+    /// The partner's write had a higher number than this.
+    after: Seq,
+    was_deleted: bool,
+}
+
+/// Lets the key `to` inherit whatever `from` does.
+pub(crate) fn pass<'v>(inherited: &mut ArenaVec<Inherited<'v>>, from: &[u8], to: &'v [u8]) {
+    // A search through so many for each key could take too long.
+    if inherited.len() > PARTNERS_MAX {
+        let (by, from, ties) = (to, to, Ties::Unlisted);
+        return inherited.push(Inherited { by, from, ties });
+    }
+    for at in 0..inherited.len() {
+        let it = inherited[at];
+        inherited.extend((it.by == from).then_some(Inherited { by: to, ..it }));
+    }
+}
+
+/// Gives the writes of one request their ties. If it `may_tie`, the keys that it writes together
+/// become each other's partners. Ties never make a record too large for the log.
+pub(crate) fn tie<'a>(
+    writes: &mut [Write<'a>],
+    inherited: &mut ArenaVec<Inherited>,
+    may_tie: bool,
+    (log, slot): (&Log, Slot),
+    arena: &'a Bump,
+) {
+    let is_visible = |write: &Write| !write.key.starts_with(&hidden_tag(slot));
+    let is_transaction = may_tie && writes.iter().filter(|it| is_visible(it)).nth(1).is_some();
+    if !is_transaction && inherited.is_empty() {
+        return;
+    }
+    // A collection that passes its check may still have an older page.
+    let is_partner = |it: &&Write| is_transaction && (is_visible(it) || it.kind == Kind::Page);
+    let partners = writes.iter().filter(is_partner).map(|write| Tie {
+        key: [write.key, &[], &[]],
+        after: log.last_seq(),
+        was_deleted: write.kind == Kind::Tombstone,
+    });
+    let partners = ArenaVec::from_iter_in(partners.take(PARTNERS_MAX + 1), arena);
+    inherited.sort_unstable_by_key(|it| (it.by, it.from, it.ties != Ties::Unlisted));
+    inherited.dedup_by_key(|it| (it.by, it.from));
+    for write in writes.iter_mut().filter(|it| it.kind.is_key()) {
+        let first = inherited.partition_point(|it| it.by < write.key);
+        let count = inherited[first..].partition_point(|it| it.by == write.key);
+        write.ties = match (&partners[..], &inherited[first..first + count]) {
+            ([], []) => Ties::None,
+            (
+                [],
+                [
+                    Inherited {
+                        from,
+                        ties: Ties::Listed(list),
+                        ..
+                    },
+                ],
+            ) if *from == write.key => Ties::Listed(arena.alloc_slice_copy(list)),
+            (partners, inherited) => list(write.key, partners, inherited, arena),
+        };
+    }
+    if !log.has_room_for_record(slot, writes.iter().map(Write::encoded_bytes).sum())
+        && !keeps_its_size(writes, log, slot)
+    {
+        for write in writes.iter_mut().filter(|it| it.ties != Ties::None) {
+            write.ties = Ties::Unlisted;
+        }
+    }
+}
+
+/// Whether the record would fit a segment, and no list is longer than the one that it replaces.
+fn keeps_its_size(writes: &[Write], log: &Log, slot: Slot) -> bool {
+    let is_no_longer = |write: &Write| {
+        let old = log.get(slot, write.key);
+        old.is_some_and(|old| write.ties.encoded_bytes() <= old.ties.encoded_bytes())
+    };
+    let mut listed = writes.iter().filter(|it| it.ties.encoded_bytes() > 0);
+    writes.iter().map(Write::encoded_bytes).sum::<usize>() <= log.record_bytes_max()
+        && listed.all(is_no_longer)
+}
+
+/// The ties of the key `own`. Of two ties to one partner, the first is kept, which is the newer.
+fn list<'a>(own: &[u8], partners: &[Tie], inherited: &[Inherited], arena: &'a Bump) -> Ties<'a> {
+    if partners.len() > PARTNERS_MAX || inherited.len() > PARTNERS_MAX {
+        return Ties::Unlisted;
+    }
+    let mut all = partners.to_vec();
+    for it in inherited {
+        let Some(ties) = decode(it.from, it.ties) else {
+            return Ties::Unlisted;
+        };
+        all.extend(ties);
+    }
+    all.sort_by_key(|tie| std::cmp::Reverse(tie.after));
+    let (mut out, mut last_after) = (Vec::with_capacity(LIST_BYTES_MAX), None);
+    let (mut key, mut named) = (Vec::new(), Vec::new());
+    for tie in all {
+        if tie.key_bytes() > 2 * usize::from(u8::MAX) + usize::from(MIDDLE_BYTES_MAX) {
+            return Ties::Unlisted;
+        }
+        key.clear();
+        tie.key.iter().for_each(|part| key.extend_from_slice(part));
+        let start = same_bytes(own.iter(), key.iter());
+        let rest = &key[usize::from(start)..];
+        let end = same_bytes(own.iter().rev(), rest.iter().rev());
+        let middle = &rest[..rest.len() - usize::from(end)];
+        let is_same = |(old_ends, at): &([u8; 2], std::ops::Range<usize>)| {
+            *old_ends == [start, end] && out[at.clone()] == *middle
+        };
+        if key == own || named.iter().any(is_same) {
+            continue;
+        }
+        let has_after = last_after.replace(tie.after) != Some(tie.after);
+        let flags = (u8::from(tie.was_deleted) * WAS_DELETED) | (u8::from(has_after) * HAS_AFTER);
+        out.extend([flags | middle.len() as u8, start, end]);
+        out.extend(&tie.after.0.to_le_bytes()[..usize::from(has_after) * SEQ_BYTES]);
+        named.push(([start, end], out.len()..out.len() + middle.len()));
+        out.extend(middle);
+        if middle.len() > usize::from(MIDDLE_BYTES_MAX) || out.len() > LIST_BYTES_MAX {
+            return Ties::Unlisted;
+        }
+    }
+    match out.is_empty() {
+        true => Ties::None,
+        false => Ties::Listed(arena.alloc_slice_copy(&out)),
+    }
+}
+
+fn same_bytes<'v>(one: impl Iterator<Item = &'v u8>, other: impl Iterator<Item = &'v u8>) -> u8 {
+    let pairs = one.zip(other).take(u8::MAX.into());
+    pairs.take_while(|(one, other)| one == other).count() as u8
+}
+
+/// The ties of the key `own`, unless they are not known.
+fn decode<'v>(own: &'v [u8], ties: Ties<'v>) -> Option<Vec<Tie<'v>>> {
+    let mut list = match ties {
+        Ties::None => &[],
+        Ties::Listed(list) => list,
+        Ties::Unlisted | Ties::Broken => return None,
+    };
+    let (mut all, mut after) = (Vec::new(), [0; 8]);
+    while !list.is_empty() {
+        let &[flags, start, end] = list.split_off(..3)?.first_chunk()?;
+        if flags & HAS_AFTER != 0 {
+            after[..SEQ_BYTES].copy_from_slice(list.split_off(..SEQ_BYTES)?);
+        }
+        let middle = list.split_off(..usize::from(flags & MIDDLE_BYTES_MAX))?;
+        let end = &own[own.len().checked_sub(end.into())?..];
+        all.push(Tie {
+            key: [own.get(..usize::from(start))?, middle, end],
+            after: Seq(u64::from_le_bytes(after)),
+            was_deleted: flags & WAS_DELETED != 0,
+        });
+    }
+    Some(all)
+}
+
+/// Whether every write that the entry is tied to is shown to have survived, or to have been
+/// replaced. A partner whose tombstone has been dropped cannot be told from a lost one. Adds what
+/// this costs to `work`.
+pub(crate) fn are_whole(entry: Entry, log: &Log, work: &mut usize) -> bool {
+    let has_survived = |tie: &Tie| {
+        let key = tie.key.concat();
+        let partner = log.get(entry.slot, &key);
+        *work += LOOKUP_WORK + partner.as_ref().map_or(0, check_work);
+        // A page that is gone is for its collection's check to judge.
+        let may_be_gone = tie.was_deleted || key.starts_with(&hidden_tag(entry.slot));
+        match partner {
+            None => may_be_gone,
+            Some(it) if it.kind != Kind::Tombstone => it.seq > tie.after,
+            Some(it) => may_be_gone || it.seq > tie.after && it.value != REMOVED_AS_TORN,
+        }
+    };
+    decode(entry.key, entry.ties).is_some_and(|ties| ties.iter().all(has_survived))
+}
+
+impl Tie<'_> {
+    fn key_bytes(&self) -> usize {
+        self.key.iter().map(|part| part.len()).sum()
+    }
+}
