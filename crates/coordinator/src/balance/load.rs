@@ -35,6 +35,8 @@ pub struct NodeLoad {
     /// False while its rate may still be that of before a move.
     pub knows_requests: bool,
     pub free_bytes: u64,
+    /// The memory that its largest slot needs.
+    pub largest_slot_bytes: u64,
     /// What it keeps free for other masters' largest slots (rule: room-for-failures).
     pub kept_bytes: u64,
     pub is_leaving: bool,
@@ -251,6 +253,19 @@ impl ClusterLoad {
         }
     }
 
+    /// For a donor that is leaving, and whose slots are too large for an ordinary move: the node with
+    /// the most room, and a quota of one slot.
+    pub fn last_resort(&self, donor: &NodeLoad) -> Option<(&NodeLoad, Quota)> {
+        let targets = self.nodes().filter(|it| it.can_take && donor.is_leaving);
+        let target = targets.max_by_key(|it| it.free_bytes)?;
+        let quota = Quota {
+            wanted: 0,
+            room: target.free_bytes,
+            ..self.quota(donor, target)
+        };
+        (donor.largest_slot_bytes <= target.free_bytes).then_some((target, quota))
+    }
+
     /// A slot with this many requests a second is not moved for the sake of memory.
     pub fn hot_slot(&self) -> u32 {
         ((self.mean_requests * REQUEST_TOLERANCE).max(REQUEST_EXCESS_MIN) / 4.0) as u32
@@ -271,7 +286,7 @@ impl ClusterLoad {
 }
 
 impl NodeLoad {
-    /// The most that one move may bring it.
+    /// The most that an ordinary move may bring it.
     pub fn room(&self) -> u64 {
         self.free_bytes / 2
     }

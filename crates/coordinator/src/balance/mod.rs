@@ -39,7 +39,7 @@ use scatterback_probes::Mark;
 use scatterback_protocol::map::{Assignment, ClusterMap, Duty, Source};
 use scatterback_protocol::message::{SlotLoad, ToNode};
 use scatterback_protocol::{AssignmentId, LogId, NodeId, Penalties, SlotRange};
-use selection::Holdings;
+use selection::{Holdings, Quota};
 
 /// Balancing starts no move while this many are under way.
 const MOVES_MAX: usize = 16;
@@ -255,19 +255,24 @@ impl Balancer {
         else {
             return false;
         };
-        let (map, quota) = (&store.draft().map, cluster.quota(donor, target));
-        let edges =
-            |slots: &[SlotRange]| Holdings::new(map, slots, offer.loads, target.node).edges(quota);
-        // Displaced slots go first: they will move again anyway, and then leave no extra range.
-        let mut ranges = edges(&self.displaced(map, offer.log, |_| true));
-        if ranges.is_empty() {
-            ranges = edges(&movable_slots(map, offer.log));
-        }
-        if ranges.is_empty() {
+        let map = &store.draft().map;
+        let choose = |(target, quota): (&NodeLoad, Quota)| {
+            let edges = |slots: &[SlotRange]| {
+                Holdings::new(map, slots, offer.loads, target.node).edges(quota)
+            };
+            // Displaced slots go first: they will move again anyway, and then leave no extra range.
+            let mut ranges = edges(&self.displaced(map, offer.log, |_| true));
+            if ranges.is_empty() {
+                ranges = edges(&movable_slots(map, offer.log));
+            }
+            (!ranges.is_empty()).then_some((ranges, target.node))
+        };
+        let chosen = choose((target, cluster.quota(donor, target)));
+        let Some((ranges, target)) = chosen.or_else(|| choose(cluster.last_resort(donor)?)) else {
             return false;
-        }
+        };
         self.resting.forgive(&donor.node);
-        propose_move(offer.log, &ranges, target.node, store);
+        propose_move(offer.log, &ranges, target, store);
         true
     }
 
@@ -377,12 +382,23 @@ mod tests {
     use crate::membership::duty;
     use crate::testing::{self, Driver, healthy};
     use scatterback_protocol::Time;
+    use scatterback_protocol::health::Health;
     use std::collections::{BTreeMap, BTreeSet};
 
-    /// The first of five nodes leaves, and reaches only these.
-    fn after_a_leavers_offer(reached: &[LogId]) -> (Balancer, Store) {
+    /// The first of five nodes leaves, and reaches only these. Each of its slots needs so much of a
+    /// node's 1,000 MB.
+    fn after_a_leavers_offer(reached: &[LogId], bytes: u64) -> (Balancer, Store) {
         let (mut store, mut driver, log) = (testing::store(5), Driver::new(), LogId(1));
-        let mut detector = driver.detector(&store, healthy);
+        let mut detector = driver.detector(&store, |node| Health {
+            largest_slots: [if node == NodeId(1) { bytes } else { 0 }, 0, 0, 0],
+            ..healthy(node)
+        });
+        let slots = movable_slots(&store.draft().map, log);
+        let loads = Vec::from_iter(slots[0].iter().map(|slot| SlotLoad {
+            slot,
+            bytes,
+            requests_per_second: 0,
+        }));
         let view = View::new(&store, &detector);
         detector.set_reserve(Reserve::of_cluster(view, &BTreeMap::new(), &driver.config));
         for node in 1..=5 {
@@ -396,7 +412,7 @@ mod tests {
         };
         let offer = Offer {
             log,
-            loads: &[],
+            loads: &loads,
             reached,
         };
         let mut balancer = Balancer::default();
@@ -404,19 +420,19 @@ mod tests {
         (balancer, store)
     }
 
-    fn targets_of_a_leaver(reached: &[LogId]) -> BTreeSet<LogId> {
-        let (_, store) = after_a_leavers_offer(reached);
+    fn moves_of_a_leaver(reached: &[LogId], bytes: u64) -> Vec<Assignment> {
+        let (_, store) = after_a_leavers_offer(reached, bytes);
         let moving = store
             .draft()
             .map
             .assignments()
             .filter(|it| !it.sources.is_empty());
-        moving.map(|assignment| assignment.log).collect()
+        moving.cloned().collect()
     }
 
     #[test]
     fn a_node_whose_leaving_is_committed_with_its_moves_keeps_its_claim_on_the_slots() {
-        let (mut balancer, store) = after_a_leavers_offer(&[LogId(3)]);
+        let (mut balancer, store) = after_a_leavers_offer(&[LogId(3)], 0);
         let map = &store.draft().map;
         balancer.owners.follow_map(map, Time(0));
         let moving = Vec::from_iter(map.assignments().filter(|it| !it.sources.is_empty()));
@@ -430,7 +446,18 @@ mod tests {
     #[test]
     fn slots_move_only_to_nodes_that_their_donor_reaches() {
         for reached in [&[][..], &[LogId(3)], &[LogId(2), LogId(5)]] {
-            assert_eq!(Vec::from_iter(targets_of_a_leaver(reached)), reached);
+            let targets =
+                BTreeSet::from_iter(moves_of_a_leaver(reached, 0).iter().map(|it| it.log));
+            assert_eq!(Vec::from_iter(targets), reached);
         }
+    }
+
+    #[test]
+    fn a_leaver_gives_away_any_slot_that_fits_on_another_node() {
+        let moved = |bytes| {
+            let moves = moves_of_a_leaver(&[LogId(3)], bytes);
+            moves.iter().map(|it| it.slots.count()).sum::<usize>()
+        };
+        assert_eq!([moved(600_000_000), moved(1_100_000_000)], [1, 0]);
     }
 }

@@ -64,6 +64,7 @@ pub fn survey(
             requests: health.requests_per_second as f64,
             knows_requests: freshness.knows_requests(member.id, turn.now),
             free_bytes: health.free_bytes(),
+            largest_slot_bytes: health.largest_slots[0],
             kept_bytes: detector.kept_bytes(member.id),
             is_leaving,
             moves,
