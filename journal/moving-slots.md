@@ -90,8 +90,8 @@ not come again and is not explained.
   [slot-ranges.md](slot-ranges.md) has what stopped that.
 - A slot moves because of its requests only if it has at least a 32nd of the mean node's requests. So a node that is hot
   through very many lukewarm slots stays hot.
-- A stopping node waits 32 s for a slot to be copied, and 2.4 s for anyone to take one. After that it exits, and its
-  remaining slots are recovered. Slots of a gigabyte or more may need a `drain` first.
+- A stopping node waits 32 s for a slot to be copied ([longer if it has much data](bugs/slow-handover.md)), and 2.4 s for anyone to take one. After that it exits, and its
+  remaining slots are recovered.
 - A client that does not retry can lose its connection to a stopping node, and with it the outcome of a write. That
   happened to 1 of 52,000 writes in one rolling restart.
 - At the time, each build spoke one version of the peer protocol, so a change of it could not be rolled out one node at

@@ -10,6 +10,8 @@ use std::time::Duration;
 /// A disk that takes longer than this to sync is not waited for. It is not in the table of timeouts,
 /// since it has nothing to do with the network.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
+/// A move shows no progress until it ends. So the wait for one is extended for each so much data.
+const BYTES_PER_WAIT: u64 = 32 << 20;
 
 pub struct Leaving {
     timing: Timing,
@@ -40,6 +42,8 @@ pub struct Handover {
     pub slots_kept: usize,
     /// Slots are on their way, or their last writes are being saved for that.
     pub is_migrating: bool,
+    /// The master's data, or 0 if it has too few backups. New owners then have too few as well.
+    pub movable_bytes: u64,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -139,7 +143,7 @@ fn timeout(handover: Handover, timing: Timing) -> Duration {
     } else if handover.slots_kept == 0 {
         timing.leaving_empty()
     } else if handover.is_migrating {
-        timing.leaving_busy()
+        timing.leaving_busy() * (1 + handover.movable_bytes / BYTES_PER_WAIT) as u32
     } else {
         timing.leaving_idle()
     }
@@ -157,6 +161,7 @@ mod tests {
             is_heard,
             slots_kept,
             is_migrating,
+            movable_bytes: 0,
         }
     }
 
@@ -172,6 +177,23 @@ mod tests {
         for (handover, expected) in cases {
             assert_eq!(timeout(handover, timing), expected);
         }
+    }
+
+    #[test]
+    fn a_node_waits_for_slots_that_take_minutes_to_move() {
+        let (mut leaving, out) = (Leaving::new(Timing::default()), &mut Outbox::default());
+        let handover = Handover {
+            movable_bytes: 12_000_000_000,
+            ..handover(true, 8, true)
+        };
+        leaving.begin(Time(0), Some(8));
+        let next = leaving.poll(
+            Time(0) + Duration::from_secs(200),
+            Some(handover),
+            false,
+            out,
+        );
+        assert_ne!(next, Next::StopServing);
     }
 
     #[test]
