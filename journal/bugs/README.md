@@ -64,6 +64,7 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [hung-disk-stops-reads](hung-disk-stops-reads.md): Among five nodes, one hung disk and one crash stopped the reads of most keys
 - [hung-disk](hung-disk.md): Under `--durability memory`, a hung disk silenced its whole node
 - [hung-rack-stops-cluster](hung-rack-stops-cluster.md): Hung disks in one of a few racks stopped the masters of all other racks
+- [large-slot-stays](large-slot-stays.md): A drain never ended if a slot needed over half of another node's free memory
 - [late-digest](late-digest.md): A late digest of another head was stored with the copies of a log's end
 - [late-flush](late-flush.md): A FLUSHALL that the proxy had answered ran again later, and deleted newer writes
 - [leader-without-store](leader-without-store.md): An active coordinator that had lost the store held up the standbys for 2 s
@@ -114,6 +115,7 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [second-manifest](second-manifest.md): After a change of coordinator, `accept-loss` of a head lost other segments too
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
 - [slow-clock-dies](slow-clock-dies.md): Keys that were written by a slow clock vanished at their master's next crash
+- [slow-handover](slow-handover.md): A node with large slots gave up its hand-over after 32 s
 - [snapshot-mode](snapshot-mode.md): Every user of the machine could read a snapshot
 - [standby-stays-slow](standby-stays-slow.md): A standby that had once been deposed several times stayed slow to take over
 - [store-record-vanishes](store-record-vanishes.md): One flipped bit in one member of etcd made saved keys answer nil
