@@ -5,7 +5,7 @@ acknowledged writes, in the proxy, and two faults in moving large slots. The mac
 
 ## What we found
 
-- [The proxy went on sending the writes of a client that had given up](bugs/gone-client.md). The audit cannot see that, since to it an unanswered write may take effect at any later time.
+- [At the proxy, the writes of a client that had timed out replaced newer values](bugs/gone-client.md). The audit cannot see that, since to it an unanswered write may take effect at any later time.
 - [A drain never ended if a slot needed over half of another node's free memory](bugs/large-slot-stays.md).
 - [A node with large slots gave up its hand-over after 32 s](bugs/slow-handover.md).
 
@@ -16,7 +16,7 @@ Most runs used a private copy of [the audit](../testing/audit/README.md), on the
 | what we did | requests |
 |---|---|
 | Each start of a server drew 8b5a952 or this build: through stops, crashes and power cuts of a head's backups and of everything, `chaos`, `drain`, `blackout`, `snapshot`, and TLS with the old release's certificates. | 4.3 million |
-| Coordinators of 8b5a952 led new nodes through `again-and-again`. | 0.6 million |
+| Coordinators of 8b5a952 led new nodes through `again-and-again` and three rounds of `old-disks`. | 1.8 million |
 | The level was raised to 4 at a random moment of `partitions`, `coordinators`, `clocks`, `on-demand` and `failing-disks`. | 2.5 million |
 | Up to all three disks of a head were slow or hung, or one failed, as their nodes crashed, stopped or lost power. Stops were cut short by crashes and power cuts. | 2.1 million |
 | Each start drew its failure timeout, durability, segment size, threads and watcher, in `zombie`, `partitions` and `drain`. A fourth such run passed its ten minutes, and was not judged. | 1.7 million |
@@ -29,7 +29,7 @@ Most runs used a private copy of [the audit](../testing/audit/README.md), on the
 - **One slot of 4.5 GiB** was recovered twice, with overwrites and deletions during the first replay. All 3 million keys were then right.
 
 These runs also reported the following, none of which we take for a new bug. During the roll from 8b5a952, subscribers behind proxies of that release got [some messages twice](bugs/doubled-message.md). A crash of everything needed `confirm-disks` while old nodes remained, as the manual says.
-Once the balancer was still moving slots after 90 s. Once a master with two backups kept its slots for 10 s, among processes whose failure timeouts were up to 2 s. Proxies that we restarted closed their connections.
+Twice the balancer was still moving slots after 90 s. Once a master with two backups kept its slots for 10 s, among processes whose failure timeouts were up to 2 s. Proxies that we restarted closed their connections.
 
 By reading only, we found no flaw in the notes and the marks of whole heads, also across a rollback, nor in the order of notes and messages between a node's two threads.
 

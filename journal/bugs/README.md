@@ -19,6 +19,7 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [drill-wrong-stretch](drill-wrong-stretch.md): The drill reported a later run of slow requests as the freeze
 - [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
+- [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
 - [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle

@@ -32,6 +32,8 @@ pub struct Cluster {
     pub departures: RefCell<Departures<Node>>,
     /// The attempts that nobody waits for any more, until they are withdrawn.
     pub abandoned: RefCell<Vec<Unanswered>>,
+    /// By slot, the work that clients have left behind. Each channel closes when its work has ended.
+    pub left_behind: RefCell<HashMap<Slot, Vec<watch::Receiver<()>>>>,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
     id: u128,
     generation: Cell<i64>,
@@ -97,6 +99,7 @@ impl Cluster {
             answerer: Cell::new(None),
             departures: RefCell::default(),
             abandoned: RefCell::default(),
+            left_behind: RefCell::default(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),
             generation: Cell::new(0),
             access: config.access.clone(),

@@ -59,7 +59,7 @@ impl Listener {
 
 fn admit(
     proxy: Rc<Proxy>,
-    mut socket: impl Stream + 'static,
+    mut socket: impl Stream + AsRawFd + 'static,
     addr: String,
     tls: Option<TlsAcceptor>,
     tcp: Option<RawFd>,
@@ -73,13 +73,13 @@ fn admit(
         });
         return;
     }
-    let client = proxy.clients.add(addr);
+    let (client, raw) = (proxy.clients.add(addr), socket.as_raw_fd());
     spawn_local(async move {
         let Some(tls) = tls else {
-            return session::serve(proxy, client, socket, tcp).await;
+            return session::serve(proxy, client, socket, raw, tcp).await;
         };
         if let Ok(Ok(stream)) = timeout(UNAUTHENTICATED_TIMEOUT, tls.accept(socket)).await {
-            session::serve(proxy, client, stream, tcp).await;
+            session::serve(proxy, client, stream, raw, tcp).await;
         }
     });
 }

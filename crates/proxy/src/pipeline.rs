@@ -8,6 +8,9 @@
 //! - **One write.** The writes that queue behind it go next, together, as one transaction. So a
 //!   pipeline to one key shares its waits for the backups, and its receipts.
 //! - **One job**, such as a transaction or a split command. It begins when it has all its slots.
+//!
+//! A client that has hung up may go on over another connection. So a write also waits for the work
+//! that such clients have left behind on its slot.
 
 use crate::batch::Batch;
 use crate::clients::Client;
@@ -22,20 +25,28 @@ use futures_util::future::LocalBoxFuture;
 use scatterback_client::routing::Losses;
 use scatterback_client::{Command, Error};
 use scatterback_resp::slot::Slot;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
+use std::time::Duration;
+use tokio::sync::watch;
 use tokio::task::spawn_local;
 
 /// About what a request takes beyond its own bytes, for each of its slots.
 const OVERHEAD_BYTES: usize = 512;
+
+/// A client that hangs up sooner than this has not waited for its replies, and is not waited for.
+const PATIENCE_MIN: Duration = Duration::from_millis(20);
 
 pub struct Pipeline {
     pub output: Output,
     cluster: Rc<Cluster>,
     /// Only the slots on which something is under way.
     slots: RefCell<HashMap<Slot, Turns>>,
+    has_client_left: Cell<bool>,
+    /// How many of its [`Work::Behind`] have not ended.
+    behind: Cell<usize>,
 }
 
 /// One slot of one client.
@@ -46,6 +57,10 @@ struct Turns {
     /// The first attempt at the writes that have the slot, or that had it last.
     first_attempt: Option<Unanswered>,
     waiting: VecDeque<Work>,
+    /// Some of its work needs other slots too, and so may wait for another master.
+    spans_slots: bool,
+    /// Other clients' writes wait until this is dropped.
+    left_behind: Option<watch::Sender<()>>,
 }
 
 struct Reads {
@@ -63,6 +78,8 @@ enum Work {
     Reread(Single),
     Write(Single),
     Job(Rc<Job>),
+    /// Waits for the work of clients that have hung up.
+    Behind(Vec<watch::Receiver<()>>),
 }
 
 struct Single {
@@ -77,6 +94,8 @@ struct Single {
 struct Job {
     place: Place,
     slots: Vec<Slot>,
+    /// Its slots' parts belong together, unlike those of an `MSET` or a `DEL`.
+    is_one_change: bool,
     run: LocalBoxFuture<'static, Result<Vec<u8>, Error>>,
 }
 
@@ -86,6 +105,8 @@ impl Pipeline {
             output: Output::new(client),
             cluster,
             slots: RefCell::default(),
+            has_client_left: Cell::new(false),
+            behind: Cell::new(0),
         })
     }
 
@@ -98,6 +119,7 @@ impl Pipeline {
             losses: Losses::default(),
         };
         let work = if writes {
+            self.go_behind_those_who_left(slot);
             Work::Write(single)
         } else {
             Work::Read(single)
@@ -110,6 +132,7 @@ impl Pipeline {
         self: &Rc<Pipeline>,
         mut slots: Vec<Slot>,
         bytes: usize,
+        is_one_change: bool,
         run: impl Future<Output = Result<Vec<u8>, Error>> + 'static,
     ) {
         slots.sort_unstable();
@@ -117,16 +140,58 @@ impl Pipeline {
         let job = Rc::new(Job {
             place: self.output.reserve(bytes + slots.len() * OVERHEAD_BYTES),
             slots: slots.clone(),
+            is_one_change,
             run: Box::pin(run),
         });
+        let spans_slots = slots.len() > 1;
         for (job, slot) in std::iter::repeat_n(job, slots.len()).zip(slots) {
+            self.go_behind_those_who_left(slot);
             self.enqueue(slot, Work::Job(job));
+            (self.slots.borrow_mut().entry(slot)).and_modify(|it| it.spans_slots |= spans_slots);
+        }
+    }
+
+    /// The client has hung up, so later writes must not overtake what is under way.
+    pub fn leave_behind(&self) {
+        if self.has_client_left.replace(true) || self.output.silence() < PATIENCE_MIN {
+            return;
+        }
+        // A chain of such clients would make ever more clients tire of waiting.
+        if self.behind.get() > 0 {
+            return self.give_up();
+        }
+        let (mut all, mut slots) = (
+            self.cluster.left_behind.borrow_mut(),
+            self.slots.borrow_mut(),
+        );
+        for (&slot, turns) in slots.iter_mut().filter(|(_, it)| !it.spans_slots) {
+            let ended = turns.left_behind.insert(watch::Sender::new(())).subscribe();
+            all.entry(slot).or_default().push(ended);
+        }
+    }
+
+    /// Work waits only for clients that left before its own did, so no two can wait for each other.
+    fn go_behind_those_who_left(self: &Rc<Pipeline>, slot: Slot) {
+        let earlier = self.cluster.left_behind.borrow().get(&slot).cloned();
+        if let Some(earlier) = earlier.filter(|_| !self.has_client_left.get()) {
+            self.behind.update(|it| it + 1);
+            self.enqueue(slot, Work::Behind(earlier));
+        }
+    }
+
+    fn forget_ended_work(&self, slot: Slot) {
+        if let Entry::Occupied(mut all) = self.cluster.left_behind.borrow_mut().entry(slot) {
+            all.get_mut().retain(|it| it.has_changed().is_ok());
+            if all.get().is_empty() {
+                all.remove();
+            }
         }
     }
 
     /// The client has given up, so its writes are not to run any more.
     pub fn give_up(&self) {
         let client = self.output.client();
+        self.leave_behind();
         client.has_given_up.set();
         client.may_have_left.send_replace(false);
         client.ending.set();
@@ -164,7 +229,11 @@ impl Pipeline {
         if let Entry::Occupied(mut turns) = self.slots.borrow_mut().entry(slot) {
             match turns.get_mut().waiting.pop_front() {
                 Some(work) => self.begin(slot, turns.get_mut(), work),
-                None => drop(turns.remove()),
+                None => {
+                    if turns.remove().left_behind.take().is_some() {
+                        self.forget_ended_work(slot);
+                    }
+                }
             }
         }
     }
@@ -212,6 +281,16 @@ impl Pipeline {
                     None => self.retry_writes(batch, None),
                 }
             }
+            (Work::Behind(earlier), _) => {
+                let pipeline = self.clone();
+                spawn_local(async move {
+                    for mut work in earlier {
+                        drop(work.changed().await);
+                    }
+                    pipeline.behind.update(|it| it - 1);
+                    pipeline.release(slot);
+                });
+            }
             (Work::Job(job), _) => {
                 let (Some(job), pipeline) = (Rc::into_inner(job), self.clone()) else {
                     return;
@@ -219,8 +298,9 @@ impl Pipeline {
                 spawn_local(async move {
                     let client = pipeline.output.client();
                     client.await_certainty().await;
-                    // What has begun on several slots is not left half done.
-                    let result = match job.slots.len() > 1 && !client.has_given_up.is_set() {
+                    // A change that has begun on several slots is not left half done.
+                    let is_split = job.is_one_change && job.slots.len() > 1;
+                    let result = match is_split && !client.has_given_up.is_set() {
                         true => job.run.await,
                         false => client.unless_given_up(job.run).await,
                     };

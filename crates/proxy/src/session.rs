@@ -64,6 +64,7 @@ struct Session {
     client: Rc<Client>,
     pipeline: Rc<Pipeline>,
     input: Input,
+    socket: RawFd,
     tcp: Option<RawFd>,
     has_hung_up: Cell<bool>,
     identity: Identity,
@@ -82,11 +83,12 @@ struct Transaction {
 }
 
 /// Returns when the connection has ended. Commands that have begun are still carried out, unless
-/// the client has given up. `tcp` is the socket beneath the stream, unless that is a Unix socket.
+/// the client has given up. `socket` is beneath the stream, and so is `tcp` unless it is a Unix socket.
 pub async fn serve(
     proxy: Rc<Proxy>,
     client: Rc<Client>,
     stream: impl Stream + 'static,
+    socket: RawFd,
     tcp: Option<RawFd>,
 ) {
     let linger_max = proxy.cluster.timeout;
@@ -94,6 +96,7 @@ pub async fn serve(
     let pipeline = Pipeline::new(proxy.cluster.clone(), &client);
     let mut session = Session {
         input: Input::new(reader, &client),
+        socket,
         tcp,
         has_hung_up: Cell::new(false),
         identity: Identity::new(&proxy.cluster, &client),
@@ -127,6 +130,7 @@ pub async fn serve(
     if *client.may_have_left.borrow() {
         pipeline.give_up();
     }
+    pipeline.leave_behind();
     client.kill();
     pipeline.output.discard();
     let _ = timeout(CLOSE_TIMEOUT, writer.shutdown()).await;
@@ -223,36 +227,10 @@ impl Session {
     }
 
     fn note_hang_up(&self) {
-        self.note_hang_up_after(self.pipeline.output.silence());
-    }
-
-    fn note_hang_up_after(&self, silence: Duration) {
-        if !self.has_hung_up.replace(true) && silence >= GIVEN_UP_AFTER {
+        self.pipeline.leave_behind();
+        if !self.has_hung_up.replace(true) && self.pipeline.output.silence() >= GIVEN_UP_AFTER {
             self.pipeline.give_up();
         }
-    }
-
-    /// Runs a write that waits alone, unless the client gives up meanwhile.
-    async fn while_wanted<T>(
-        &self,
-        write: impl Future<Output = Result<T, Error>>,
-    ) -> Result<T, Error> {
-        let began = Instant::now();
-        let watch = async {
-            loop {
-                sleep(HANG_UP_POLL).await;
-                if self.tcp.is_some_and(has_hung_up) {
-                    self.note_hang_up_after(began.elapsed());
-                }
-            }
-        };
-        let result = tokio::select! {
-            biased;
-            result = self.client.unless_given_up(write) => result,
-            never = watch => never,
-        };
-        self.pipeline.withdraw_abandoned();
-        result
     }
 
     /// Nothing is read meanwhile, so only the kernel can tell of a close. One that is still on the
@@ -263,7 +241,7 @@ impl Session {
             let is_over = timeout(HANG_UP_POLL, output.until(holds)).await.is_ok();
             if answered_before_doubt.is_some_and(|it| is_over || it < output.answered()) {
                 sleep(RESET_WAIT).await;
-                if self.tcp.is_some_and(has_hung_up) {
+                if has_hung_up(self.socket) {
                     self.pipeline.give_up();
                 }
                 self.client.may_have_left.send_replace(false);
@@ -272,7 +250,7 @@ impl Session {
             if is_over {
                 return;
             }
-            if self.tcp.is_some_and(has_hung_up) {
+            if has_hung_up(self.socket) {
                 self.note_hang_up();
             } else if self.tcp.is_some() && output.silence() >= SILENCE_MAX && !output.has_room() {
                 self.client.may_have_left.send_replace(true);
@@ -472,7 +450,7 @@ impl Session {
                         .run(&cluster, origin)
                         .await
                 };
-                self.pipeline.submit_job(vec![slot], bytes, run);
+                self.pipeline.submit_job(vec![slot], bytes, true, run);
             }
             Slots::Several if entry.split == Some(Split::Rename) => {
                 splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
@@ -484,7 +462,7 @@ impl Session {
                     replaces: name == "rename",
                 };
                 self.pipeline
-                    .submit_job(slots, bytes, rename.run(cluster, origin));
+                    .submit_job(slots, bytes, true, rename.run(cluster, origin));
             }
             Slots::Several
                 if entry.split == Some(Split::PopFirst)
@@ -522,6 +500,27 @@ impl Session {
         origin: Origin,
     ) -> Dispatched {
         self.await_turn().await?;
+        let (pipeline, socket) = (self.pipeline.clone(), self.socket);
+        tokio::select! {
+            biased;
+            dispatched = self.run_in_turn(entry, name, args, origin) => return dispatched,
+            () = await_giving_up(socket) => {}
+        }
+        pipeline.give_up();
+        pipeline.withdraw_abandoned();
+        if name.starts_with("flush") {
+            whole::stop_flush(&self.proxy.cluster, origin);
+        }
+        Err(Error::Unknown("its client has hung up".into()))
+    }
+
+    async fn run_in_turn(
+        &mut self,
+        entry: &Entry,
+        name: &str,
+        args: Args<'_>,
+        origin: Origin,
+    ) -> Dispatched {
         let proxy = self.proxy.clone();
         let (cluster, subcommand) = (
             &*proxy.cluster,
@@ -566,20 +565,12 @@ impl Session {
             "keys" => whole::keys(cluster, &self.client, origin, args).await,
             "scan" => whole::scan(cluster, origin, args).await,
             "randomkey" => whole::random_key(cluster, origin).await,
-            "flushall" | "flushdb" => {
-                let flushed = (self.while_wanted(whole::flush(cluster, origin, args))).await;
-                if self.client.has_given_up.is_set() {
-                    whole::stop_flush(cluster, origin);
-                }
-                flushed
-            }
+            "flushall" | "flushdb" => whole::flush(cluster, origin, args).await,
             "config" if subcommand.as_str() == "set" => {
                 whole::tell_all(cluster, origin, args).await
             }
             "command" | "config" | "slowlog" => question().await,
-            _ if entry.fits_transaction() && self.writes(entry) => {
-                self.while_wanted(ask(Kind::WriteAnywhere)).await
-            }
+            _ if entry.fits_transaction() && self.writes(entry) => ask(Kind::WriteAnywhere).await,
             _ if entry.fits_transaction() && name.starts_with("eval") => ask(Kind::Question).await,
             _ if entry.fits_transaction() => question().await,
             // It might change the state of a link that other clients share.
@@ -727,7 +718,7 @@ impl Session {
         watch: Option<Watch>,
         mut origin: Origin,
     ) -> Dispatched {
-        let (slots, bytes) = (plan.slots(), plan.bytes());
+        let (slots, bytes, is_transaction) = (plan.slots(), plan.bytes(), plan.is_transaction);
         origin.caller.may_publish = plan.may_publish();
         if origin.caller.may_publish {
             self.await_turn().await?;
@@ -744,7 +735,7 @@ impl Session {
             self.await_turn().await?;
             return run.await.map(Some);
         }
-        self.pipeline.submit_job(slots, bytes, run);
+        self.pipeline.submit_job(slots, bytes, is_transaction, run);
         Ok(None)
     }
 
@@ -768,6 +759,22 @@ impl Session {
         self.requests_as_unauthenticated = 0;
         self.authenticate_by = Instant::now() + UNAUTHENTICATED_TIMEOUT;
         b"+RESET\r\n".to_vec()
+    }
+}
+
+/// For a command that runs alone, while nothing is read. It never returns if the client hangs up
+/// early. Rounds are counted, so that a pause of the proxy does not pass for the client's patience.
+async fn await_giving_up(socket: RawFd) {
+    let mut open_for = Duration::ZERO;
+    loop {
+        sleep(HANG_UP_POLL).await;
+        if has_hung_up(socket) {
+            break;
+        }
+        open_for += HANG_UP_POLL;
+    }
+    if open_for + HANG_UP_POLL < GIVEN_UP_AFTER {
+        std::future::pending().await
     }
 }
 

@@ -30,7 +30,7 @@ const NEEDS_FLAG: &str = ", or start the proxy with --split-writes if it need no
 const NEEDS_UPGRADE: &str = "ERR a transaction across slots cannot have scripts in several slots, or in the watched one, until all nodes are upgraded";
 
 pub struct Plan {
-    is_transaction: bool,
+    pub is_transaction: bool,
     /// Whether the proxy runs with `--split-writes`.
     splits_writes: bool,
     parts: Vec<Part>,
