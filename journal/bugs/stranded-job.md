@@ -23,3 +23,13 @@ An abandoned element is out of both lists until a proxy looks: about 10 s after 
 **What would not do.** Pushing first would double the element. A mark that the push leaves cannot stop a late push, unless it is kept for ever. One list of all moves would make every move depend on one master.
 
 **Elements that an older proxy has left** are not found. Look for them with `SCAN 0 MATCH *-moving-*`. Their keys are lists whose names end in 32 digits, and each is in the slot of its source.
+
+**Attacked.** The steps were read for races between proxies, and none was found. Three faults were found beside them, and are fixed.
+
+- [A restore could lose a whole list](restored-move.md).
+- A list lost its expiry if its only element was put back, for example after `-WRONGTYPE`. The note now has the time that the list had left, and a list that the element creates anew gets that time. It counts from then on, so that an abandoned element does not expire unseen.
+  The test is `a_list_that_an_element_has_emptied_has_an_expiry_again_when_that_is_put_back`.
+- A blocking move whose client hung up while the source's master was away took a job that was pushed later. It now takes none (`a_worker_that_has_hung_up_during_an_outage_takes_no_later_job`).
+
+On real nodes, nine workers then lost or doubled none of 200 elements: with the lists' masters full, after 41 `FLUSHALL`s, and while six nodes went from `8b5a952` to this build under an old proxy and two new ones. A proxy was killed repeatedly in each run.
+Two hundred more proxies made their first search without a death, and the slowest move took 0.36 s, while they were starting. Receipts that expire and `accept-loss` were only read.

@@ -34,6 +34,7 @@ mod request;
 mod session;
 mod stats;
 
+pub use commands::unfinished::UnfinishedMoves;
 pub use listener::Listener;
 pub use stats::{Counter, Counters, Stats};
 

@@ -50,7 +50,7 @@ const LINGER_POLL: Duration = Duration::from_millis(20);
 const HANG_UP_POLL: Duration = Duration::from_millis(50);
 /// A client that hangs up after so long without a reply has given up. One that hangs up sooner may
 /// be waiting for its replies, or may never have wanted any.
-const GIVEN_UP_AFTER: Duration = Duration::from_millis(250);
+pub const GIVEN_UP_AFTER: Duration = Duration::from_millis(250);
 /// After so long without a reply, a close that is behind unread requests is looked for.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// How long a reset may take to come back.

@@ -12,5 +12,6 @@ pub mod queues;
 pub mod rename;
 pub mod scripts;
 pub mod transit;
+pub mod unfinished;
 pub mod watch;
 pub mod whole;

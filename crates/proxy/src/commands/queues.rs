@@ -7,6 +7,7 @@ use crate::clients::Client;
 use crate::cluster::Cluster;
 use crate::replies::{self, mistake, unexpected, unless_error};
 use crate::request::{Kind, Origin, Request};
+use crate::session::GIVEN_UP_AFTER;
 use foldhash::HashMap;
 use futures_util::future::{select_all, try_join_all};
 use scatterback_client::{Command, Error};
@@ -144,6 +145,7 @@ pub fn move_element(
     let job = Move {
         source: (args[1].to_vec(), from),
         destination: (args[2].to_vec(), to),
+        blocks: blocking.is_some(),
         cluster,
         client,
     };
@@ -162,6 +164,7 @@ struct Move {
     /// Each with its end.
     source: (Vec<u8>, &'static str),
     destination: (Vec<u8>, &'static str),
+    blocks: bool,
     cluster: Rc<Cluster>,
     /// A proxy that is stopping waits for as long as it has clients.
     client: Rc<Client>,
@@ -208,10 +211,14 @@ impl Move {
         }
     }
 
-    /// None if the source is empty.
+    /// None if the source is empty, or if the element may have come after a blocked client had left.
     async fn run(&self, origin: Origin) -> Result<Option<Vec<u8>>, Error> {
         let (cluster, source) = (&*self.cluster, [&self.source.0[..]]);
         while first_filled(&source, cluster, origin).await?.is_some() {
+            let has_stalled = origin.arrived.elapsed() >= GIVEN_UP_AFTER;
+            if self.blocks && has_stalled && self.client.ending.is_set() {
+                break;
+            }
             match self.try_once(origin).await? {
                 Moved::Element(reply) => return Ok(Some(reply)),
                 Moved::Nothing => break,

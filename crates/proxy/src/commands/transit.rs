@@ -34,12 +34,15 @@ const BETWEEN_ROUNDS: Duration = Duration::from_secs(60);
 const GRACE: Duration = Duration::from_secs(5);
 /// Before a proxy tries again to settle a move of its own.
 const SETTLE_PAUSE: Duration = Duration::from_secs(1);
+const MOVING: &str = "-moving-";
 const NODES_AT_ONCE: usize = 8;
 const LEDGERS_AT_ONCE: usize = 128;
 const MOVES_AT_ONCE: usize = 32;
 
 // In each script, KEYS[1] is the slot's ledger, and ARGV[1] is the move's name.
-const TAKE: &str = "redis.call('HSET', KEYS[1], ARGV[1], ARGV[2] .. ' ' .. KEYS[3]) \
+// The source's note has the end, the source's time to live, and its name.
+const TAKE: &str = "local life = string.format(' %.0f ', redis.call('PTTL', KEYS[3])) \
+    redis.call('HSET', KEYS[1], ARGV[1], ARGV[2] .. life .. KEYS[3]) \
     return redis.pcall('LMOVE', KEYS[3], KEYS[2], ARGV[2], 'LEFT')";
 const PUSH: &str = "if redis.call('HGET', KEYS[1], ARGV[1]) ~= 'expected' then return 0 end \
     local length = redis.pcall(ARGV[2], KEYS[2], ARGV[3]) \
@@ -49,8 +52,10 @@ const STOP_EXPECTING: &str = "local state = redis.call('HGET', KEYS[1], ARGV[1])
     if state == 'expected' then redis.call('HDEL', KEYS[1], ARGV[1]) end return state";
 const DISCARD: &str = "redis.call('DEL', KEYS[2]) return redis.call('HDEL', KEYS[1], ARGV[1])";
 const PUT_BACK: &str = "local place = redis.call('HGET', KEYS[1], ARGV[1]) \
-    if not place then return 0 end local gap = place:find(' ', 1, true) \
-    redis.call('LMOVE', KEYS[2], place:sub(gap + 1), 'LEFT', place:sub(1, gap - 1)) \
+    if not place then return 0 end local _, gap, side, life = place:find('^(%S+) (%S+) ') \
+    local source = place:sub(gap + 1) local is_gone = redis.call('EXISTS', source) == 0 \
+    redis.call('LMOVE', KEYS[2], source, 'LEFT', side) \
+    if is_gone and tonumber(life) > 0 then redis.pcall('PEXPIRE', source, life) end \
     return redis.call('HDEL', KEYS[1], ARGV[1])";
 
 /// One move. Its name tells all of this.
@@ -92,7 +97,7 @@ impl Transit {
         format!("{:032x}-{}-{}", self.id, self.from, self.to)
     }
 
-    fn named(name: &[u8]) -> Option<Transit> {
+    pub fn named(name: &[u8]) -> Option<Transit> {
         let mut words = str::from_utf8(name).ok()?.split('-');
         let id = u128::from_str_radix(words.next()?, 16).ok()?;
         let mut slot = || Slot::try_from(words.next()?.parse::<u16>().ok()?).ok();
@@ -275,5 +280,12 @@ async fn read_ledgers(cluster: &Cluster, ranges: Vec<SlotRange>) -> Vec<Transit>
 }
 
 fn ledger(slot: Slot) -> String {
-    slot.some_key() + "-moving-"
+    slot.some_key() + MOVING
+}
+
+/// What follows the name of its slot's ledger, if a key begins with that.
+pub fn ledger_suffix(key: &[u8]) -> Option<&[u8]> {
+    let is_likely =
+        key.starts_with(b"{") && key.windows(MOVING.len()).any(|it| it == MOVING.as_bytes());
+    is_likely.then(|| key.strip_prefix(ledger(Slot::of(key)).as_bytes()))?
 }

@@ -440,3 +440,59 @@ fn a_malformed_move_gets_the_error_that_a_node_would_give() {
     }
     assert_eq!(rig.settled(), UNMOVED);
 }
+
+#[test]
+fn a_list_that_an_element_has_emptied_has_an_expiry_again_when_that_is_put_back() {
+    let rig = Rig::new(LONG_TIMEOUT, |_, _| RUN.into());
+    let port = &rig.node.port;
+    port.ask("RPUSH jobs job;SET taken text");
+    assert!(rig.connect().ask(MOVE, 1).starts_with("-WRONGTYPE"));
+    assert_eq!(port.ask("TTL jobs"), ":-1");
+    port.ask("EXPIRE jobs 9000");
+    assert!(rig.connect().ask(MOVE, 1).starts_with("-WRONGTYPE"));
+    let left: i64 = port.ask("TTL jobs")[1..].parse().unwrap();
+    assert!((8000..=9000).contains(&left), "{left}");
+}
+
+#[test]
+fn an_element_that_is_put_back_leaves_a_newer_lists_expiry_alone() {
+    let gate = Gate::default();
+    let at_node = gate.clone();
+    let rig = Rig::new(LONG_TIMEOUT, move |request, _| {
+        if request.contains(PUSH) {
+            at_node.pass();
+        }
+        RUN.into()
+    });
+    let (port, mut worker) = (&rig.node.port, rig.connect());
+    port.ask("RPUSH jobs job;EXPIRE jobs 9000;SET taken text");
+    worker.ask(MOVE, 0);
+    gate.await_arrival();
+    port.ask("RPUSH jobs next");
+    gate.open();
+    assert!(worker.ask("", 1).starts_with("-WRONGTYPE"));
+    port.ask("DEL taken");
+    assert_eq!([rig.settled(), port.ask("TTL jobs")], [UNMOVED, ":-1"]);
+}
+
+#[test]
+fn a_worker_that_has_hung_up_during_an_outage_takes_no_later_job() {
+    let gate = Gate::default();
+    let at_node = gate.clone();
+    let rig = Rig::new(LONG_TIMEOUT, move |_, _| {
+        if at_node.is_open() { RUN } else { "-TRYAGAIN" }.into()
+    });
+    let (mut worker, mut other) = (rig.connect(), rig.connect());
+    worker.ask(BLOCKING_MOVE, 0);
+    eventually(|| rig.count("LLEN") > 0);
+    sleep(Duration::from_millis(300));
+    worker.0.shutdown(std::net::Shutdown::Write).unwrap();
+    // The proxy has then seen the close.
+    for _ in 0..3 {
+        other.ask("PING", 1);
+    }
+    let rig = rig.with_jobs();
+    gate.open();
+    assert_eq!(worker.0.read(&mut [0]).unwrap_or(0), 0);
+    assert_eq!(rig.settled(), UNMOVED);
+}

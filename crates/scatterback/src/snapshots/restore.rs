@@ -13,6 +13,7 @@ use memmap2::Mmap;
 use scatterback_client::{Client, Command, Reply, Slot};
 use scatterback_commands::{glob, has_too_many_fields};
 use scatterback_format::entry::KEY_BYTES_MAX;
+use scatterback_proxy::UnfinishedMoves;
 use scatterback_rdb::file::{FileReader, KeyRecord, Record};
 use std::ffi::OsString;
 use std::fs::File;
@@ -74,11 +75,11 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     };
     let bytes = files.iter().map(|(_, file)| file.len() as u64).sum();
     let template = "{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left";
-    let mut counts = Counts::default();
+    let (mut counts, mut moves) = (Counts::default(), UnfinishedMoves::default());
 
     let progress = progress_bar(bytes, template)?.with_message("checking");
     for (source, file) in &files {
-        check(source, file, &selector, &mut counts, &progress)
+        check(source, file, &selector, &mut moves, &mut counts, &progress)
             .with_context(|| format!("{UNCHANGED}: {}", source.path.display()))?;
     }
     progress.finish_and_clear();
@@ -98,11 +99,20 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let progress = progress_bar(bytes, template)?.with_message("loading");
     let now_ms = runtime.block_on(cluster_time_ms(&client))?;
     let loader = Loader::new(client, flags.replace, now_ms);
-    for (_, file) in &files {
-        runtime
-            .block_on(load(file, &selector, &loader, &mut counts, &progress))
-            .context("the restore has stopped; run the same command to go on with it")?;
-    }
+    let load_all = async {
+        for (_, file) in &files {
+            load(file, &selector, &mut moves, &loader, &mut counts, &progress).await?;
+        }
+        for list in moves.into_emptied_lists(now_ms) {
+            if let Choice::Load(list) = selector.choose(Record::Key(list)) {
+                counts.note(loader.load(list).await?, &progress);
+            }
+        }
+        anyhow::Ok(())
+    };
+    runtime
+        .block_on(load_all)
+        .context("the restore has stopped; run the same command to go on with it")?;
     progress.finish_and_clear();
     counts.print();
     ensure!(
@@ -162,6 +172,7 @@ fn check(
     source: &Source,
     file: &[u8],
     selector: &Selector,
+    moves: &mut UnfinishedMoves,
     counts: &mut Counts,
     progress: &ProgressBar,
 ) -> anyhow::Result<()> {
@@ -183,6 +194,9 @@ fn check(
     }
     let start = progress.position();
     while let Some(record) = reader.next_record()? {
+        if let Record::Key(record) = &record {
+            moves.note(record);
+        }
         match selector.choose(record) {
             Choice::Load(_) => counts.wanted += 1,
             Choice::Unwanted => {}
@@ -202,6 +216,7 @@ fn check(
 async fn load(
     file: &[u8],
     selector: &Selector<'_>,
+    moves: &mut UnfinishedMoves,
     loader: &Loader,
     counts: &mut Counts,
     progress: &ProgressBar,
@@ -215,10 +230,11 @@ async fn load(
             let choice = reader.next_record()?.map(|record| selector.choose(record));
             let bytes = reader.offset() - start;
             is_read = choice.is_none();
-            let Some(Choice::Load(record)) = choice else {
+            let Some(Choice::Load(mut record)) = choice else {
                 progress.inc(bytes as u64);
                 continue;
             };
+            moves.mend(&mut record);
             let slot = Slot::of(&record.key);
             lanes.add(slot, bytes, (record, bytes));
             slot
@@ -247,10 +263,10 @@ impl Selector<'_> {
             Record::Functions => return Choice::Misfit("a library of functions".into()),
             Record::ModuleData => return Choice::Misfit("the data of a module".into()),
         };
-        if self
+        let is_left_out = self
             .pattern
-            .is_some_and(|it| !glob::matches(it, &record.key))
-        {
+            .is_some_and(|it| !glob::matches(it, &record.key));
+        if is_left_out || UnfinishedMoves::owns(&record.key) {
             return Choice::Unwanted;
         }
         let has_room = |value| has_room_for_key(&record.key, value, self.value_bytes_max);

@@ -157,6 +157,44 @@ fn a_key_that_cannot_be_written_keeps_no_other_out() {
     assert!(code == 1 && is_told, "{said}");
 }
 
+#[test]
+fn an_element_that_was_between_two_lists_is_restored_with_its_source() {
+    let list = |words: &str| Value::List(words.split(' ').map(|it| blob(it.into())).collect());
+    let [from, to] = [b"q", b"t"].map(|tag| Slot::of(tag));
+    let [here, there] = [from, to].map(|slot| slot.some_key() + "-moving-");
+    let mut keys = ["{q}jobs", "{q}kept"]
+        .map(|it| (it.to_string(), list("a b")))
+        .to_vec();
+    let (mut places, mut states) = (Vec::new(), Vec::new());
+    let moves = [
+        ("first", "LEFT -1 {q}jobs", "expected"),
+        ("last", "RIGHT -1 {q}jobs", "expected"),
+        ("pushed", "LEFT -1 {q}jobs", "arrived"),
+        ("only", "LEFT 9000000 {q}emptied list", "expected"),
+        ("done", "LEFT -1 {q}kept", "expected"),
+    ];
+    for (id, (element, place, state)) in moves.into_iter().enumerate() {
+        let name = format!("{id:032x}-{from}-{to}");
+        keys.push((format!("{here}{name}"), list(element)));
+        places.push((blob(name.clone()), blob(place.into())));
+        states.push((blob(name), blob(state.into())));
+    }
+    keys.extend([(here, Value::Hash(places)), (there, Value::Hash(states))]);
+    let target = Target::with(keys);
+    target.ask::<()>(cmd("RPUSH").arg("{q}kept").arg("newer"));
+    let held = |key| target.ask::<Vec<String>>(cmd("LRANGE").arg(key).arg(0).arg(-1));
+    succeed(&mut target.restore(&["--match", "*jobs"]));
+    assert_eq!(held("{q}jobs"), ["first", "a", "b", "last"]);
+    assert!(held("{q}emptied list").is_empty());
+    succeed(&mut target.restore(&[]));
+    assert_eq!(held("{q}jobs"), ["first", "a", "b", "last"]);
+    assert_eq!(held("{q}emptied list"), ["only"]);
+    assert!(target.ask::<i64>(cmd("TTL").arg("{q}emptied list")) > 8000);
+    assert_eq!(held("{q}kept"), ["newer"]);
+    // Nothing is left on which a proxy would act.
+    assert_eq!(target.total("keys="), 3);
+}
+
 impl Target {
     /// An empty cluster, and a file with these keys.
     fn with(keys: impl IntoIterator<Item = (String, Value<'static>)>) -> Target {

@@ -1,0 +1,16 @@
+# A restore could lose a list, or add old elements to it, if the snapshot had caught a move between slots
+
+**State:** fixed.
+
+**How it showed.** On real nodes, a proxy was killed while it moved elements of a list of 150,000, and a snapshot was taken. A restore into the flushed cluster was interrupted, and run again 8 s later. The list then had 14 elements, and 149,838 were missing.
+A restore into the live cluster kept the list as it should, but seven elements appeared in it a second time.
+
+**Cause.** `restore` loaded [the notes and transit lists of moves](stranded-job.md) like any other keys, and a proxy then settled those moves. By putting an element back it created the list, which `restore` took for one that is to be kept.
+
+**Fix.** `restore` [reads those keys while it checks the files](../../crates/proxy/src/commands/unfinished.rs), and never loads them. Each element is loaded as a part of its source, unless the files say that it has arrived. So `--match` and `--replace` apply to it as to the rest of that list.
+
+**Test.** `an_element_that_was_between_two_lists_is_restored_with_its_source`, in [restoring.rs](../../crates/scatterback/tests/real/restoring.rs). With the fix, both runs on real nodes ended with exactly 150,000 elements.
+
+**Cost.** `restore` keeps the elements in transit in memory, and `--dry-run` does not count a list that moves had emptied. As before, a snapshot shows the two lists of a move at different instants, so it may have an element in both or in neither.
+
+**What would not do.** Leaving those keys out would lose an element that a dead proxy had left in transit before the snapshot began.
