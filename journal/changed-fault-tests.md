@@ -177,14 +177,17 @@ The expected failure for a forgotten receipt has become a test that passes. `a_s
 
 Someone else has reviewed this. The tests of moves are as strict: they still check the push's list and element, and the exact number of steps. The test of scripts is as strict at level 4, but no longer covered the levels below, where the bug remains. An expected failure now does.
 
-**Not yet reviewed:** a move now has [other steps](bugs/stranded-job.md), so the nine tests of moves that knew the old ones by their order have been replaced by those of `doubts/moves.rs`. These have the same faults and timeouts, at more steps. A real client port holds the keys, and they check both lists and that
+A move now has [other steps](bugs/stranded-job.md), so the nine tests of moves that knew the old ones by their order have been replaced by those of `doubts/moves.rs`. These have the same faults and timeouts, at more steps. A real client port holds the keys, and they check both lists and that
 no other key is left, where the old ones checked which commands were sent. One demand differs: after `-INDOUBT`, an element that has not arrived must now go back, where it had to be pushed later. All three scripted nodes answer the proxy's reading of the ledgers without recording it.
+Someone else has read these against the old ones, and found them as strict. Each old fault is still there. The changed demand is one of the two outcomes that `-INDOUBT` allows, and is checked exactly. The old check that a look fences a lost push has gone with that look, and the test of slow moves checks the new fence.
 
-**Not yet reviewed:** `an_older_proxys_script_may_read_the_time_before_its_first_key_until_the_level_is_raised` is gone, since it demanded the very thing that [let a script run twice](bugs/script-twice.md). The expected failure beside it now passes with the same assertion.
+`an_older_proxys_script_may_read_the_time_before_its_first_key_until_the_level_is_raised` is gone, since it demanded the very thing that [let a script run twice](bugs/script-twice.md). The expected failure beside it now passes with the same assertion.
 The scripted node of `known_bug_an_old_node_cannot_confirm_the_error_of_a_script_without_keys` now refuses `EARLIER` too, as an old node does.
+Someone else has read both changes, and agrees. The removed test and the one that now passes cannot both hold, and a refusal without effect is the lesser harm. The expected failure still loses the reply to the attempt that runs.
 
-**Not yet reviewed:** in the proxy's `safeguards/messages.rs`, the scripted nodes of `is_overtaken` now hand a script's message back when `PUBSUB WITHHOLD` follows it, [as real ones do](bugs/split-script-messages.md). The `PUBLISH` that comes later is judged in its place.
+In the proxy's `safeguards/messages.rs`, the scripted nodes of `is_overtaken` now hand a script's message back when `PUBSUB WITHHOLD` follows it, [as real ones do](bugs/split-script-messages.md). The `PUBLISH` that comes later is judged in its place.
 In `a_part_whose_only_key_has_left_with_a_message_is_not_settled_in_that_keys_slot`, the `SPUBLISH` now follows the script, since one that comes before a script no longer leaves its part.
+Someone else has reviewed these. The second is as strict. The first was weaker, since a proxy that dropped a withheld message would have passed, so it now demands that each is published.
 
 The scripted node of `doubts.rs` can now also list a second node in its map, for a new test. The existing tests get the same maps as before.
 Someone else has read that change, and found the tests as strict: without the second node, the map's bytes and the effect of a death are the same, and no fault, limit or assertion differs.

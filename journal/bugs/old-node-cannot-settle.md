@@ -23,3 +23,4 @@ After a lost reply and a passing refusal, the word came back, and the client got
 `a_part_whose_only_key_has_left_with_a_message_is_not_settled_in_that_keys_slot` shows it against a scripted node. It was not run on real nodes.
 
 That fix was then attacked on real nodes of this build, with 4,017 random split transactions of messages, scripts, watches and increments, and 832 cut connections. Every counter agreed with the replies. Old nodes were not tried.
+The list of earned errors was attacked only by reading. No refusal was found that has one of its texts.

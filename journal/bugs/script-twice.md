@@ -19,3 +19,4 @@ An old proxy or Rust client passes a new node's refusal on, so an operator who h
 **What would not do.** Answering `TIME` with `sent-ms` would give scripts the client's clock for the server's. Refusing only from feature level 4 on spared old proxies, but let the script run twice until then: a node cannot tell an old proxy's second attempt from its first.
 
 **Attacked.** Counters in scripts with and without declared keys, some of which publish first, never skipped or repeated a number while connections were cut and two nodes were killed. With `EARLIER`, that was repeated on nodes of this build and of `8b5a952`.
+A later attack read the change again, and ran a transaction with such a script at nodes of `8b5a952`. It ran once, and the refusal left no transaction open on the shared connection.

@@ -1,6 +1,6 @@
 # With `--split-writes`, a script's message came before other writes of its transaction
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** In a test with scripted nodes. It took scripts in two slots, one in the watched slot, or one that built the name of `PUBLISH` from pieces.
 
@@ -10,11 +10,17 @@
 The proxy publishes them in their order once all parts have run. It first asks each of those nodes whether it knows that command, and otherwise refuses the transaction before any effect.
 
 **Sibling.** In a pipeline, a script with such a hidden `PUBLISH` overtook the earlier commands. A script that begins before those have ended now goes in a transaction with `PUBSUB WITHHOLD` too, and only its messages wait. Making every script wait would have ended the pipelining of scripts.
-That costs three more commands for each such script. An old node publishes the messages at once, as before. The test is `a_script_whose_text_hides_its_message_publishes_after_the_earlier_commands`.
+That costs three more commands for each such script. The test is `a_script_whose_text_hides_its_message_publishes_after_the_earlier_commands`.
 
 **Tests.** `scripts_in_two_slots_of_a_split_transaction_publish_after_its_writes` and the two after it, in [messages.rs](../../crates/proxy/tests/safeguards/messages.rs). On real nodes, `the_scripts_of_a_split_transaction_publish_once_and_in_order_after_all_its_writes`.
 
 **Cost.** Such a transaction waits for the earlier commands of its connection, and its parts with scripts run one at a time. Withholding takes a round trip before, and one for each change of channel afterwards. The messages must fit a receipt, and are lost if the proxy dies
-or another part fails, as those of `PUBLISH` are. During an upgrade, such transactions are refused at old nodes. If a slot moves from a new node to an old one between the question and its part, that part's messages still go out early.
+or another part fails, as those of `PUBLISH` are. During an upgrade, such transactions are refused at old nodes.
 
 **What would not do.** Refusing all such transactions would have broken those whose scripts publish nothing.
+
+**Still open.** If a slot goes from a new node to an old one between the question and its part, that part's messages go out with its writes. By then another part may have run. If two parts with scripts are left at old nodes, whichever runs first publishes before the other's writes, and refusing them would leave the transaction half applied, which is worse.
+The test is `known_bug_a_script_publishes_early_if_its_slot_has_just_gone_to_an_old_node`.
+
+**Attacked.** On nodes of `8b5a952`, thirty pipelined scripts with a hidden `PUBLISH` published out of order. Such a script now goes with [the word that old nodes refuse](script-twice.md), and after that refusal it waits for the earlier commands, and is sent again under the same name. A watched one always waits.
+So a new proxy runs a connection's scripts one at a time at old nodes: on a busy machine, 2,000 pipelined ones took 3.6 s in place of 0.1 s. The test is `at_an_old_node_a_script_waits_for_the_earlier_commands`. A pipelined script's reply has a few bytes less room in its receipt than a lone one's, which was left as it is.

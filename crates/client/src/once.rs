@@ -37,6 +37,8 @@ pub struct Ticket {
     /// A script's first key decides where the receipt lies. Nodes of the last release may find another
     /// slot in each attempt, so the write is sent in a form that they refuse.
     pub is_placed_by_script: bool,
+    /// It is sent in that form for another reason, and the caller deals with the refusal.
+    pub needs_new_node: bool,
 }
 
 #[derive(Debug, Default)]
@@ -74,6 +76,7 @@ impl Senders {
             sent_ms: now_ms().max(senders.sent_ms_min),
             is_settling: false,
             is_placed_by_script: false,
+            needs_new_node: false,
         }
     }
 
@@ -163,7 +166,7 @@ impl Ticket {
             seq.format(self.seq),
             match self.is_settling {
                 true => "SETTLE",
-                false if self.is_placed_by_script => "EARLIER",
+                false if self.is_placed_by_script || self.needs_new_node => "EARLIER",
                 false => acked.format(self.seq - 1),
             },
             sent_ms.format(self.sent_ms),

@@ -234,6 +234,28 @@ impl<'c> Attempts<'c> {
         Ok(reply)
     }
 
+    /// As [`Self::run`], but a node of the last release runs the write only after `turn`.
+    pub async fn run_later_at_old_nodes(
+        &mut self,
+        request: &Request<'_>,
+        turn: impl Future<Output = ()>,
+    ) -> Result<Vec<u8>, Error> {
+        self.need_new_node(true);
+        let reply = self.until_answered(request).await?;
+        self.need_new_node(false);
+        if frames::error(&reply).is_none_or(|text| text != UNKNOWN_WORD) {
+            return self.confirm(request, reply).await;
+        }
+        turn.await;
+        self.run(request).await
+    }
+
+    fn need_new_node(&mut self, is_needed: bool) {
+        if let Some(ticket) = &mut self.retries.ticket {
+            ticket.needs_new_node = is_needed;
+        }
+    }
+
     /// As [`Self::run`], but an error reply may concern only the last attempt.
     pub async fn until_answered(&mut self, request: &Request<'_>) -> Result<Vec<u8>, Error> {
         loop {

@@ -214,7 +214,11 @@ impl Plan {
             return Err(needs_flag());
         }
         match &mut self.parts[..] {
-            [only] => only.may_publish |= !self.messages.is_empty(),
+            [only] => {
+                // It could not be sent again if an old node refused to withhold.
+                let is_watched_script = watched.is_some() && !only.scripts.is_empty();
+                only.may_publish |= is_watched_script || !self.messages.is_empty();
+            }
             _ => {
                 self.move_messages_last();
                 self.order_scripts(watched.map(|slot| self.by_slot[&slot]));
@@ -436,10 +440,15 @@ impl Plan {
         let request = self.request(part);
         let mut attempts = request.attempts(cluster, origin);
         attempts.retries.in_doubt = must_persist;
-        (
-            part,
-            attempts.run(&request).await.and_then(replies::unless_error),
-        )
+        let reply = match &self.behind {
+            // An old node would publish a script's messages at once.
+            Some((pipeline, place)) if !self.parts[part].scripts.is_empty() => {
+                let turn = pipeline.output.await_earlier(*place);
+                attempts.run_later_at_old_nodes(&request, turn).await
+            }
+            _ => attempts.run(&request).await,
+        };
+        (part, reply.and_then(replies::unless_error))
     }
 
     fn may_have_effect(&self, results: &[Option<Result<Vec<u8>, Error>>]) -> bool {

@@ -1,6 +1,7 @@
 //! Commands that cannot go inside `ONCE`, and subscriptions.
 
 use crate::rig::{Request, Rig, stay_silent};
+use scatterback_client::routing::UNKNOWN_WORD;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -142,6 +143,10 @@ fn is_overtaken(commands: &str, replies: usize) -> bool {
         !answers.contains('-') && !rig.seen("news").is_empty(),
         "{answers}"
     );
+    let withholding = rig.seen(",PUBSUB WITHHOLD,EXEC").into_iter();
+    let withheld = withholding.filter(|it| it.command.contains("news")).count();
+    let published = rig.seen("PUBLISH news 1").len();
+    assert!(published >= withheld, "a withheld message is lost");
     is_overtaken.load(SeqCst)
 }
 
@@ -267,4 +272,58 @@ fn scripts_whose_messages_an_old_node_cannot_withhold_are_refused_before_any_wri
         .connect()
         .ask(&format!("MULTI;SET {new} 1;EVAL b 1 {old};EXEC"), 4);
     assert!(replies.ends_with("*2 :1 :1"), "{replies}");
+}
+
+/// As [`is_overtaken`], with nodes of the last release. If `were_new`, the slots were still at new
+/// nodes when the proxy asked about that.
+fn is_overtaken_at_old_nodes(commands: &str, replies: usize, were_new: bool) -> bool {
+    let (is_done, is_overtaken) = (AtomicBool::new(false), Arc::new(AtomicBool::new(false)));
+    let noted = is_overtaken.clone();
+    let rig = Rig::new(3, move |it| {
+        if it.needs_new_node {
+            return Some(format!("-{UNKNOWN_WORD}"));
+        } else if it.command == "PUBSUB WITHHOLD" && !were_new {
+            return Some("-ERR unknown subcommand".into());
+        } else if it.command.contains("slow") {
+            std::thread::sleep(Duration::from_millis(300));
+            is_done.store(true, SeqCst);
+        } else if it.command.contains("news") && !is_done.load(SeqCst) {
+            noted.store(true, SeqCst);
+        }
+        let withholds = it.command.ends_with(",PUBSUB WITHHOLD,EXEC");
+        withholds.then(|| "*2\r\n:1\r\n-ERR unknown subcommand".into())
+    });
+    let commands = commands.replace("KEY0", &rig.name_at(0));
+    let commands = commands.replace("KEY2", &rig.name_at(2));
+    let answers = rig.connect().ask(&commands, replies);
+    let runs = rig.seen("news").into_iter().filter(|it| !it.needs_new_node);
+    assert!(!answers.contains('-') && runs.count() == 1, "{answers}");
+    is_overtaken.load(SeqCst)
+}
+
+#[test]
+fn at_an_old_node_a_script_waits_for_the_earlier_commands() {
+    for (commands, replies) in [
+        ("SET KEY2 slow;EVAL concealed(news) 1 KEY0", 2),
+        ("SET KEY2 slow;MULTI;EVAL concealed(news) 1 KEY0;EXEC", 4),
+        (
+            "WATCH KEY0;SET KEY2 slow;MULTI;EVAL concealed(news) 1 KEY0;EXEC",
+            5,
+        ),
+    ] {
+        assert!(
+            !is_overtaken_at_old_nodes(commands, replies, false),
+            "{commands}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "a script's message has come before a write")]
+fn known_bug_a_script_publishes_early_if_its_slot_has_just_gone_to_an_old_node() {
+    let commands = "MULTI;EVAL publish(news) 1 KEY0;EVAL publish(slow) 1 KEY2;EXEC";
+    assert!(
+        !is_overtaken_at_old_nodes(commands, 4, true),
+        "a script's message has come before a write"
+    );
 }

@@ -39,6 +39,8 @@ pub struct Request {
     pub command: String,
     /// How often this command has come before, at any node.
     pub repeats: usize,
+    /// Its `ONCE` has a word that nodes of the last release refuse.
+    pub needs_new_node: bool,
     pub socket: Arc<TcpStream>,
 }
 
@@ -199,13 +201,14 @@ impl Nodes {
             let words = parser.arguments().iter().map(|it| &bytes[it.clone()]);
             let words = Vec::from_iter(words.map(String::from_utf8_lossy));
             let command = words[if words[0] == "ONCE" { 5 } else { 0 }..].join(" ");
+            let needs_new_node = words[0] == "ONCE" && words[3] == "EARLIER";
             bytes.drain(..parser.finish());
             let answer = match (&*command, &mut queued) {
                 ("MULTI", _) => {
                     queued = Some(String::new());
                     "+OK".into()
                 }
-                ("EXEC", _) => self.answer(node, queued.take()? + "EXEC", &socket),
+                ("EXEC", _) => self.answer(node, queued.take()? + "EXEC", needs_new_node, &socket),
                 (_, Some(queued)) => {
                     *queued += &format!("{command},");
                     "+QUEUED".into()
@@ -213,7 +216,7 @@ impl Nodes {
                 (read, None) if read.ends_with("-moving-") => "*0".into(),
                 (_, None) => match command.strip_prefix("CLUSTER NEXTMAP ") {
                     Some(digest) => self.next_map(digest.parse().unwrap()),
-                    None => self.answer(node, command, &socket),
+                    None => self.answer(node, command, needs_new_node, &socket),
                 },
             };
             (&*socket)
@@ -222,12 +225,19 @@ impl Nodes {
         }
     }
 
-    fn answer(&self, node: usize, command: String, socket: &Arc<TcpStream>) -> String {
+    fn answer(
+        &self,
+        node: usize,
+        command: String,
+        needs_new_node: bool,
+        socket: &Arc<TcpStream>,
+    ) -> String {
         let mut seen = self.seen.lock().unwrap();
         let request = Request {
             node,
             repeats: seen.iter().filter(|it| it.command == command).count(),
             command,
+            needs_new_node,
             socket: socket.clone(),
         };
         seen.push(request.clone());
