@@ -239,3 +239,8 @@ The expected failure for slow syncs now also fails, for another reason than its 
 
 Not yet reviewed. Two expected failures in the simulator's `torn.rs` have become ordinary tests, with the same faults and the same assertions, and each checks more afterwards. Like `loss/torn_transactions`, the one of transactions takes a refusal for a right answer.
 `a_copied_entry_does_not_tell_whether_it_was_part_of_a_transaction` has a new name and keeps its comparison, and now also shows that the entries differ at feature level 4.
+
+## The time of a single machine
+
+Not yet reviewed. In the unit test `a_majority_decides_and_without_one_the_cluster_keeps_its_time`, one row expected the coordinator's own clock to set the time against that of the only machine that was up. That was [the bug](bugs/first-clock-decides.md), and the row now expects no time.
+The other rows are unchanged, and there are five new ones. The wide seeds changed no existing seed: six seeds of the two older ranges had the same fingerprints before and after `82c94cd`, and what was added later applies only to wide ones.

@@ -12,3 +12,46 @@ The hundred fixes between `3f21284` and `748f71e` had met only a few thousand ra
 | 3 × 10^12 | Wide quiet stories. They have those clients and every fault of a storm, and they wait at, and hinder, every kind of message that the cluster is seen to send. |
 
 The first two ranges mean what they did before the wide ones were added. A new message needs no entry in any list: one table in [`kinds.rs`](../testing/sim/src/kinds.rs) names those of a takeover, and all others are told apart by their variants.
+
+## The sweeps
+
+No seed is counted twice. They were taken in blocks from 41, 42, 43 and 44 million, from 10^12 plus 41 to 43 million, from 2 × 10^12 plus 1 to 6 million, and from 3 × 10^12 plus 1 to 7 million.
+
+| code | storms | quiet | wide storms | wide quiet |
+|---|---|---|---|---|
+| `82c94cd`, whose system is that of `748f71e` | 1,000 | 3,000 | 1,200 | 5,500 |
+| `623abf3` | 2,200 (1 failed) | 6,000 | 2,000 | 12,000 |
+| `623abf3`, with the wider faults of `03c0f48` | 3,800 | 12,000 | 3,800 (3 failed) | 14,500 |
+| `80fe2c2`, before it was rebased | 200 | 200 | 400 | 600 |
+| `58f18f5` | 700 | 1,000 | 1,300 | 2,000 |
+| `99c84c8` | 100 | 200 | 200 | 400 |
+| `1b27565` | 1,400 | 2,200 | 2,700 | 4,000 |
+| `ca5b62f` | 900 | 1,800 | 2,300 | 3,000 |
+| in all | 10,300 (1 failed) | 26,400 | 13,900 (3 failed) | 42,000 |
+
+On a busy machine, a second of one core ran about 2.3 storms, wide or not, 7 quiet stories, or 4.5 wide quiet ones. `scripts/soak seeds COUNT FIRST` runs any of the ranges.
+
+## What failed
+
+- **2000000000096,** in a trial of the first 200 wide storms at `82c94cd`: [the coordinator's wrong clock set the cluster's time](bugs/first-clock-decides.md). It is fixed.
+- **2000001002755:** [a full disk made a node doubt sound heads](bugs/journal-replaced-too-soon.md). It is fixed.
+- **42001172, 2000002001989 and 2000001002681:** no coordinator took over, because it waited for `confirm-disks` and the simulated operator never gave it. In the first, all five disks had been wiped, and the operator judged by a map that seems to have been behind the store.
+  In the others, the coordinator had failed while the cluster was forming, so that most nodes had never heard of it. A new cluster can thus need `confirm-disks`, since its nodes look like ones that have lost their disks.
+  Since `69ef5b0` the simulated operator asks the coordinators what they wait for, and no later seed has failed in this way.
+- **2000009000299,** in the trial with two sources below: a log's end could not be proven after two of its head's three disks had been harmed and all power was lost. That is [a stated limit](../docs/guarantees.md#end-cannot-be-proven), but the simulator did not excuse it.
+  One of the two disks had its journal damaged just before the head was opened, and `is_known_limit` counts only harm from the opening on. We have not changed that check, so a rare seed may fail in the same way.
+
+## What else was tried
+
+Reading found one more way to lose a write: [a second end could outrank a new owner's writes](bugs/second-end-outranks.md). It is fixed.
+
+These held when they were run:
+
+- 260 wide seeds that all had large values.
+- 1,200 wide seeds at `99c84c8`, with the bound on an assignment's sources lowered from 64 to 2 so that it is met often. Only the seed above failed.
+- 1,900 stories in which segments of a dead log were destroyed, coordinators and owners were killed, and losses were accepted. They checked that no write of a new owner was lost. The first 1,500 ran before the fix above and missed its bug, so they are weak, and were not kept.
+
+By reading only, we found nothing in these: the dropping of tombstones during merges, replays and hand-overs; the numbers of writes during a failback; look-ups through chains of sources; receipts and `SETTLE`; the expiry watermark;
+the change of heads and the freeing of segments; a backup's copies and its journal after a change of durability; and the proof of a log's end.
+
+The simulator's clients still speak to the nodes directly, so no seed covers the proxy. Nor does a random seed check a key once its loss has been accepted.
