@@ -211,6 +211,12 @@ Not yet reviewed. Three expected failures became ordinary tests in another form.
 The scan across a drain now demands the error at the drained node, and then that a second scan finds every key. Its helper `scan` returns None for that error, on which the other tests in `walks.rs` still fail. It first waits 20 s, as they do.
 The message that is delayed for 2 s was to arrive in order. Now the subscriber must get only the later one, and be closed.
 The close behind 64 kB has the same steps and assertion, in a function that the new expected failure shares.
+
+## A client that gives up at the proxy closes its connection
+
+Not yet reviewed. Three tests in the proxy's `stopping.rs` played a client that gives up by shutting down only its sending side. Such a client is still reading, and [refusing its writes was a bug](bugs/half-closed-client.md).
+They now close the connection after the same wait, and check the same requests at the nodes. The test of the flush no longer reads `-INDOUBT`, since it has no connection to read it from.
+
 ## Slots that every survivor has handed on
 
 The expected failure was a unit test, which demanded an owner from one call of the assigner. [The fix](bugs/all-survivors-are-sources.md) takes several steps of the whole cluster, so that demand is now made by a simulator script,

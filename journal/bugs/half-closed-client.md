@@ -37,8 +37,17 @@ On real processes of 3f21284, with the backups paused, the closed client's `SET`
 The tests are `no_write_runs_late_if_the_close_is_behind_many_waiting_requests` and those after it in the port's `blocking.rs`, `no_write_runs_after_a_close_that_is_behind_unread_requests` on real processes, and `stopping.rs` of the proxy.
 With the fix, the new value was kept in all six cases.
 
-It costs a deep pipeline a pause of 100 ms after each stall of over a second, and at a node perhaps one `-TRYAGAIN`. A client that shuts down its sending side during a stall has its remaining writes refused, and they may be megabytes.
-At the proxy, that includes a client that wanted no replies. A node of the last release does not know `CLIENT WITHDRAW`, and may still run the one attempt that it holds.
+It costs a deep pipeline a pause of 100 ms after each stall of over a second, and at a node perhaps one `-TRYAGAIN`. A client that shuts down its sending side during a stall at a node has its remaining writes refused, and they may be megabytes.
+A node of the last release does not know `CLIENT WITHDRAW`, and may still run the one attempt that it holds.
+
+**Attacked again.** That fix had brought in three bugs. Each has a test that fails without its remedy.
+
+- The proxy took any late hang-up for giving up. A bulk loader that shut down its sending side during an outage got `-INDOUBT`, and one that had sent `CLIENT REPLY OFF` lost its writes without a word.
+  Now a client that awaits no reply has not waited. For any other, the proxy sends one byte of urgent data, which a closed socket answers with a reset, and an open one keeps out of its stream. Only the reset stops the writes.
+  That costs a round trip before they stop, and a relay that passes on a close as a half-close hides it until the next reply. The tests are `a_client_that_shuts_down_only_its_sending_side_during_an_outage_gets_every_reply` and the two after it.
+- A script whose messages the proxy had withheld could be stopped between its writes and its messages. Its messages now go out if it has answered (`a_script_that_has_run_publishes_although_its_client_has_given_up`). Until then it can still be stopped (`a_pipelined_script_that_has_not_run_stops_when_its_client_has_given_up`).
+- After a stall, a node waited to send a reply before it wrote again. A client that reads nothing until it has written all then hung for good. A socket with unread replies closes with a reset, so such a client is now spared
+  (`a_client_that_has_left_its_replies_unread_is_not_waited_for`, and `a_client_that_writes_all_before_it_reads_gets_through_a_stall` on real processes).
 
 **What remains, and why.** Take a client that has filled both sockets while its first write waits. In one history it goes on waiting, and in the other it closes. The close is queued behind its data, so the server's machine gets the same packets in both.
 They part only if the server reads all that was sent, for which no amount of memory is enough, or sends data, which can only be a reply. A reply to the first write either follows its effect, or refuses it.

@@ -25,4 +25,6 @@ The same holds if the node has already returned in the map of the first, and the
 
 **Attacked.** With a subscriber's node paused, plain writes to healthy masters waited up to 450 ms behind other clients' transactions that publish. With links of their own for those, they waited no longer than writes to masters without publishers (`a_write_does_not_wait_behind_another_clients_message`).
 A split transaction also sent its messages out of order: a `PUBLISH` came after a later script's message, and scripts ran in the order in which their slots were first named. Both are fixed (`the_commands_and_scripts_of_a_split_transaction_publish_in_order`).
+The fix for late messages judged a message when it left the inbox, so a long queue closed subscribers whose messages had all come in time. It is now judged on arrival (`messages_that_arrived_in_time_are_not_taken_for_overtaken_after_a_long_queue`).
+One overtaken message also closed the proxy's connection, and with it the subscribers of all its channels at that node. The node now names the subscription, and the proxy closes only its subscribers (`only_the_subscribers_that_have_missed_a_message_are_closed`).
 [The messages of scripts in several slots](split-script-messages.md) were fixed later.

@@ -17,7 +17,7 @@ use crate::parser::Parsed;
 use crate::pubsub::Subscribed;
 use crate::request::{Request, Tally};
 use crate::shared::{Config, Shared};
-use crate::stall::Writing;
+use crate::stall::{Stall, Writing};
 use crate::table::Command;
 use crate::users::Role;
 use crate::watches::Watched;
@@ -42,6 +42,8 @@ pub struct Connection {
     aborted: bool,
     /// All that the client will ever send has been read.
     has_input_ended: bool,
+    /// The client has left replies unread, so its close would come at once, as a reset.
+    is_socket_full: bool,
 }
 
 /// What commands remember about their connection.
@@ -364,9 +366,14 @@ impl Connection {
     /// The driver has sent so many bytes of the replies.
     pub fn advance(&mut self, sent: usize, now: Time) {
         self.output.advance(sent);
+        self.is_socket_full &= sent == 0;
         if let Some(stall) = self.input.stall().filter(|_| sent > 0) {
             stall.note_reply_sent(now);
         }
+    }
+
+    pub fn note_socket_full(&mut self) {
+        self.is_socket_full = true;
     }
 
     /// Ends the connection after the replies to the requests before the front one.
@@ -426,6 +433,9 @@ impl Connection {
         }
         let mut writing = Writing::Allowed;
         if let Some(stall) = self.input.stall() {
+            if self.is_socket_full {
+                *stall = Stall::default();
+            }
             self.session.is_late |= self.session.has_hung_up && stall.is_long(context.clock.now);
             // Those who send `CLIENT NO-HOLD` reset the connections that they give up.
             if !self.session.no_hold {

@@ -3,7 +3,8 @@
 //! The client may have closed the connection, and be writing over another. While the node reads
 //! nothing, TCP keeps that close behind the unread requests, perhaps on the client's machine. But a
 //! socket that is closed answers any data with a reset. So after a long silence, the node sends a
-//! reply and waits for a reset before it writes again.
+//! reply and waits for a reset before it writes again. A client that has left replies unread needs none
+//! of this, since its close is a reset. It may read none until it has sent all its requests.
 
 use scatterback_protocol::Time;
 use std::time::Duration;

@@ -110,6 +110,10 @@ pub trait ClientPort {
     /// for room, which the result says.
     fn advance(&mut self, client: ClientId, sent: usize) -> bool;
 
+    /// The socket takes no more, because the client has not read its replies. That holds until more
+    /// is sent.
+    fn note_socket_full(&mut self, client: ClientId);
+
     /// The driver is to send what output it can, and close the connection.
     fn is_finished(&self, client: ClientId) -> bool;
 }

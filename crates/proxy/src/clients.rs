@@ -42,7 +42,9 @@ pub struct Client {
     pub ending: Latch,
     /// It is to close at once.
     pub killed: Latch,
-    /// It has hung up after waiting in vain, and may be writing over another connection.
+    /// It has hung up after waiting in vain for a reply, but may only have shut down its sending side.
+    pub is_suspected: Latch,
+    /// It has closed its connection after that, and may be writing over another.
     pub has_given_up: Latch,
     /// Its next reply will show whether it has. Until then, none of its writes begins.
     pub may_have_left: watch::Sender<bool>,
@@ -88,6 +90,7 @@ impl Clients {
             user: RefCell::default(),
             ending: Latch::default(),
             killed: Latch::default(),
+            is_suspected: Latch::default(),
             has_given_up: Latch::default(),
             may_have_left: watch::Sender::new(false),
             bytes: Cell::new(0),

@@ -221,6 +221,19 @@ impl Output {
         (state.pending.front()).map_or(Duration::ZERO, |_| state.first_since.elapsed())
     }
 
+    /// Whether the client wants the reply to any request that is under way. If none has a place, that
+    /// is the one that runs alone.
+    pub fn is_awaited(&self) -> bool {
+        let state = self.state.borrow();
+        if state.pending.is_empty() {
+            return matches!(state.wanted, Wanted::All | Wanted::AfterSkipping(0));
+        }
+        state.pending.iter().any(|it| match it {
+            Pending::Request { is_wanted, .. } => *is_wanted,
+            Pending::Reply(reply) => !reply.is_empty(),
+        })
+    }
+
     pub fn is_all_answered(&self) -> bool {
         self.state.borrow().pending.is_empty()
     }

@@ -94,8 +94,8 @@ struct Single {
 struct Job {
     place: Place,
     slots: Vec<Slot>,
-    /// Its slots' parts belong together, unlike those of an `MSET` or a `DEL`.
-    is_one_change: bool,
+    /// It has several steps that belong together, unlike the parts of an `MSET` or a `DEL`.
+    is_indivisible: bool,
     run: LocalBoxFuture<'static, Result<Vec<u8>, Error>>,
 }
 
@@ -132,7 +132,7 @@ impl Pipeline {
         self: &Rc<Pipeline>,
         mut slots: Vec<Slot>,
         bytes: usize,
-        is_one_change: bool,
+        is_indivisible: bool,
         run: impl Future<Output = Result<Vec<u8>, Error>> + 'static,
     ) {
         slots.sort_unstable();
@@ -140,7 +140,7 @@ impl Pipeline {
         let job = Rc::new(Job {
             place: self.output.reserve(bytes + slots.len() * OVERHEAD_BYTES),
             slots: slots.clone(),
-            is_one_change,
+            is_indivisible,
             run: Box::pin(run),
         });
         let spans_slots = slots.len() > 1;
@@ -158,7 +158,7 @@ impl Pipeline {
         }
         // A chain of such clients would make ever more clients tire of waiting.
         if self.behind.get() > 0 {
-            return self.give_up();
+            return self.suspect();
         }
         let (mut all, mut slots) = (
             self.cluster.left_behind.borrow_mut(),
@@ -185,6 +185,13 @@ impl Pipeline {
             if all.get().is_empty() {
                 all.remove();
             }
+        }
+    }
+
+    /// The client has hung up while it was kept waiting. One that wants no reply has not waited.
+    pub fn suspect(&self) {
+        if self.output.is_awaited() {
+            self.output.client().is_suspected.set();
         }
     }
 
@@ -298,9 +305,7 @@ impl Pipeline {
                 spawn_local(async move {
                     let client = pipeline.output.client();
                     client.await_certainty().await;
-                    // A change that has begun on several slots is not left half done.
-                    let is_split = job.is_one_change && job.slots.len() > 1;
-                    let result = match is_split && !client.has_given_up.is_set() {
+                    let result = match job.is_indivisible && !client.has_given_up.is_set() {
                         true => job.run.await,
                         false => client.unless_given_up(job.run).await,
                     };

@@ -28,7 +28,7 @@ use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
-use scatterback_runtime::{has_hung_up, unacknowledged_bytes};
+use scatterback_runtime::{has_gone, has_hung_up, provoke_reset, unacknowledged_bytes};
 use smallvec::SmallVec;
 use std::cell::Cell;
 use std::os::fd::RawFd;
@@ -48,11 +48,13 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 const LINGER_POLL: Duration = Duration::from_millis(20);
 /// How often a connection that is not being read is checked for a close.
 const HANG_UP_POLL: Duration = Duration::from_millis(50);
-/// A client that hangs up after so long without a reply has given up. One that hangs up sooner may
-/// be waiting for its replies, or may never have wanted any.
+/// A client that closes its connection after so long without a reply has given up. One that closes
+/// it sooner may never have wanted any.
 pub const GIVEN_UP_AFTER: Duration = Duration::from_millis(250);
 /// After so long without a reply, a close that is behind unread requests is looked for.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// How often a client that may have given up is checked for a reset.
+const RESET_POLL: Duration = Duration::from_millis(5);
 /// How long a reset may take to come back.
 const RESET_WAIT: Duration = Duration::from_millis(100);
 
@@ -126,11 +128,12 @@ pub async fn serve(
         hang_up = converse => hang_up,
         _ = pipeline.output.write_to(&mut writer) => None,
         () = client.killed.wait() => None,
+        never = give_up_once_gone(&pipeline, socket, tcp.is_some()) => never,
     };
-    if *client.may_have_left.borrow() {
+    pipeline.leave_behind();
+    if *client.may_have_left.borrow() || client.is_suspected.is_set() {
         pipeline.give_up();
     }
-    pipeline.leave_behind();
     client.kill();
     pipeline.output.discard();
     let _ = timeout(CLOSE_TIMEOUT, writer.shutdown()).await;
@@ -147,6 +150,20 @@ pub async fn serve(
             _ = timeout(linger_max, all_arrived) => {}
         }
     }
+}
+
+/// A client that has only shut down its sending side is owed every reply. A close looks the same
+/// until something is sent to it.
+async fn give_up_once_gone<T>(pipeline: &Pipeline, socket: RawFd, is_tcp: bool) -> T {
+    pipeline.output.client().is_suspected.wait().await;
+    if is_tcp && unacknowledged_bytes(socket) == 0 {
+        provoke_reset(socket);
+    }
+    while !has_gone(socket) {
+        sleep(RESET_POLL).await;
+    }
+    pipeline.give_up();
+    std::future::pending().await
 }
 
 impl Session {
@@ -229,7 +246,7 @@ impl Session {
     fn note_hang_up(&self) {
         self.pipeline.leave_behind();
         if !self.has_hung_up.replace(true) && self.pipeline.output.silence() >= GIVEN_UP_AFTER {
-            self.pipeline.give_up();
+            self.pipeline.suspect();
         }
     }
 
@@ -241,7 +258,7 @@ impl Session {
             let is_over = timeout(HANG_UP_POLL, output.until(holds)).await.is_ok();
             if answered_before_doubt.is_some_and(|it| is_over || it < output.answered()) {
                 sleep(RESET_WAIT).await;
-                if has_hung_up(self.socket) {
+                if has_gone(self.socket) {
                     self.pipeline.give_up();
                 }
                 self.client.may_have_left.send_replace(false);
@@ -450,7 +467,7 @@ impl Session {
                         .run(&cluster, origin)
                         .await
                 };
-                self.pipeline.submit_job(vec![slot], bytes, true, run);
+                self.pipeline.submit_job(vec![slot], bytes, false, run);
             }
             Slots::Several if entry.split == Some(Split::Rename) => {
                 splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
@@ -504,9 +521,9 @@ impl Session {
         tokio::select! {
             biased;
             dispatched = self.run_in_turn(entry, name, args, origin) => return dispatched,
-            () = await_giving_up(socket) => {}
+            () = pipeline.output.client().has_given_up.wait() => {}
+            never = suspect_late_hang_up(&pipeline, socket) => never,
         }
-        pipeline.give_up();
         pipeline.withdraw_abandoned();
         if name.starts_with("flush") {
             whole::stop_flush(&self.proxy.cluster, origin);
@@ -718,13 +735,14 @@ impl Session {
         watch: Option<Watch>,
         mut origin: Origin,
     ) -> Dispatched {
-        let (slots, bytes, is_transaction) = (plan.slots(), plan.bytes(), plan.is_transaction);
+        let (slots, bytes) = (plan.slots(), plan.bytes());
         origin.caller.may_publish = plan.may_publish();
         if origin.caller.may_publish {
             self.await_turn().await?;
         } else if !slots.is_empty() && !self.is_all_answered() {
             plan.run_behind(&self.pipeline);
         }
+        let is_indivisible = plan.is_indivisible();
         let run = plan.run(
             self.proxy.cluster.clone(),
             self.client.clone(),
@@ -735,7 +753,7 @@ impl Session {
             self.await_turn().await?;
             return run.await.map(Some);
         }
-        self.pipeline.submit_job(slots, bytes, is_transaction, run);
+        self.pipeline.submit_job(slots, bytes, is_indivisible, run);
         Ok(None)
     }
 
@@ -762,9 +780,9 @@ impl Session {
     }
 }
 
-/// For a command that runs alone, while nothing is read. It never returns if the client hangs up
-/// early. Rounds are counted, so that a pause of the proxy does not pass for the client's patience.
-async fn await_giving_up(socket: RawFd) {
+/// For a command that runs alone, while nothing is read. Rounds are counted, so that a pause of the
+/// proxy does not pass for the client's patience.
+async fn suspect_late_hang_up<T>(pipeline: &Pipeline, socket: RawFd) -> T {
     let mut open_for = Duration::ZERO;
     loop {
         sleep(HANG_UP_POLL).await;
@@ -773,9 +791,10 @@ async fn await_giving_up(socket: RawFd) {
         }
         open_for += HANG_UP_POLL;
     }
-    if open_for + HANG_UP_POLL < GIVEN_UP_AFTER {
-        std::future::pending().await
+    if open_for + HANG_UP_POLL >= GIVEN_UP_AFTER {
+        pipeline.suspect();
     }
+    std::future::pending().await
 }
 
 fn not_available(name: &str) -> Error {

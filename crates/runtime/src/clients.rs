@@ -123,6 +123,9 @@ impl Clients {
             let sent = self.write(key, port);
             bytes += sent;
             poll_again |= sent > 0 && port.advance(ClientId(key), sent);
+            if self.sockets.get(key).is_some_and(|it| it.readiness.full) {
+                port.note_socket_full(ClientId(key));
+            }
             self.plan_next(key, port);
         }
         let is_idle = !poll_again && self.to_read.is_empty() && self.to_write.is_empty();

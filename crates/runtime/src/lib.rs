@@ -38,7 +38,10 @@ pub use inspector::Inspector;
 pub use live::Live;
 pub use notes::Notes;
 pub use spin::Spin;
-pub use sys::{has_hung_up, raise_file_limit, take_short_turns, unacknowledged_bytes, yield_cpu};
+pub use sys::{
+    has_gone, has_hung_up, provoke_reset, raise_file_limit, take_short_turns, unacknowledged_bytes,
+    yield_cpu,
+};
 
 use scatterback_protocol::Addr;
 use std::io;

@@ -140,11 +140,29 @@ pub fn unacknowledged_bytes(socket: std::os::fd::RawFd) -> usize {
 }
 
 /// Whether the other side's close or reset has arrived, however much is unread before it.
-#[expect(unsafe_code)]
 pub fn has_hung_up(socket: std::os::fd::RawFd) -> bool {
+    has_event(socket, libc::POLLRDHUP)
+}
+
+/// Whether the other side is known to read no more either. Over TCP, only a reset shows that.
+pub fn has_gone(socket: std::os::fd::RawFd) -> bool {
+    has_event(socket, libc::POLLHUP)
+}
+
+/// Sends one byte of TCP's urgent data. A closed socket answers it with a reset, and an open one
+/// keeps it out of what its owner reads. A second call could turn the first byte into ordinary data.
+#[expect(unsafe_code)]
+pub fn provoke_reset(socket: std::os::fd::RawFd) {
+    let flags = libc::MSG_OOB | libc::MSG_DONTWAIT | libc::MSG_NOSIGNAL;
+    // SAFETY: the call reads only that one byte.
+    unsafe { libc::send(socket, b"\n".as_ptr().cast(), 1, flags) };
+}
+
+#[expect(unsafe_code)]
+fn has_event(socket: std::os::fd::RawFd, events: libc::c_short) -> bool {
     let mut asked = libc::pollfd {
         fd: socket,
-        events: libc::POLLRDHUP,
+        events,
         revents: 0,
     };
     // SAFETY: the call writes only to that one `pollfd`.

@@ -278,13 +278,15 @@ impl Clients {
         while let Some(delivery) = self.shared.pubsub.next_delivery(&mut work_left, self.now) {
             self.close_missed();
             self.update(delivery.client, |connection| {
-                if connection.output.is_flooded()
-                    || delivery.is_too_late(&connection.session.subscribed)
-                {
+                let is_too_late = delivery.is_too_late(&connection.session.subscribed);
+                if connection.output.is_flooded() || is_too_late && !connection.session.is_ordered {
                     connection.abort();
                 } else if !connection.session.quitting {
                     let (session, reply) = (&connection.session, &mut connection.output.reply);
                     reply.begin();
+                    if is_too_late {
+                        return delivery.write_miss(reply);
+                    }
                     let stamp_for = cluster.filter(|_| session.is_ordered);
                     delivery.write(&session.subscribed, stamp_for, reply);
                 }
@@ -688,6 +690,10 @@ impl ClientPort for Clients {
         self.shared.stats.output_bytes += sent as u64;
         let now = self.now;
         self.update(client, |connection| connection.advance(sent, now))
+    }
+
+    fn note_socket_full(&mut self, client: ClientId) {
+        self.update(client, Connection::note_socket_full);
     }
 
     fn is_finished(&self, client: ClientId) -> bool {

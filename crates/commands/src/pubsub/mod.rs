@@ -20,6 +20,7 @@
 //! receiving nodes have confirmed its messages, and each message comes with its [`Stamp`].
 //!
 //! A node never skips a subscriber. One that cannot be given a message, or not in order, has its connection closed.
+//! Only an ordered connection, which carries many clients' channels, is told instead which of them has missed an overtaken message.
 //!
 //! A sharded channel is used only at its home, and needs none of this.
 //!
@@ -77,6 +78,9 @@ pub struct PubSub {
     published: u64,
     /// Messages for this node's subscribers.
     inbox: VecDeque<Publication>,
+    /// For the first of those, whether each may have been overtaken. That is judged when it arrives,
+    /// since a wait in the inbox changes no order.
+    are_overtaken: VecDeque<bool>,
     /// The message that was last taken from the inbox, while it has patterns left to match.
     addressing: Option<Addressing>,
     /// Who has yet to get the message that was last taken from the inbox.
@@ -260,11 +264,14 @@ impl PubSub {
 
     /// The next message for one of this node's subscribers, if it can be found within `work_left`.
     pub fn next_delivery(&mut self, work_left: &mut usize, now: Time) -> Option<Delivery> {
+        for arrived in self.inbox.range(self.are_overtaken.len()..) {
+            (self.are_overtaken).push_back(!self.delivered.admit(arrived, now));
+        }
         while self.deliveries.is_empty() && *work_left > 0 {
             let addressing = self.addressing.take().or_else(|| {
                 let publication = self.inbox.pop_front()?;
                 self.queued_bytes -= publication.footprint();
-                let is_overtaken = !self.delivered.admit(&publication, now);
+                let is_overtaken = self.are_overtaken.pop_front()?;
                 Some(Addressing::new(publication, is_overtaken))
             })?;
             let (deliveries, missed) = (&mut self.deliveries, &mut self.missed);

@@ -3,7 +3,7 @@
 //! A publisher's node answers once the receivers have confirmed, but it does not wait for ever. So
 //! each batch says until when its sender waits, by the receiver's own clock. A message that another
 //! node's has passed before that time was published side by side with it, and may come in any order.
-//! One that was passed later is not delivered, and its subscribers are closed.
+//! One that was passed later is not delivered.
 
 use super::publication::Publication;
 use scatterback_protocol::time::drift;

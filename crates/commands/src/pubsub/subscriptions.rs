@@ -313,9 +313,16 @@ impl Delivery {
         4 * STEP_WORK + self.name.len() + self.publication.footprint()
     }
 
-    /// Whether the client would get it out of order, so that its connection must be closed instead.
+    /// Whether the client would get it out of order.
     pub fn is_too_late(&self, subscribed: &Subscribed) -> bool {
         self.is_overtaken && subscribed.contains(self.scope, &self.name)
+    }
+
+    /// Names the subscription that has missed the message.
+    pub fn write_miss(&self, reply: &mut Reply) {
+        reply.push(2);
+        reply.bulk([self.scope.prefix(), "missed"].concat());
+        reply.bulk(&self.name);
     }
 
     /// Writes the message, unless the client has unsubscribed since it was addressed.

@@ -279,6 +279,23 @@ fn a_held_write_that_is_withdrawn_does_not_run() {
     assert!(rig.read(1).starts_with("-TRYAGAIN"));
 }
 
+/// Many clients write a whole pipeline before they read anything.
+#[test]
+fn a_client_that_has_left_its_replies_unread_is_not_waited_for() {
+    for hangs_up in [false, true] {
+        let mut rig = Rig::new();
+        rig.send(1, "PING");
+        rig.clients.note_socket_full(ClientId(1));
+        stall_deep_pipeline(&mut rig, 1000);
+        rig.host.writes = Writes::Open;
+        if hangs_up {
+            rig.clients.hang_up(ClientId(1));
+        }
+        (0..4).for_each(|_| _ = rig.ask("PING"));
+        assert_eq!(rig.ask("GET n"), "$5 10000");
+    }
+}
+
 #[test]
 fn a_silence_counts_from_the_last_reply() {
     for (silent_ms, first) in [(999, ":1 "), (1000, "-TRYAGAIN")] {

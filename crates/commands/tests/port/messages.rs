@@ -5,7 +5,8 @@ use scatterback_commands::{Access, Peers};
 use scatterback_protocol::Timing;
 use scatterback_protocol::machine::{ClientId, ClientPort, Outbox};
 use scatterback_protocol::pubsub::PubSubMessage;
-use scatterback_protocol::{ClusterId, LogId, NodeId};
+use scatterback_protocol::{ClusterId, LogId, NodeId, Time};
+use std::time::Duration;
 
 #[test]
 fn a_fence_closes_only_the_earlier_connections_of_its_series() {
@@ -89,16 +90,27 @@ fn the_subscriber_of_a_pattern_that_alone_takes_too_long_is_closed() {
 
 /// Another node sends a batch with one message.
 fn hear_message(rig: &mut Rig, number: u64, channel: &str, bytes: usize) {
+    hear_from(rig, 2, None, number, channel, bytes);
+}
+
+fn hear_from(
+    rig: &mut Rig,
+    node: u32,
+    awaited_until: Option<Time>,
+    number: u64,
+    channel: &str,
+    bytes: usize,
+) {
     let lengths = [channel.len(), bytes].map(|it| (it as u32).to_le_bytes());
     let frame = [lengths.as_flattened(), channel.as_bytes(), &vec![0; bytes]].concat();
     let message = PubSubMessage::Deliver {
-        node: NodeId(2),
-        publisher: LogId(2),
+        node: NodeId(node),
+        publisher: LogId(node.into()),
         number,
         messages: frame.into(),
         numbers: vec![number],
         wants_confirmation: false,
-        awaited_until: None,
+        awaited_until: awaited_until.map(|it| (member(1).log, it.0)),
         dead: Vec::new(),
     };
     let mut peers = Peers {
@@ -109,7 +121,7 @@ fn hear_message(rig: &mut Rig, number: u64, channel: &str, bytes: usize) {
         myself: &member(1),
         out: &mut Outbox::default(),
     };
-    rig.clients.hear(addr(2), message, &mut peers);
+    rig.clients.hear(addr(node), message, &mut peers);
 }
 
 /// Clients 1 to 100 each subscribe to the same 1,024 patterns, which all match "abcdefghijk".
@@ -196,4 +208,36 @@ fn a_transaction_can_withhold_its_earlier_messages_but_a_script_cannot() {
     assert_eq!(rig.read(1), "*3 $7 message $4 news $1 3");
     let reply = rig.ask("EVAL \"return redis.call('PUBSUB', 'WITHHOLD')\" 0");
     assert!(reply.starts_with("-ERR"), "{reply}");
+}
+
+#[test]
+fn messages_that_arrived_in_time_are_not_taken_for_overtaken_after_a_long_queue() {
+    let mut rig = with_many_subscriptions();
+    rig.clients.open(ClientId(101));
+    rig.send(101, "SUBSCRIBE news");
+    hear_message(&mut rig, 1, "abcdefghijk", 1);
+    let until = Some(rig.clock.now + Duration::from_millis(600));
+    (2..=3).for_each(|node| hear_from(&mut rig, node, until, 2, "news", 1));
+    rig.clients.serve(rig.clock, &mut rig.host);
+    assert!(!rig.read(101).contains("message"));
+    rig.wait_ms(1000);
+    assert_eq!(rig.read(101).matches("message").count(), 2);
+}
+
+/// The proxy would have to close all its subscribers at this node, whatever their channels.
+#[test]
+fn a_proxy_is_told_of_an_overtaken_message_and_keeps_its_connection() {
+    let mut rig = Rig::new();
+    rig.send(1, "SUBSCRIBE news");
+    rig.send(2, "CLIENT ORDERED ON; SUBSCRIBE news");
+    let until = Some(rig.clock.now);
+    rig.wait_ms(1000);
+    for node in 2..=3 {
+        hear_from(&mut rig, node, until, 1, "news", 1);
+        rig.serve();
+    }
+    assert_eq!([1, 2].map(|it| rig.is_closed(it)), [true, false]);
+    let heard = rig.read(2);
+    assert_eq!(heard.matches("message").count(), 1);
+    assert!(heard.ends_with("*2 $6 missed $4 news"), "{heard}");
 }

@@ -12,7 +12,7 @@ use crate::replies::{self, OK, mistake, unexpected};
 use crate::request::{Body, Kind, Origin, Request};
 use foldhash::HashMap;
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
 use scatterback_resp::frames;
@@ -30,7 +30,7 @@ const NEEDS_FLAG: &str = ", or start the proxy with --split-writes if it need no
 const NEEDS_UPGRADE: &str = "ERR a transaction across slots cannot have scripts in several slots, or in the watched one, until all nodes are upgraded";
 
 pub struct Plan {
-    pub is_transaction: bool,
+    is_transaction: bool,
     /// Whether the proxy runs with `--split-writes`.
     splits_writes: bool,
     parts: Vec<Part>,
@@ -110,6 +110,17 @@ fn withhold() -> Command {
     Command::keyless("PUBSUB").arg("WITHHOLD")
 }
 
+async fn unless_stopped<T>(
+    client: &Client,
+    can_stop: bool,
+    run: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    match can_stop {
+        true => client.unless_given_up(run).await,
+        false => run.await,
+    }
+}
+
 impl Plan {
     pub fn new(is_transaction: bool, splits_writes: bool) -> Plan {
         Plan {
@@ -141,6 +152,12 @@ impl Plan {
     /// The slots that it touches. Empty if none of its commands has a key.
     pub fn slots(&self) -> Vec<Slot> {
         self.parts.iter().filter_map(|part| part.slot).collect()
+    }
+
+    /// Whether stopping it could leave a transaction half applied, or a script's messages unsent. A
+    /// plan with one part stops by itself, unless that part has run.
+    pub fn is_indivisible(&self) -> bool {
+        self.is_transaction && (self.parts.len() > 1 || self.withholds)
     }
 
     pub fn may_publish(&self) -> bool {
@@ -364,12 +381,13 @@ impl Plan {
         if self.withholds && self.parts.len() > 1 {
             self.check_nodes_withhold(&cluster, origin).await?;
         }
-        let mut withheld = Withheld::new();
+        let (mut withheld, is_split) = (Withheld::new(), self.parts.len() > 1);
         let mut results: Vec<Option<Result<Vec<u8>, Error>>> = vec![None; self.parts.len()];
         if let Some(watch) = watch {
             let part = self.by_slot[&watch.slot];
             let request = self.request(part);
-            let Some(reply) = watch.commit(&cluster, origin, &request).await? else {
+            let commit = watch.commit(&cluster, origin, &request);
+            let Some(reply) = unless_stopped(&client, !is_split, commit).await? else {
                 return Ok(replies::build(origin.caller.resp3, |reply| {
                     reply.null_array()
                 }));
@@ -397,7 +415,11 @@ impl Plan {
             if open.is_empty() {
                 break;
             }
-            let run = |part| self.run_part(part, &cluster, origin, must_persist);
+            let run = |part| {
+                let run = self.run_part(part, &cluster, origin, must_persist);
+                let run = unless_stopped(&client, !is_split && part == 0, run);
+                run.map(move |result| (part, result))
+            };
             let mut runs = stream::iter(open).map(run).buffer_unordered(PARTS_AT_ONCE);
             while let Some((part, mut result)) = runs.next().await {
                 charge.add(result.as_ref().map_or(0, Vec::len));
@@ -436,7 +458,7 @@ impl Plan {
         cluster: &Cluster,
         origin: Origin,
         must_persist: bool,
-    ) -> (usize, Result<Vec<u8>, Error>) {
+    ) -> Result<Vec<u8>, Error> {
         let request = self.request(part);
         let mut attempts = request.attempts(cluster, origin);
         attempts.retries.in_doubt = must_persist;
@@ -448,7 +470,7 @@ impl Plan {
             }
             _ => attempts.run(&request).await,
         };
-        (part, reply.and_then(replies::unless_error))
+        reply.and_then(replies::unless_error)
     }
 
     fn may_have_effect(&self, results: &[Option<Result<Vec<u8>, Error>>]) -> bool {

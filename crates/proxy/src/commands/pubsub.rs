@@ -361,8 +361,8 @@ impl Hub {
         let mut items = frames::items(push)?.map(frames::string);
         let (kind, name) = (items.next()??, items.next()??);
         let family = match kind {
-            b"message" => Family::Channel,
-            b"pmessage" => Family::Pattern,
+            b"message" | b"missed" => Family::Channel,
+            b"pmessage" | b"pmissed" => Family::Pattern,
             b"smessage" | b"sunsubscribe" => Family::Shard,
             _ => return None,
         };
@@ -374,6 +374,10 @@ impl Hub {
             .filter(|feed| feed.node == node)?;
         if kind == b"sunsubscribe" {
             topic.was_ended.notify_one();
+            return None;
+        }
+        if kind.ends_with(b"missed") {
+            self.dismiss_listeners(&topic.key);
             return None;
         }
         let count = 3 + usize::from(family == Family::Pattern);

@@ -73,6 +73,22 @@ fn a_subscriber_is_closed_if_its_subscription_lapses_at_a_living_node() {
 }
 
 #[test]
+fn only_the_subscribers_that_have_missed_a_message_are_closed() {
+    let rig = Rig::new(1, |_| None);
+    let names = ["SUBSCRIBE news", "PSUBSCRIBE n*", "SUBSCRIBE other"];
+    let [mut by_name, mut by_pattern, mut bystander] = names.map(|command| {
+        let mut subscriber = rig.connect();
+        subscriber.ask(command, 1);
+        subscriber
+    });
+    let feed = rig.await_request("subscribe news", 0);
+    feed.write(b">2\r\n+missed\r\n+news\r\n>2\r\n+pmissed\r\n+n*\r\n");
+    assert!(by_name.is_closed_by_the_proxy() && by_pattern.is_closed_by_the_proxy());
+    feed.write(b">3\r\n+message\r\n+other\r\n+hello\r\n");
+    assert_eq!(bystander.read(1), "*3 +message +other +hello");
+}
+
+#[test]
 fn a_subscriber_is_closed_if_its_subscription_cannot_be_renewed() {
     let rig = Rig::new(2, |it| {
         let is_refused = it.node == 1 && it.command.starts_with("subscribe");

@@ -1,5 +1,6 @@
 //! How connections end.
 
+use crate::giving_up::await_clients;
 use crate::rig::{Rig, stay_silent};
 use std::io::{ErrorKind, Read, Write};
 use std::net::Shutdown;
@@ -57,11 +58,9 @@ fn writes_after_giving_up(commands: &str) -> usize {
     client.ask(commands, 0);
     rig.await_request("old", 0);
     sleep(Duration::from_millis(500));
-    client.0.shutdown(Shutdown::Write).unwrap();
-    // The proxy ends the connection once it has given the requests up, or else at their timeout.
-    let patience = Some(Duration::from_secs(5));
-    client.0.set_read_timeout(patience).unwrap();
-    let _ = client.0.read_to_end(&mut Vec::new());
+    drop(client);
+    // The proxy forgets the client once it has given the requests up, or else at their timeout.
+    await_clients(&rig, 0, 5);
     // It follows any attempt that is under way on the link.
     rig.connect().ask("SET k new", 0);
     rig.await_request("new", 0);
@@ -101,8 +100,7 @@ fn a_flush_is_stopped_once_its_client_has_given_up() {
     client.ask("FLUSHALL", 0);
     let flush = rig.await_request("FLUSHALL", 0);
     sleep(Duration::from_millis(500));
-    client.0.shutdown(Shutdown::Write).unwrap();
-    assert!(client.read(1).starts_with("-INDOUBT"));
+    drop(client);
     flush
         .socket
         .set_read_timeout(Some(Duration::from_secs(20)))
@@ -184,7 +182,7 @@ fn a_write_that_a_node_is_holding_is_withdrawn_once_its_client_has_given_up() {
         client.ask(commands, 0);
         rig.await_request("old", 0);
         sleep(Duration::from_millis(500));
-        client.0.shutdown(Shutdown::Write).unwrap();
+        drop(client);
         rig.await_request("CLIENT WITHDRAW", 0);
     }
 }

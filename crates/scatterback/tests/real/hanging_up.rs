@@ -78,3 +78,29 @@ fn no_write_runs_after_a_close_that_is_behind_unread_requests() {
     let replies = io::read_to_string(socket).unwrap();
     assert_eq!(replies.matches("-TRYAGAIN").count(), 10_500 - 4096);
 }
+
+/// Its replies are more than the sockets take, but fewer than the node keeps for it.
+#[test]
+fn a_client_that_writes_all_before_it_reads_gets_through_a_stall() {
+    let (fixture, owner, mut socket) = start();
+    let set = cmd("SET").arg("{x}k").arg(vec![0u8; 1000]).clone();
+    fixture.ask::<()>(&owner, &set).unwrap();
+    let nodes = fixture.cluster.nodes().iter().map(|it| it.name.as_str());
+    let others: Vec<_> = nodes.filter(|&it| it != owner).collect();
+    let await_calls = |text: &str| {
+        eventually(text, || {
+            let info: String = (fixture.ask(&owner, cmd("INFO").arg("commandstats"))).unwrap();
+            info.contains(text).then_some(()).ok_or(info)
+        })
+    };
+    socket
+        .write_all(&b"GETRANGE {x}k 0 -1\r\n".repeat(7000))
+        .unwrap();
+    await_calls("getrange:calls=7000,");
+    (others.iter()).for_each(|it| fixture.cluster.pause(it).unwrap());
+    socket.write_all(&b"INCR {x}n\r\n".repeat(10_500)).unwrap();
+    await_calls("incr:calls=4096,");
+    std::thread::sleep(Duration::from_millis(1200));
+    (others.iter()).for_each(|it| fixture.cluster.resume(it).unwrap());
+    await_calls("incr:calls=10500,");
+}
