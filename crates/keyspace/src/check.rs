@@ -5,7 +5,7 @@
 //! the check is of how they fit together. A collection that passes may have older values in it, as
 //! any key may, but it does not contradict itself. One that fails is removed.
 //!
-//! The check then goes through the slots again, and marks each key whose [ties](crate::ties) it
+//! The check then goes through the slots again, and marks each key whose ties it
 //! cannot show to be whole (rule: no-torn-transactions). That comes second, because a collection
 //! that is removed takes its part of a transaction with it.
 
