@@ -169,7 +169,7 @@ impl<'a> Operator<'a> {
         }
     }
 
-    /// Waits for the answers of all nodes that are not gone for good, as [`Self::confirm_disks`] does.
+    /// Waits for the answers of all nodes that are not gone for good, as `confirm_disks` does.
     pub fn confirm_store(&mut self) {
         let Some(AdminReply::Store(store)) = self.ask(&AdminRequest::Store) else {
             return;
