@@ -17,4 +17,4 @@ but `local up` says so and does nothing.
 **Cost.** A folder whose `cluster.json` has been deleted is refused too.
 
 **Attacked.** On real processes. `local down` spared the original from a copy, a copy of hard links and one of symbolic links, and stopped it through a link to its folder. `local up` in the copy failed on the ports, and changed nothing about that.
-By reading, a file that has the name of a draft, such as `settings.json.new`, is still replaced.
+By reading, a file that has the name of a draft, such as `settings.json.new`, was still replaced, which [is now fixed](draft-names.md).

@@ -8,7 +8,7 @@
 //! DIR/coordinator-HOST/   peer port, etcd, and web page  DIR/operator-NAME/   questions and orders to coordinators
 //! ```
 
-use crate::private::{make_private_dir, write_private};
+use crate::private::{make_folder, write_private};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
@@ -279,18 +279,6 @@ fn names_of(host: &str) -> Result<Vec<String>> {
         .map(|addr| addr.ip().to_string())
         .chain([host.into()])
         .collect())
-}
-
-/// It appears whole or not at all. One that is there is kept.
-fn make_folder(path: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
-    if path.exists() {
-        return Ok(());
-    }
-    let draft = path.with_added_extension("new");
-    make_private_dir(&draft)?;
-    fill(&draft).inspect_err(|_| drop(std::fs::remove_dir_all(&draft)))?;
-    std::fs::rename(&draft, path)?;
-    Ok(())
 }
 
 fn read(path: &Path) -> Result<String> {

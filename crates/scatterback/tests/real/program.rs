@@ -123,6 +123,26 @@ fn up_overwrites_no_file_that_is_not_its_own() {
 }
 
 #[test]
+fn a_file_or_folder_whose_name_ends_in_new_is_not_taken_for_a_draft() {
+    let home = Home::new();
+    let paths = [
+        "settings.json.new",
+        "cluster.json.new",
+        "tls/authority.new/notes",
+    ];
+    let paths = paths.map(|name| home.dir.path().join(name));
+    for path in &paths {
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, "mine").unwrap();
+    }
+    let words = format!("local up --detach --tls --base-port {}", home.ports.first);
+    assert_eq!(home.run(&words, "").0, 0);
+    assert!(home.dir.path().join("tls/authority").exists());
+    let found = paths.map(|path| std::fs::read_to_string(path).unwrap_or_default());
+    assert_eq!(found, ["mine"; 3]);
+}
+
+#[test]
 fn down_in_a_copy_of_the_folder_spares_the_original() {
     let (home, copy) = (Home::new(), Home::new());
     let words = format!("local up --detach --base-port {}", home.ports.first);
