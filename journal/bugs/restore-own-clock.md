@@ -12,4 +12,4 @@
 
 **The cost.** One `TIME` for each node.
 
-**Attacked.** On real processes, with `--replace` and a clock two hours wrong. With a slow one, the live keys were loaded with the right expiry, and the expired one deleted nothing. With a fast one the nodes refuse its writes, as [the manual](../../docs/commands.md#exactly-once) says, and `restore` names them and fails.
+**Attacked.** On real processes, with `--replace` and a clock two hours wrong. With a slow one, the live keys were loaded with the right expiry, and the expired one deleted nothing. With a fast one the nodes refused its writes, which [is now fixed](restore-fast-clock.md).

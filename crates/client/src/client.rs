@@ -201,6 +201,12 @@ impl Client {
         )
     }
 
+    /// Says what time it is in the cluster, in milliseconds since 1970. Each write carries the time,
+    /// and nodes refuse it if that is over five minutes ahead. By default it is this machine's.
+    pub fn set_time(&self, now_ms: u64) {
+        self.senders.set_time(now_ms);
+    }
+
     /// The nodes that own slots, by the last map that was read.
     pub fn nodes(&self) -> Vec<SocketAddr> {
         self.map.nodes()

@@ -8,6 +8,7 @@
 use crate::{Command, Slot};
 use foldhash::HashMap;
 use smallvec::SmallVec;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -22,6 +23,8 @@ pub struct Senders {
     /// Sets this client's senders apart from all others, past and present.
     identity: [u8; 12],
     slots: Mutex<HashMap<Slot, SlotSenders>>,
+    /// What is added to this machine's clock.
+    correction_ms: AtomicI64,
 }
 
 /// One sender, kept for one write until this is dropped.
@@ -58,6 +61,7 @@ impl Senders {
         Ok(Senders {
             identity,
             slots: Mutex::default(),
+            correction_ms: AtomicI64::new(0),
         })
     }
 
@@ -73,11 +77,20 @@ impl Senders {
             slot,
             sender,
             seq: senders.last_seq,
-            sent_ms: now_ms().max(senders.sent_ms_min),
+            sent_ms: self.now_ms().max(senders.sent_ms_min),
             is_settling: false,
             is_placed_by_script: false,
             needs_new_node: false,
         }
+    }
+
+    pub(crate) fn set_time(&self, now_ms: u64) {
+        let correction_ms = (now_ms as i64).saturating_sub(own_clock_ms() as i64);
+        self.correction_ms.store(correction_ms, Relaxed);
+    }
+
+    fn now_ms(&self) -> u128 {
+        own_clock_ms().saturating_add_signed(self.correction_ms.load(Relaxed).into())
     }
 
     fn lock(&self) -> MutexGuard<'_, HashMap<Slot, SlotSenders>> {
@@ -88,7 +101,7 @@ impl Senders {
 impl Ticket {
     /// For a write whose slot only the node knows, so that what one slot has demanded is no guide.
     pub fn for_any_slot(mut self) -> Ticket {
-        self.sent_ms = now_ms();
+        self.sent_ms = self.senders.now_ms();
         self
     }
 
@@ -99,7 +112,11 @@ impl Ticket {
         let senders = slots.entry(self.slot).or_default();
         senders.last_seq += 1;
         self.seq = senders.last_seq;
-        self.sent_ms = now_ms().max(senders.sent_ms_min).max(self.sent_ms);
+        self.sent_ms = self
+            .senders
+            .now_ms()
+            .max(senders.sent_ms_min)
+            .max(self.sent_ms);
         self.is_settling = false;
     }
 
@@ -125,7 +142,7 @@ impl Ticket {
     pub fn is_too_late(&self, error: &str) -> bool {
         error.starts_with("ERR sent-ms is too far ahead")
             && !self.is_settling
-            && self.sent_ms > now_ms()
+            && self.sent_ms > self.senders.now_ms()
     }
 
     /// Undoes [`Self::postdate`], if this error says that the time is too late. The write may have
@@ -134,7 +151,7 @@ impl Ticket {
         if !self.is_too_late(error) {
             return false;
         }
-        self.sent_ms = now_ms();
+        self.sent_ms = self.senders.now_ms();
         let mut slots = self.senders.lock();
         slots.entry(self.slot).or_default().sent_ms_min = 0;
         true
@@ -176,7 +193,7 @@ impl Ticket {
     }
 }
 
-fn now_ms() -> u128 {
+fn own_clock_ms() -> u128 {
     let since = SystemTime::now().duration_since(UNIX_EPOCH);
     since.unwrap_or_default().as_millis()
 }

@@ -98,6 +98,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
 
     let progress = progress_bar(bytes, template)?.with_message("loading");
     let now_ms = runtime.block_on(cluster_time_ms(&client))?;
+    client.set_time(now_ms);
     let loader = Loader::new(client, flags.replace, now_ms);
     let load_all = async {
         for (_, file) in &files {

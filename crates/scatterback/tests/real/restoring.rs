@@ -146,6 +146,17 @@ fn the_clusters_clock_says_what_has_expired_and_not_that_of_the_machine_that_res
 }
 
 #[test]
+fn a_machine_whose_clock_is_hours_wrong_can_restore() {
+    let target = Target::with([("key".into(), text(1))]);
+    for seconds in [7200, -7200] {
+        target.ask::<()>(cmd("DEL").arg("key"));
+        let clock = shifted_clock(target.dir.path(), seconds);
+        succeed(target.restore(&[]).env("LD_PRELOAD", clock));
+        assert_eq!(target.ask::<String>(cmd("GET").arg("key")), "v");
+    }
+}
+
+#[test]
 fn a_key_that_cannot_be_written_keeps_no_other_out() {
     let others = (0..3000).map(|key| (key.to_string(), text(10)));
     let target = Target::with([("bad".into(), hash("v"))].into_iter().chain(others));
