@@ -12,4 +12,4 @@
 
 **The cost.** One more round trip for a script or a transaction without keys.
 
-**Attacked.** On real processes, with twelve proxies and each of three pairs of the six nodes silent. Logins, questions and scripts without keys were answered within 0.4 s. With five nodes silent a login took up to 11 s, since at most three are asked at once.
+**Attacked.** On real processes, with twelve proxies and each of three pairs of the six nodes silent. Logins, questions and scripts without keys were answered within 0.4 s. With five nodes silent a login took up to 11 s, which [is now fixed](three-silent-nodes.md).

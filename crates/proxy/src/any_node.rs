@@ -17,23 +17,43 @@ const PATIENCE: Duration = Duration::from_millis(100);
 /// Enough for any two to be silent. A question that is slow for every node must not occupy them all.
 const NODES_AT_ONCE: usize = 3;
 
+/// What a question may cost the node that it is put to.
+#[derive(Clone, Copy)]
+pub enum Cost {
+    /// The proxy has chosen the commands, so a node that does not answer them is at fault itself.
+    Small,
+    Unknown,
+}
+
+impl Cost {
+    /// For a small question, it is one more each time that the wait doubles.
+    fn nodes_at_once(self, waited: Duration) -> usize {
+        let doublings = (waited.as_millis() / PATIENCE.as_millis()).checked_ilog2();
+        match self {
+            Cost::Small => NODES_AT_ONCE + doublings.unwrap_or(0) as usize,
+            Cost::Unknown => NODES_AT_ONCE,
+        }
+    }
+}
+
 /// Asks the node that answered last time, and then others, until one answers. Returns all replies.
 pub async fn ask(
     cluster: &Cluster,
     origin: Origin,
     (caller, lane): (Caller, Lane),
     commands: &[Command],
+    cost: Cost,
 ) -> Result<Vec<u8>, Error> {
     let deadline = (origin.arrived + cluster.timeout).max(Instant::now() + 5 * PATIENCE);
     let (mut asked, mut answers) = (Vec::<Node>::new(), FuturesUnordered::new());
     let (mut why, mut preferred) = ("no node answered".to_owned(), cluster.answerer.get());
-    let mut losses = Losses::default();
+    let (mut losses, began) = (Losses::default(), Instant::now());
     while Instant::now() < deadline {
         let map = cluster.map();
         let others = map.nodes().iter().filter(|node| !asked.contains(node));
         let node = preferred.take().filter(|&node| !map.has_lost(node));
         let node = node.or_else(|| fastrand::choice(others.copied().collect::<Vec<_>>()));
-        if let Some(node) = node.filter(|_| asked.len() < NODES_AT_ONCE) {
+        if let Some(node) = node.filter(|_| asked.len() < cost.nodes_at_once(began.elapsed())) {
             (losses.permit(&node, &cluster.departures.borrow()))
                 .map_err(|error| Kind::Question.weigh(error))?;
             let answer = cluster.link(node, caller, lane).ask(commands);
@@ -67,13 +87,15 @@ pub async fn question(
     origin: Origin,
     command: Command,
 ) -> Result<Vec<u8>, Error> {
-    ask(cluster, origin, (origin.caller, Lane::Other), &[command]).await
+    let route = (origin.caller, Lane::Other);
+    ask(cluster, origin, route, &[command], Cost::Unknown).await
 }
 
 /// A slot for a script or a transaction that names no key. Its owner has just answered, unless the
 /// node that did has no slots.
 pub async fn slot(cluster: &Cluster, origin: Origin) -> Result<Slot, Error> {
-    question(cluster, origin, Command::keyless("PING")).await?;
+    let (route, ping) = ((origin.caller, Lane::Other), Command::keyless("PING"));
+    ask(cluster, origin, route, &[ping], Cost::Small).await?;
     let (map, answerer) = (cluster.map(), cluster.answerer.get());
     let mut slots = map.ranges().into_iter().map(|range| range.first);
     let own = slots.find(|&slot| map.owner(slot) == answerer);

@@ -162,7 +162,8 @@ impl Identity {
             Command::keyless("AUTH").arg(user).arg(password),
             Command::keyless("CLIENT").arg("ROLE"),
         ];
-        let replies = any_node::ask(cluster, origin, (Caller::default(), Lane::Logins), &check);
+        let route = (Caller::default(), Lane::Logins);
+        let replies = any_node::ask(cluster, origin, route, &check, any_node::Cost::Small);
         let replies = unless_error(replies.await?)?;
         let name = frames::replies(&replies).nth(1).and_then(frames::string);
         let role = Role::ALL

@@ -43,6 +43,32 @@ fn logins_and_questions_do_not_wait_for_a_silent_node() {
 }
 
 #[test]
+fn a_login_or_a_script_without_keys_finds_the_one_node_of_six_that_answers() {
+    for (command, question) in [("AUTH game b", "AUTH game b"), ("EVAL script 0", "PING")] {
+        let silent = Mutex::new(Vec::new());
+        let patient = |config: &mut scatterback_proxy::Config| {
+            with_users(config);
+            config.timeout = Duration::from_secs(4);
+        };
+        let rig = Rig::with(6, patient, move |it| {
+            let mut silent = silent.lock().unwrap();
+            if it.command == question && silent.len() < 5 && !silent.contains(&it.node) {
+                silent.push(it.node);
+            }
+            if silent.contains(&it.node) {
+                drop(silent);
+                stay_silent()
+            }
+            (it.command == "CLIENT ROLE").then(|| "+admin".into())
+        });
+        let mut client = rig.connect();
+        assert_eq!(client.ask("AUTH game a", 1), "+OK");
+        let reply = client.ask(command, 1);
+        assert!(!reply.starts_with('-'), "{command}: {reply}");
+    }
+}
+
+#[test]
 fn a_script_without_keys_does_not_wait_for_a_silent_node() {
     for (commands, replies) in [("EVAL script 0", 1), ("MULTI;TIME;EXEC", 3)] {
         let silent = Mutex::new(None);
