@@ -31,6 +31,8 @@ pub struct Migration {
     coordinator: Option<Addr>,
     /// The last chunk came by way of a coordinator.
     is_relayed: bool,
+    /// While that is so, the first request for a chunk now and then goes directly all the same.
+    direct_try: Retry,
     /// The source's highest sequence number, once it has answered.
     highest_seq: Option<Seq>,
     /// Where the next chunk begins. None when everything has come.
@@ -53,6 +55,7 @@ impl Migration {
             master: Some(master),
             coordinator: None,
             is_relayed: false,
+            direct_try: Retry::default(),
             highest_seq: None,
             next: Some(start_of(first_slot)),
             waiting: VecDeque::new(),
@@ -123,9 +126,10 @@ impl Migration {
         Ok(())
     }
 
-    /// The request for this part, and where to send it, unless the source's master is dead.
-    pub fn pull(&self, part: MigrationPart) -> Option<(Addr, ToMaster)> {
-        self.pull_by(self.is_relayed, part)
+    /// The request for this part, and where to send it after so many attempts, unless the source's
+    /// master is dead. It never depends on a coordinator alone.
+    pub fn pull(&self, part: MigrationPart, attempts: usize) -> Option<(Addr, ToMaster)> {
+        self.pull_by(self.is_relayed && attempts.is_multiple_of(2), part)
     }
 
     fn pull_by(&self, is_relayed: bool, part: MigrationPart) -> Option<(Addr, ToMaster)> {
@@ -144,7 +148,9 @@ impl Migration {
             .next
             .filter(|_| self.waiting.len() < CHUNKS_WAITING_MAX);
         let tries = self.ask.tries();
-        let is_relayed = self.is_relayed != (tries >= TRIES_BY_ONE_ROUTE && tries % 2 == 1);
+        let tries_direct = self.is_relayed && tries == 0 && self.direct_try.is_due(now);
+        let switches = tries_direct || tries >= TRIES_BY_ONE_ROUTE && tries % 2 == 1;
+        let is_relayed = self.is_relayed != switches;
         let pull = next.and_then(|next| self.pull_by(is_relayed, MigrationPart::From(next)));
         let Some((to, pull)) = pull else {
             return Time::NEVER;
@@ -158,6 +164,9 @@ impl Migration {
         if self.ask.fire(now, backoff) {
             self.first_asked.get_or_insert(now);
             self.unanswered += self.ask.due() - now;
+            if tries_direct {
+                self.direct_try = Retry::at(now + timing.heartbeat());
+            }
             out.send(to, pull);
         }
         self.ask.due()

@@ -44,6 +44,25 @@ fn a_master_that_reaches_too_few_backups_freezes_its_keys_for_under_2_s() {
     });
 }
 
+/// Neither a short fault of one master's links nor a long one of everyone's costs a recovery.
+#[test]
+fn no_master_is_declared_dead_for_links_that_return_in_time() {
+    for (is_everyone, millis) in [(false, 500), (false, 800), (true, 1500), (true, 5000)] {
+        play(7, |world| {
+            let (master, nodes) = (world.subject().master, world.nodes());
+            world.add_traffic();
+            let delay = world.rng.u32(..800);
+            world.run_for(SECOND / 1000 * delay);
+            world.obstruct(Fate::Lost, SECOND / 1000 * millis, move |packet| {
+                let ends = [packet.from, packet.to];
+                ends.iter().all(|it| nodes.contains(it)) && (is_everyone || ends.contains(&master))
+            });
+            world.run_for(SECOND * 10);
+            assert_eq!(world.observer.deaths, [], "after {millis} ms");
+        });
+    }
+}
+
 fn master_reaches_only(count: usize, world: &mut World) {
     let subject = world.subject();
     let master = subject.master;
@@ -379,6 +398,65 @@ fn a_move_across_a_clean_split_freezes_its_keys_for_under_2_s_and_ends() {
             assert_eq!(world.observer.deaths, []);
         });
     }
+}
+
+/// One master's slots have many chunks, and it is drained. None of them arrives directly until one
+/// has come through the coordinator.
+fn relay_one_chunk(world: &mut World) {
+    let master = world.subject().master;
+    let coordinator = world.active_coordinator();
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        is_chunk(packet) && packet.from == master && packet.to != coordinator
+    });
+    world.operator().drain(master, false);
+    world.await_sent(|packet| match &packet.message {
+        Message::Master(ToMaster::MigrationChunk(chunk)) => {
+            packet.from == coordinator && !chunk.entries.is_empty()
+        }
+        _ => false,
+    });
+    world.heal_network();
+}
+
+fn is_chunk(packet: &Packet) -> bool {
+    matches!(packet.message, Message::Master(ToMaster::MigrationChunk(_)))
+}
+
+fn one_large_slot(seed: u64) -> Setup {
+    Setup {
+        memory_bytes: 1 << 20,
+        cold_keys: 200,
+        slots_used: 1,
+        ..Setup::plain(seed, 6)
+    }
+}
+
+/// The old owner was only slow for a moment, or the link has been mended.
+#[test]
+fn a_move_leaves_the_coordinator_alone_once_the_direct_route_works() {
+    play_with(one_large_slot, |world| {
+        relay_one_chunk(world);
+        let (coordinator, mut direct, mut relayed) = (world.active_coordinator(), 0, 0);
+        world.run_until_sent(SECOND * 5, |packet| {
+            if is_chunk(packet) && packet.to != coordinator {
+                relayed += usize::from(packet.from == coordinator);
+                direct += usize::from(packet.from != coordinator);
+            }
+            false
+        });
+        assert!(relayed < direct, "{relayed} relayed, {direct} direct");
+    });
+}
+
+/// Here no further chunk comes, as when the replay has to wait.
+#[test]
+fn keys_of_a_relayed_move_are_served_without_a_coordinator() {
+    play_with(one_large_slot, |world| {
+        relay_one_chunk(world);
+        world.obstruct(Fate::Lost, FOREVER, is_chunk);
+        world.coordinators().for_each(|id| world.kill(id));
+        world.read_keys(|_| true);
+    });
 }
 
 /// A coordinator of the last release passes nothing on, so the slots go to a third master.
