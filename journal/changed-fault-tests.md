@@ -220,12 +220,17 @@ They now close the connection after the same wait, and check the same requests a
 ## Slots that every survivor has handed on
 
 The expected failure was a unit test, which demanded an owner from one call of the assigner. [The fix](bugs/all-survivors-are-sources.md) takes several steps of the whole cluster, so that demand is now made by a simulator script,
-`slots_that_every_survivor_has_handed_on_get_an_owner_and_no_other_key_freezes`. It reaches the same state with six nodes, allows 10 s, and also checks the values and the other keys. The unit test now checks the dead node's other slots. Not yet reviewed.
+`slots_that_every_survivor_has_handed_on_get_an_owner_and_no_other_key_freezes`. It reaches the same state with six nodes, allows 10 s, and also checks the values and the other keys. The unit test now checks the dead node's other slots.
+
+Reviewed by reading and running, by someone who did not write it. It is stricter about values and other keys, but weaker about time: the old test demanded an owner after one failure timeout, and the script allows 10 s.
+`known_bug_slots_that_every_survivor_has_handed_on_freeze_for_over_2_s` now makes the demand on time. The script also runs without a `repair-delay`, which hid [a loss of data](bugs/vacated-log-short-of-copies.md).
 
 ## The size of the map
 
 The expected failure built a map with 200 sources for each slot by hand, and demanded that it fit in a message. [The fix](bugs/state-outgrows-etcd.md) is that no such map arises. So one test now builds the same map with the most sources
-that there can be, and a simulator script crashes all nodes 68 times and shows that there are no more. Not yet reviewed.
+that there can be, and a simulator script crashes all nodes 68 times and shows that there are no more.
+
+Reviewed by reading and running, by someone who did not write it: as strict at feature level 4, since the two tests together give the old one's claim. The old one also stood for the levels below, where the bug remains. An expected failure now does.
 ## A power cut now needs a word on the store first
 
 Not yet reviewed. After a power cut, [no coordinator takes over until an operator has vouched for the store](bugs/store-loses-a-commit.md). That changed these checks in the simulator.

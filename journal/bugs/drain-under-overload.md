@@ -12,3 +12,5 @@ A clean stop counts that wait as part of a move, and so does not give up after 2
 **Tests.** `a_drain_during_an_overload_makes_no_read_wait_for_seconds`. `a_drain_or_a_clean_stop_moves_all_slots_while_the_overload_lasts` shows that the wait ends.
 
 **Cost.** During an overload, writes to all of that node's slots wait before each round of moves, and not only those to the slots that move. If the store takes over 350 ms to record the move, new writes can still make its reads wait.
+
+**Attacked,** by reading only: a stop whose held writes are never saved, a drained node that nobody can take slots from, and holds that follow each other. A stop still gives up, and reads go on. Nothing was found.

@@ -1,6 +1,6 @@
 # With full disks even deletes were refused
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** In the simulator, with 30 segments of room on every disk, `DEL` got `-TRYAGAIN a write needs three other machines whose disks are not nearly full`.
 
@@ -15,4 +15,6 @@ On six real nodes with disks of 200 MB, a flood stopped at 29 to 43 segments of 
 
 **Cost.** An acknowledgement has one more optional field. A backup of the last release does not send it, so deletes that need that backup are refused as before. On full disks the cleaner may rewrite much data to free little.
 
-**The limit.** A delete takes room, so it is still refused while one backup of its master's head has under 24 segments, for example because another program has filled that disk.
+**The limit.** A delete takes room, so it is still refused while one backup of its master's head has under 24 segments, for example because another program has filled that disk. The master does not look for other backups then (`known_bug_one_fuller_disk_among_full_disks_refuses_a_masters_deletes`).
+
+**Attacked,** in the simulator, which confirmed that limit.

@@ -30,5 +30,7 @@ nothing for it until the sources are dropped, and so is left out of the next own
 `a_loop_of_crashes_adds_no_sources_beyond_the_bound_and_loses_no_write` and `a_map_with_the_most_sources_fits_in_a_message`. The cost is one more field in each assignment, and that such slots wait for the whole replay and
 its copies, which need four machines with disk space. If a segment is missing, all their keys wait, and not only those that it may hold.
 
+Below level 4 there is no bound, because a node of the last release would serve such slots all the same (`known_bug_below_feature_level_4_a_loop_of_crashes_adds_sources_without_a_bound`).
+
 **Attacked,** by reading only and before that bound: parts that a losing or interrupted writer leaves behind, a snapshot during a load, and a
 part that is missing. Nothing was found.

@@ -16,7 +16,9 @@ use std::collections::BTreeSet;
 pub struct Heirless {
     orphans: BTreeSet<AssignmentId>,
     vacating: Option<LogId>,
-    /// From then on, its figures are no older than the choice of it.
+    /// The logs whose masters were up at the last review.
+    up: Vec<LogId>,
+    /// From then on, its figures are no older than the choice of it, or than the last death.
     figures_fresh_at: Time,
     /// Until then no node vacates, because the last one is expected back.
     resting_until: Time,
@@ -34,9 +36,7 @@ impl Heirless {
     /// Called in each tick. Returns the log of a node that has vacated, and is to be declared dead.
     pub fn review(&mut self, draft: &State, detector: &Detector, turn: &Turn) -> Option<LogId> {
         let map = &draft.map;
-        let is_heirless = |it: &&Assignment| {
-            map.owner(it).is_none() && map.up().all(|member| is_source(member.log, it))
-        };
+        let is_heirless = |it: &&Assignment| map.is_heirless(it);
         self.orphans = (map.assignments().filter(is_heirless).map(|it| it.id)).collect();
         if self.orphans.is_empty() || turn.now < self.resting_until {
             self.vacating = None;
@@ -44,7 +44,8 @@ impl Heirless {
         }
         let earlier = self.vacating.filter(|&log| draft.live_log(log).is_some());
         self.vacating = earlier.or_else(|| choose(map, detector));
-        if earlier.is_none() {
+        let were_up = std::mem::replace(&mut self.up, map.up().map(|it| it.log).collect());
+        if earlier.is_none() || self.up != were_up {
             self.figures_fresh_at = turn.now + turn.config.timing.heartbeat();
         }
         let may_end = |&mut log: &mut LogId| {
@@ -64,11 +65,12 @@ fn is_source(log: LogId, assignment: &Assignment) -> bool {
     assignment.sources.iter().any(|source| source.log == log)
 }
 
-/// Whether the node's memory can be done without: none of its segments is down to one copy.
+/// Whether the node's memory can be done without: each of its segments has three copies.
 fn is_backed_up(node: NodeId, detector: &Detector) -> bool {
     let (health, figures) = (detector.health(node), detector.figures(node));
-    health.is_some_and(|it| it.takes_writes)
-        && figures.is_some_and(|it| it.segments_short <= it.segments_delayed)
+    detector.is_responsive(node)
+        && health.is_some_and(|it| it.takes_writes)
+        && figures.is_some_and(|it| it.segments_short == 0)
 }
 
 /// The node with the least data, provided that this would take at most half of the others' room.

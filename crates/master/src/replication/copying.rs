@@ -40,6 +40,8 @@ pub struct Copying {
     /// Some of this master's slots have several sources. Either failures are coming faster than
     /// copies are made, or the slots have come home and their copying has been put off already.
     has_chained_sources: bool,
+    /// Some slots have no heir, so this log may be ended once all its segments have three copies.
+    may_be_ended: bool,
 }
 
 /// The segments of one purpose that lack a copy.
@@ -67,12 +69,14 @@ impl Copying {
             copy_time: Average::default(),
             polled: Time(0),
             has_chained_sources: false,
+            may_be_ended: false,
         }
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
         let mut mine = map.assignments().filter(|it| it.log == self.log);
         self.has_chained_sources = mine.any(|it| it.sources.len() > 1);
+        self.may_be_ended = map.assignments().any(|it| map.is_heirless(it));
     }
 
     pub fn count(&self, purpose: Purpose) -> u64 {
@@ -144,6 +148,9 @@ impl Copying {
     ) -> Time {
         self.polled = turn.now;
         self.take_news(segments, turn.now);
+        if self.may_be_ended {
+            self.queue(Purpose::Repair).hurry(turn.now);
+        }
         self.drop_bad_transfers(segments, placement, turn);
         for purpose in [Purpose::Repair, Purpose::Replayed, Purpose::Merged] {
             let Some(queue) = self.queues.get_mut(&purpose) else {
@@ -315,6 +322,15 @@ impl Queue {
         self.remove(id);
         self.waiting.insert(id, start_at);
         self.in_order.insert((start_at, id));
+    }
+
+    /// None waits any longer than this.
+    fn hurry(&mut self, start_at: Time) {
+        while let Some(&(at, id)) = self.in_order.last()
+            && at > start_at
+        {
+            self.add(id, start_at);
+        }
     }
 
     fn remove(&mut self, id: SegmentId) {

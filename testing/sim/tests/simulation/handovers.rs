@@ -1,13 +1,14 @@
 //! Slots whose owner cannot replay them must reach a node that can, whatever they have been
 //! through. Here no takeover can end, and the owners' complaints are made up.
 
-use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
 use scatterback_protocol::Slot;
 use scatterback_protocol::map::Assignment;
 use scatterback_protocol::message::{Message, ToCoordinator};
 use scatterback_sim::clients::{KeyKind, Reply};
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Setup, World};
+use std::collections::BTreeMap;
 
 fn keep_sources(world: &mut World) {
     world.obstruct(Fate::Lost, FOREVER, |packet| {
@@ -100,6 +101,109 @@ fn slots_that_every_survivor_has_handed_on_get_an_owner_and_no_other_key_freezes
     });
 }
 
+/// Has every node but two own the slot of a key and hand it on. Returns that key and its last owner.
+fn hand_on_to_the_last(world: &mut World) -> Subject {
+    let subject = world.subject();
+    let slot = world.workload.keys[subject.key].slot;
+    keep_sources(world);
+    world.kill(subject.master);
+    world.run_for(SECOND * 2);
+    for _ in 2..world.nodes().len() {
+        world.set(subject.key);
+        demand_handover(world, slot);
+    }
+    world.subject_of(subject.key)
+}
+
+/// While a master lives, its memory stands in for the copies that wait for their backup's return.
+#[test]
+fn a_log_that_was_ended_to_find_an_heir_survives_the_loss_of_two_machines() {
+    let setup = |seed| Setup {
+        repair_timeouts: 43,
+        ..Setup::plain(seed, 8)
+    };
+    play_with(setup, |world| {
+        let last = hand_on_to_the_last(world);
+        // The copies that the first death has cost are made again.
+        world.run_for(SECOND * 20);
+        let heads = world.observer.map.up().map(|it| {
+            let head = world.observer.head(it.log).expect("it has a head");
+            (it.log, world.observer.backups(head))
+        });
+        let backups = BTreeMap::from_iter(heads);
+        world.destroy(last.master);
+        world.heal_network();
+        assert!(world.run_until(SECOND * 10, |world| world.observer.deaths.len() == 3));
+
+        let holders = backups[&world.observer.deaths[2]].iter();
+        for &holder in holders.filter(|&&it| it != last.master).take(2) {
+            world.destroy(holder);
+        }
+        world.read_keys(|_| true);
+    });
+}
+
+#[test]
+fn slots_without_an_heir_get_one_although_the_coordinator_or_a_node_dies_meanwhile() {
+    for delay in [400, 800, 1200, 1600] {
+        play(7, |world| {
+            let last = hand_on_to_the_last(world);
+            world.add_traffic();
+            world.kill(last.master);
+            world.heal_network();
+            world.run_for(SECOND / 1000 * delay);
+            let running = Vec::from_iter(world.nodes().filter(|&it| world.is_running(it)));
+            match world.setup.seed % 2 {
+                0 => world.kill(world.active_coordinator()),
+                _ => {
+                    let victim = running[world.rng.usize(..running.len())];
+                    world.kill(victim);
+                }
+            }
+            world.read_keys(|_| true);
+        });
+    }
+}
+
+/// The promise for a failed master's keys is 2 s.
+#[test]
+#[should_panic(expected = "the slots without an heir were frozen for")]
+fn known_bug_slots_that_every_survivor_has_handed_on_freeze_for_over_2_s() {
+    let setup = |seed| Setup {
+        disk_rate: 200_000,
+        memory_bytes: 2 << 20,
+        cold_keys: 1000,
+        ..Setup::plain(seed, 6)
+    };
+    play_with(setup, |world| {
+        let last = hand_on_to_the_last(world);
+        world.kill(last.master);
+        world.heal_network();
+        let began = world.now;
+        let reader = world.begin_patiently(&[world.workload.read(last.key)]);
+        world.finish(reader, SECOND * 60);
+        let took = world.now - began;
+        assert!(
+            took < SECOND * 2,
+            "the slots without an heir were frozen for {took:?}"
+        );
+    });
+}
+
+/// Three machines take no writes, but they serve reads of a dead master's other keys.
+#[test]
+#[should_panic(expected = "the slots have no heir among three machines")]
+fn known_bug_slots_that_the_last_three_machines_have_handed_on_get_no_owner() {
+    play(5, |world| {
+        let last = hand_on_to_the_last(world);
+        world.kill(last.master);
+        world.heal_network();
+        let reader = world.begin_patiently(&[world.workload.read(last.key)]);
+        let is_read = world.run_until(SECOND * 30, |world| world.is_done(reader));
+        assert!(is_read, "the slots have no heir among three machines");
+    });
+}
+
 /// A log that only ever had a read-only head is proven empty without a digest.
 #[test]
 fn slots_are_handed_on_although_one_of_their_sources_never_took_a_write() {
@@ -158,4 +262,15 @@ pub fn crash_loop(world: &mut World) {
     world.heal_network();
     world.read_keys(|_| true);
     world.set(key);
+}
+
+/// A node of the last release would serve such slots all the same, so they cannot be marked.
+#[test]
+#[should_panic(expected = "the map grows without a bound")]
+fn known_bug_below_feature_level_4_a_loop_of_crashes_adds_sources_without_a_bound() {
+    let setup = |seed| Setup {
+        mixed_builds: true,
+        ..few_keys(seed)
+    };
+    play_with(setup, crash_loop);
 }

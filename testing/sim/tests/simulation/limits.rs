@@ -158,6 +158,27 @@ fn with_full_disks_deletes_are_still_taken() {
     });
 }
 
+/// Four other backups have the room.
+#[test]
+#[should_panic(expected = "the delete was refused")]
+fn known_bug_one_fuller_disk_among_full_disks_refuses_a_masters_deletes() {
+    play_with(small_memories, |world| {
+        let key = world.subject().key;
+        give_room(world, world.nodes(), 30);
+        world.run_for(SECOND * 8);
+        let subject = world.subject_of(key);
+        give_room(world, subject.backups[0]..subject.backups[0] + 1, 20);
+        world.run_for(SECOND * 8);
+        let command = Command::Delete;
+        let reply = world.try_at(subject.master, Request { key, command });
+        let reply = reply.expect("it answers");
+        assert!(!reply.is_refusal(), "the delete was refused: {reply:?}");
+        world
+            .nodes()
+            .for_each(|node| world.processes[node].disk.capacity_bytes = None);
+    });
+}
+
 #[test]
 fn a_disk_that_is_nearly_full_is_spared_and_holds_up_no_write() {
     play_with(races::setup, |world| {
