@@ -4,7 +4,7 @@
 use crate::flags::Target;
 use anyhow::{bail, ensure};
 use clap::Args;
-use scatterback_protocol::admin::{AdminReply, AdminRequest};
+use scatterback_protocol::admin::{AdminReply, AdminRequest, StoreStatus};
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_runtime::admin::Admin;
 use std::collections::BTreeSet;
@@ -27,8 +27,8 @@ pub struct Flags {
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let mut admin = flags.target.admin()?;
-    let is_store_confirmed = confirm_store(&admin, flags)?;
-    if is_store_confirmed {
+    let shown = confirm_store(&admin, flags)?;
+    if shown.is_some() {
         await_logs(&mut admin);
     }
     let mut waiting = admin.status(TIMEOUT)?.incomplete;
@@ -52,8 +52,8 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
             Vec::from_iter(silent.iter().copied().cloned()).join(", ")
         );
     }
-    // The question about the store has covered the disks of the nodes that answer.
-    if !is_store_confirmed || !silent.is_empty() {
+    // A question about rebooted nodes has covered the disks of those that answer.
+    if shown.is_none_or(|it| it.doubtful.is_empty()) || !silent.is_empty() {
         ask_operator(flags)?;
     }
     let logs = waiting.iter().map(|log| log.log).collect();
@@ -64,18 +64,58 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns whether the coordinators were waiting for a word on the store
-/// (rule: store-never-goes-back).
-fn confirm_store(admin: &Admin, flags: &Flags) -> anyhow::Result<bool> {
-    let mut replies = admin
-        .ask_each(&AdminRequest::Store, EACH_TIMEOUT)
-        .into_iter();
-    let Some(store) = replies.find_map(|(_, reply)| match reply {
-        Ok(AdminReply::Store(store)) if store.awaits_confirmation() => Some(store),
-        _ => None,
-    }) else {
-        return Ok(false);
-    };
+/// Returns what the operator has been shown, if the coordinators were waiting for a word on the
+/// store (rule: store-never-goes-back).
+fn confirm_store(admin: &Admin, flags: &Flags) -> anyhow::Result<Option<StoreStatus>> {
+    let shown = doubts_of_all(admin)?;
+    if !shown.awaits_confirmation() {
+        return Ok(None);
+    }
+    describe(&shown);
+    ask_operator(flags)?;
+    let now = doubts_of_all(admin)?;
+    ensure!(
+        covers(&shown, &now),
+        "more is in doubt now than you were shown, so nothing was done; run this again"
+    );
+    admin.ask_each(&AdminRequest::ConfirmDisks(Vec::new()), EACH_TIMEOUT);
+    println!("Confirmed. Waiting for the nodes to join.\n");
+    Ok(Some(shown))
+}
+
+/// Every coordinator gets the operator's word, and each may hear other nodes.
+fn doubts_of_all(admin: &Admin) -> anyhow::Result<StoreStatus> {
+    let mut all = StoreStatus::default();
+    for (coordinator, reply) in admin.ask_each(&AdminRequest::Store, EACH_TIMEOUT) {
+        let Ok(AdminReply::Store(store)) = reply else {
+            continue;
+        };
+        ensure!(
+            store.behind.is_none(),
+            "the coordinator at {coordinator} knows that the store has lost writes, so nothing was \
+             done; see \"The store has gone back\" in docs/operations.md"
+        );
+        all.unheard.extend(store.unheard);
+        all.doubtful.extend(store.doubtful);
+        all.newcomers.extend(store.newcomers);
+    }
+    for names in [&mut all.unheard, &mut all.doubtful, &mut all.newcomers] {
+        names.sort();
+        names.dedup();
+    }
+    Ok(all)
+}
+
+/// Whether a word on what was shown is one on this too. A silent node may have answered since.
+fn covers(shown: &StoreStatus, now: &StoreStatus) -> bool {
+    let was_silent = |name| shown.unheard.contains(name);
+    let was_named = |name| was_silent(name) || shown.doubtful.contains(name);
+    now.unheard.iter().all(was_silent)
+        && now.doubtful.iter().all(was_named)
+        && (!now.awaits_confirmation() || now.newcomers.is_empty() == shown.newcomers.is_empty())
+}
+
+fn describe(store: &StoreStatus) {
     match store.newcomers.join(", ").as_str() {
         "" => println!(
             "No coordinator has taken over, because too few nodes can vouch for the store.\n"
@@ -98,10 +138,6 @@ fn confirm_store(admin: &Admin, flags: &Flags) -> anyhow::Result<bool> {
         "\nGo on if the machines merely stopped or lost power. If disks of the store or of the nodes were\n\
          restored from snapshots, or dropped writes that they had synced, saved writes may be lost unnoticed."
     );
-    ask_operator(flags)?;
-    admin.ask_each(&AdminRequest::ConfirmDisks(Vec::new()), EACH_TIMEOUT);
-    println!("Confirmed. Waiting for the nodes to join.\n");
-    Ok(true)
 }
 
 /// Waits until each slot is served, or its log has been found incomplete.
@@ -135,4 +171,33 @@ fn ask_operator(flags: &Flags) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_word_on_the_store_covers_only_what_was_shown() {
+        let doubts = |lists: [&str; 3]| {
+            let [unheard, doubtful, newcomers] =
+                lists.map(|it| it.chars().map(String::from).collect());
+            StoreStatus {
+                unheard,
+                doubtful,
+                newcomers,
+                ..StoreStatus::default()
+            }
+        };
+        for (shown, now, expected) in [
+            (["ab", "c", ""], ["ab", "c", ""], true),
+            (["ab", "c", ""], ["a", "bc", ""], true),
+            (["ab", "c", ""], ["abc", "", ""], false),
+            (["ab", "c", ""], ["ab", "cd", ""], false),
+            (["abc", "", "x"], ["abc", "", ""], false),
+            (["abc", "", "x"], ["", "", ""], true),
+        ] {
+            assert_eq!(covers(&doubts(shown), &doubts(now)), expected, "{now:?}");
+        }
+    }
 }
