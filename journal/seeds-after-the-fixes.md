@@ -36,7 +36,7 @@ On a busy machine, a second of one core ran about 2.3 storms, wide or not, 7 qui
 - **2000000000096,** in a trial of the first 200 wide storms at `82c94cd`: [the coordinator's wrong clock set the cluster's time](bugs/first-clock-decides.md). It is fixed.
 - **2000001002755:** [a full disk made a node doubt sound heads](bugs/journal-replaced-too-soon.md). It is fixed.
 - **42001172, 2000002001989 and 2000001002681:** no coordinator took over, because it waited for `confirm-disks` and the simulated operator never gave it. In the first, all five disks had been wiped, and the operator judged by a map that seems to have been behind the store.
-  In the others, the coordinator had failed while the cluster was forming, so that most nodes had never heard of it. A new cluster can thus need `confirm-disks`, since its nodes look like ones that have lost their disks.
+  In the others, the coordinator had failed while the cluster was forming, so that most nodes had never heard of it. A new cluster could thus need `confirm-disks`, since its nodes looked like ones that had lost their disks. [That is fixed](bugs/store-loses-a-commit.md), unless the nodes restart too.
   Since `69ef5b0` the simulated operator asks the coordinators what they wait for, and no later seed has failed in this way.
 - **2000009000299,** in the trial with two sources below: a log's end could not be proven after two of its head's three disks had been harmed and all power was lost. That is [a stated limit](../docs/guarantees.md#end-cannot-be-proven), but the simulator did not excuse it.
   One of the two disks had its journal damaged just before the head was opened, and `is_known_limit` counts only harm from the opening on. We have not changed that check, so a rare seed may fail in the same way.

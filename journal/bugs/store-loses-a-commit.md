@@ -1,6 +1,6 @@
 # A store that lost a commit just before a power cut lost acknowledged writes
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** `control/limit_store_loses_a_commit` and the audit's `store-goes-back`. A key had its old value after `OK` for a new one.
 
@@ -34,6 +34,27 @@ If the nodes too are killed, between the forming and their first sync, the clust
 
 **What that cost.** A recovery takes one more round trip, and a node that was dead takes one more write to the store and one round trip to join. After a power cut no coordinator is active until `confirm-disks`, which still needs one run.
 That command is now also needed if a rack fails while no coordinator runs or the store is down for over 4.5 s, and to add new machines to a cluster that is down to two. The store's records (at feature level 4), the identity file, `Join`, `Pong` and `Ack` have new fields, which earlier releases skip.
+
+**Attacked a third time.** A coordinator could believe that it had kept the store in sight when it had not, and so accept an old store. Each test failed with its fix taken out.
+
+- An active coordinator that was cut off or paused counted all the time in which it had nothing to write. It now counts only the time in which every node answers, and otherwise makes an empty write once a heartbeat. One that is deposed forgets what it knew
+  (`an_active_coordinator_that_was_cut_off_does_not_trust_an_old_store`, which either of those two changes passes, and `an_active_coordinator_that_was_paused_does_not_trust_an_old_store`).
+- A standby took an old message of the active coordinator for a fresh one. After a pause of 4.5 s a coordinator now starts anew (`a_standby_that_was_paused_does_not_trust_an_old_store`).
+  A standby that has not followed the store must hear the active one for a failure timeout (`a_late_word_of_the_last_coordinator_does_not_vouch_for_an_old_store`).
+- A standby's trust grew with the failure timeout, past the 4.5 s (`a_long_failure_timeout_does_not_prolong_the_trust_in_the_store`).
+
+By reading, `confirm-disks` showed one coordinator's doubts, but gave its word to all, whatever had changed while it waited for the answer. It now shows all doubts, checks them again, and refuses if a coordinator knows that the store is old. Only the comparison has a test (`a_word_on_the_store_covers_only_what_was_shown`).
+
+A new cluster could still need an operator after a restart of its coordinators alone, as one of 1,500 random stories of that kind showed. Nodes that were declared dead before they heard of their admission asked again with new nonces and no cluster.
+Such a node now takes the cluster for its own, as an admitted one does (`nodes_that_were_declared_dead_before_they_heard_of_their_cluster_vouch_for_the_store`).
+The case in which the nodes restart too stays open (`known_bug_a_new_cluster_needs_an_operator_if_its_nodes_restart_before_they_hear_of_it`). To trust empty disks would weaken the proof, and a process that took over its predecessor's nonce would be taken for dead on that one's exit.
+
+The cost is one write to the store each heartbeat while a node is silent and not declared dead. A coordinator that wakes from a long pause needs the nodes' word, like one that has just started.
+
+Two older tests had never been seen to fail. `a_rack_that_fails_during_a_short_outage_of_the_store_needs_no_operator` fails without the exception for 4.5 s, and `a_disk_that_has_gone_back_to_an_earlier_clean_stop_does_not_vouch_for_the_store` fails if any clean stop counts.
+
+On real processes with five members of etcd, a power cut was imitated by killing everything, removing the notes and changing the boot id. `status`, the error reply and `local up` named `confirm-disks`, and one run of it brought all keys back.
+A clean stop with or without a reboot, a kill of all processes, and a power cut with `confirm-disks` off needed nobody.
 
 **What was rejected.** A time limit on the wait for three machines would have left the hole open in just the partitions that lead to it. Counting every dead member as silent would have made a large cluster need an operator at each restart, and would still miss new nodes.
 

@@ -129,6 +129,10 @@ impl Backup {
                 node,
                 incarnation,
             } => self.admit(now, cluster, node, incarnation),
+            BackupOrder::AdmitDead {
+                cluster,
+                incarnation,
+            } => self.identity.admit(cluster, incarnation),
             BackupOrder::RememberCounter(counter) => self.identity.remember_counter(counter),
             BackupOrder::GiveWayToReplay => self.copies.give_way_to_replay(now),
             BackupOrder::SetDiskRate(rate) => self.scheduler.set_rate(now, rate),

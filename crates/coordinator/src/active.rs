@@ -27,6 +27,8 @@ pub struct Active {
     store: Store,
     /// When no write to the store was last under way.
     store_idle_at: Time,
+    /// When it last had reason to believe that no other coordinator has written to the store.
+    knew_store_at: Time,
     detector: Detector,
     membership: Membership,
     newcomers: Newcomers,
@@ -49,6 +51,7 @@ impl Active {
         let mut active = Active {
             store,
             store_idle_at: turn.now,
+            knew_store_at: turn.now,
             detector: Detector::new(turn.ticks),
             membership: Membership::default(),
             newcomers: Newcomers::new(turn.ticks),
@@ -69,8 +72,8 @@ impl Active {
         &self.store
     }
 
-    pub fn store_idle_at(&self) -> Time {
-        self.store_idle_at
+    pub fn knew_store_at(&self) -> Time {
+        self.knew_store_at
     }
 
     pub fn status(&self, turn: &Turn) -> Status {
@@ -225,6 +228,7 @@ impl Active {
 
     /// Acts on what the store has just recorded (rule: store-before-acting).
     pub fn committed(&mut self, turn: &mut Turn) {
+        self.knew_store_at = turn.now;
         let before = &self.store.committed().map;
         let since = if before.is_formed() {
             before.version
@@ -273,6 +277,7 @@ impl Active {
         // The nodes may have been admitted by a coordinator that waited for more.
         admission::form_if_complete(&mut self.store, turn.config.initial_nodes);
         self.detector.tick(self.store.committed(), turn);
+        self.keep_sight_of_store(turn);
         self.start_recoveries(turn);
         let (assigner, store, inputs) = self.assigning();
         assigner.answer_complaints(store, inputs, turn);
@@ -293,6 +298,19 @@ impl Active {
         if turn.is_due(Timing::heartbeat) {
             self.membership.record_durable_marks(&mut self.store);
             (self.event_log).review(&mut self.store, &self.detector, &self.recoveries, turn);
+        }
+    }
+
+    /// Nodes would tell it of a successor. While it misses some, only a write can show that there is
+    /// none, and that the store has not stopped (rule: store-never-goes-back).
+    fn keep_sight_of_store(&mut self, turn: &Turn) {
+        if self.store.is_writing() {
+            return;
+        }
+        if !self.store.committed().map.is_formed() || self.detector.hears_everyone(turn) {
+            self.knew_store_at = turn.now;
+        } else if turn.now > self.knew_store_at + turn.config.timing.heartbeat() {
+            self.store.touch();
         }
     }
 

@@ -40,7 +40,7 @@ use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_protocol::store::StoreReply;
 use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevels, Time, Timing};
-use standby::Standby;
+use standby::{RESTART_MIN, Standby};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
@@ -88,6 +88,8 @@ pub struct Coordinator {
     clock: Clock,
     ticks: Ticks,
     tick_at: Time,
+    /// It has been paused for so long that the store may have restarted, and has yet to act on that.
+    was_paused: bool,
     /// How many times in quick succession another has taken over from this one, and when last.
     deposed: (u32, Ticks),
     recent_exits: RecentExits,
@@ -142,6 +144,7 @@ impl Coordinator {
             clock: Clock::default(),
             ticks: 0,
             tick_at: Time(0),
+            was_paused: false,
             deposed: (0, 0),
             recent_exits: RecentExits::default(),
             store_members: Vec::new(),
@@ -291,11 +294,27 @@ impl Coordinator {
             self.deposed = ((self.deposed.0 + 1).min(6), self.ticks);
         }
         let knew_store_at = match &self.role {
-            Role::Active(active) => Some(active.store_idle_at()),
-            Role::Standby(_) => None,
+            Role::Active(active) if !was_deposed => Some(active.knew_store_at()),
+            _ => None,
         };
         let backoff = self.deposed.0.saturating_sub(1);
         self.role = Role::Standby(Box::new(Standby::new(backoff, knew_store_at)));
+    }
+
+    /// After a long pause, all that it knows of the store and the nodes is out of date, and so are
+    /// the messages that have waited for it (rule: store-never-goes-back).
+    fn start_anew_if_paused(&mut self) {
+        self.was_paused |= self.ticks > 0 && self.clock.now > self.tick_at + RESTART_MIN;
+        let awaits_store = match &self.role {
+            Role::Active(active) => active.store().is_writing(),
+            Role::Standby(standby) => standby.awaits_store(),
+        };
+        if self.was_paused && !awaits_store {
+            tracing::warn!("this process was paused; starting again as a standby");
+            let load_at = self.ticks + self.config.ticks_in(Timing::silence);
+            self.role = Role::Standby(Box::new(Standby::loading_at(load_at)));
+            self.was_paused = false;
+        }
     }
 }
 
@@ -335,6 +354,7 @@ impl Machine for Coordinator {
 
     fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
         self.clock = clock;
+        self.start_anew_if_paused();
         let is_tick = clock.now >= self.tick_at;
         if is_tick {
             (self.ticks, self.tick_at) = (self.ticks + 1, clock.now + self.config.tick());

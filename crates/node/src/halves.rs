@@ -70,7 +70,7 @@ impl BackupLink {
             return backup.obey(now, order);
         }
         match order {
-            BackupOrder::Admit { cluster, .. } => {
+            BackupOrder::Admit { cluster, .. } | BackupOrder::AdmitDead { cluster, .. } => {
                 (self.told.cluster, self.told.counter_doubt) = (cluster, None)
             }
             BackupOrder::RememberCounter(counter) if counter <= self.told.counter => return,

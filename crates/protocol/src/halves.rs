@@ -31,6 +31,11 @@ pub enum BackupOrder {
         node: NodeId,
         incarnation: LogId,
     },
+    /// The node was admitted, but declared dead before it heard of that. It has not joined.
+    AdmitDead {
+        cluster: ClusterId,
+        incarnation: LogId,
+    },
     RememberCounter(u64),
     GiveWayToReplay,
     SetDiskRate(u64),

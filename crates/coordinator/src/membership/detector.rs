@@ -156,6 +156,12 @@ impl Detector {
         turn.ticks - self.last_heard <= turn.config.ticks_in(Timing::heartbeat) * 2
     }
 
+    pub fn hears_everyone(&self, turn: &Turn) -> bool {
+        let probe = turn.config.ticks_in(Timing::probe);
+        let mut asked = self.contacts.values().filter_map(|contact| contact.asked);
+        self.hears_anyone(turn) && asked.all(|asked| turn.ticks - asked <= probe)
+    }
+
     pub fn follow_map(&mut self, state: &State, turn: &mut Turn) {
         self.contacts
             .retain(|&node, contact| state.map.alive(node, contact.log).is_some());

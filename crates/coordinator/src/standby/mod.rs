@@ -14,6 +14,8 @@ use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::{Addr, AssignmentId, ClusterId, LogId, Time, Timing};
 use store_check::{Lacking, StoreCheck};
 
+pub use store_check::RESTART_MIN;
+
 /// A standby that wants to take over pings so many nodes at each tick.
 const NODES_SAMPLED: usize = 8;
 
@@ -31,8 +33,10 @@ pub struct Standby {
     /// time, a takeover need not wait for the nodes to vouch for the store.
     trusts_store_until: Time,
     /// When this coordinator last knew the store's latest counter. That holds for each read of the
-    /// store that follows such a time by less than [`store_check::RESTART_MIN`].
+    /// store that follows such a time by less than [`RESTART_MIN`].
     knew_store_at: Option<Time>,
+    /// When it first heard the active coordinator, if it has not had to read the store since.
+    hears_leader_since: Option<Time>,
     store_check: StoreCheck,
     /// Set while the store is found to have lost writes.
     behind: Option<StoreBehind>,
@@ -76,10 +80,24 @@ impl Standby {
             failed_loads: 0,
             trusts_store_until: Time(0),
             knew_store_at,
+            hears_leader_since: None,
             store_check: StoreCheck::default(),
             behind: None,
             lacking: Lacking::default(),
         }
+    }
+
+    /// One that knows nothing, and heeds nobody until it has read the store at this tick.
+    pub fn loading_at(at: Ticks) -> Standby {
+        let leader_is_gone = false;
+        Standby {
+            step: Step::Load { at, leader_is_gone },
+            ..Standby::new(0, None)
+        }
+    }
+
+    pub fn awaits_store(&self) -> bool {
+        matches!(self.step, Step::Loading { .. } | Step::Claiming(_))
     }
 
     /// What it has against the store.
@@ -97,7 +115,9 @@ impl Standby {
     }
 
     pub fn handle(&mut self, from: Addr, message: ToCoordinator, turn: &mut Turn) {
-        self.store_check.note(from, &message);
+        if self.known.is_some() {
+            self.store_check.note(from, &message);
+        }
         match (message, &mut self.step) {
             (ToCoordinator::Admin(AdminRequest::ConfirmDisks(logs)), _)
                 if logs.is_empty() && !self.lacking.is_empty() =>
@@ -113,9 +133,8 @@ impl Standby {
                 self.step = Step::Watching { heard: turn.ticks };
                 // The two hear each other, so they will not take turns.
                 self.backoff = 0;
-                self.trusts_store_until = turn.now + turn.config.timing.store_trust();
-                self.knew_store_at = Some(turn.now);
                 self.store_check = StoreCheck::default();
+                self.hear_leader(turn);
             }
             (
                 ToCoordinator::Pong { .. } | ToCoordinator::Join { .. },
@@ -125,6 +144,17 @@ impl Standby {
                 self.store_check.hear(from, turn.ticks);
             }
             _ => {}
+        }
+    }
+
+    /// The active coordinator's word may have waited, in a paused process or a broken network, while
+    /// the store restarted. Such messages come all at once, and fresh ones keep coming.
+    fn hear_leader(&mut self, turn: &Turn) {
+        let (now, timing) = (turn.now, turn.config.timing);
+        let since = *self.hears_leader_since.get_or_insert(now);
+        if self.has_followed_store(now) || now > since + timing.failure_timeout {
+            self.trusts_store_until = now + timing.store_trust().min(RESTART_MIN);
+            self.knew_store_at = Some(now);
         }
     }
 
@@ -225,7 +255,7 @@ impl Standby {
     /// Whether the store has had no time to restart without some member since this coordinator last
     /// knew its latest counter.
     fn has_followed_store(&self, now: Time) -> bool {
-        (self.knew_store_at).is_some_and(|at| now < at + store_check::RESTART_MIN)
+        (self.knew_store_at).is_some_and(|at| now < at + RESTART_MIN)
     }
 
     /// Returns its copy of the store once this coordinator is the active one.
@@ -282,6 +312,7 @@ impl Standby {
 
     fn loaded(&mut self, state: State, leader_is_gone: bool, turn: &mut Turn) {
         self.known = Some((state.cluster, state.counter));
+        self.hears_leader_since = None;
         let leader = state.map.coordinator.as_ref().map(|leader| leader.addr);
         let is_still_gone = std::mem::replace(&mut self.leader, leader) == leader && leader_is_gone;
         if let Some(leader) = leader.filter(|&leader| leader != turn.config.addr && !is_still_gone)
@@ -376,6 +407,24 @@ mod tests {
                 standby.poll(true, 0, &mut driver.turn());
             }
             assert_eq!(!driver.out.store.is_empty(), takes_over);
+        }
+    }
+
+    #[test]
+    fn a_long_failure_timeout_does_not_prolong_the_trust_in_the_store() {
+        for (waited, takes_over) in [(RESTART_MIN / 2, true), (RESTART_MIN, false)] {
+            let mut driver = Driver::new();
+            let mut standby = Standby::new(0, Some(driver.now));
+            driver.config.timing.failure_timeout = std::time::Duration::from_secs(2);
+            let (mut state, addr) = (testing::store(4).committed().clone(), testing::addr(9));
+            let name = "other".into();
+            state.map.coordinator = Some(Leader { name, addr });
+            standby.loaded(state.clone(), false, &mut driver.turn());
+            let leading = ToCoordinator::Leading { counter: 1 };
+            standby.handle(addr, leading, &mut driver.turn());
+            driver.now = driver.now + waited;
+            standby.loaded(state, true, &mut driver.turn());
+            assert_eq!(standby.check_store(&driver.turn()), takes_over);
         }
     }
 }

@@ -28,6 +28,8 @@ pub struct Store {
     /// What the next write will hold: changes, and additions to the history.
     proposed: Vec<Change>,
     news: History,
+    /// The next write is due although it may hold nothing.
+    is_touched: bool,
     /// The changes in the write that is under way.
     writing: Option<Vec<Change>>,
 }
@@ -43,6 +45,7 @@ impl Store {
             },
             proposed: Vec::new(),
             news: History::default(),
+            is_touched: false,
             writing: None,
         }
     }
@@ -97,6 +100,11 @@ impl Store {
         self.news.merge(news);
     }
 
+    /// Has the next write made even if nothing is proposed.
+    pub fn touch(&mut self) {
+        self.is_touched = true;
+    }
+
     /// The changes that `write` would send now.
     pub fn next_write(&self) -> &[Change] {
         if self.is_writing() {
@@ -117,9 +125,11 @@ impl Store {
 
     /// Sends what has been proposed to the store, unless a write is under way.
     pub fn write(&mut self, out: &mut Outbox) {
-        if self.is_writing() || self.proposed.is_empty() && self.news.is_empty() {
+        let is_due = self.is_touched || !self.proposed.is_empty() || !self.news.is_empty();
+        if self.is_writing() || !is_due {
             return;
         }
+        self.is_touched = false;
         let changes = std::mem::take(&mut self.proposed);
         let news = std::mem::take(&mut self.news);
         assert_eq!(

@@ -9,6 +9,7 @@ use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToMaster, 
 use scatterback_sim::world::Id;
 use scatterback_sim::world::disk::Disk;
 use scatterback_sim::world::network::{Fate, Packet};
+use scatterback_sim::world::process::Step;
 use scatterback_sim::world::store::Store;
 use scatterback_sim::{Promise, Setup, World, run_script};
 
@@ -51,11 +52,18 @@ fn no_source_is_dropped_before_disks_remember_the_stores_state() {
 /// Returns an old store, and the only nodes that have heard of a later one: a master, and the
 /// backups of a write that relies on it.
 fn write_under_a_commit_that_few_know(world: &mut World) -> (Store, [Id; 4]) {
+    write_unknown_to_most(world, None)
+}
+
+/// Kills all standbys but one that is `absent` anyway.
+fn write_unknown_to_most(world: &mut World, absent: Option<Id>) -> (Store, [Id; 4]) {
     let first = world.subject();
     let old = world.store.clone();
     let only_coordinator = world.active_coordinator();
-    for standby in world.coordinators().filter(|&id| id != only_coordinator) {
-        world.kill(standby);
+    for standby in world.coordinators() {
+        if standby != only_coordinator && Some(standby) != absent {
+            world.kill(standby);
+        }
     }
     world.obstruct(Fate::Lost, FOREVER, move |packet| {
         let is_close = matches!(packet.message, Message::Backup(ToBackup::Close { .. }));
@@ -110,11 +118,147 @@ fn coordinators_that_restart_while_the_cluster_forms_need_no_operator() {
 }
 
 #[test]
+fn nodes_that_were_declared_dead_before_they_heard_of_their_cluster_vouch_for_the_store() {
+    restart_coordinators_of_a_new_cluster(|world| {
+        let is_alone = |world: &World| world.observer.map.up().count() == 1;
+        assert!(world.run_until(SECOND * 10, is_alone));
+        world.heal_network();
+        world.obstruct(Fate::Lost, FOREVER, |it| {
+            matches!(
+                it.message,
+                Message::Coordinator(ToCoordinator::Join {
+                    replaces: Some(_),
+                    ..
+                })
+            )
+        });
+        world.run_for(SECOND);
+    });
+}
+
+/// Their disks are still empty, as if they had been wiped.
+#[test]
+#[should_panic(expected = "no coordinator has taken over")]
+fn known_bug_a_new_cluster_needs_an_operator_if_its_nodes_restart_before_they_hear_of_it() {
+    restart_coordinators_of_a_new_cluster(kill_everything);
+}
+
+/// Only one of five nodes has heard that the cluster has formed when `meanwhile` is called.
+fn restart_coordinators_of_a_new_cluster(meanwhile: fn(&mut World)) {
+    for seed in 0..4 {
+        let setup = Setup {
+            nodes: 5,
+            machines: 5,
+            masters: 5,
+            ..by_default(seed)
+        };
+        let story = run_script(setup, |world| {
+            let coordinators = world.coordinators();
+            world.obstruct(Fate::Lost, FOREVER, move |it| {
+                coordinators.contains(&it.from) && it.to < 4
+            });
+            world.operator().await_service();
+            meanwhile(world);
+            world.coordinators().for_each(|id| world.kill(id));
+            world.run_for(SECOND / 10);
+            let counter = world.store.counter;
+            world.end_faults();
+            if !world.run_until(SECOND * 20, |world| world.store.counter > counter) {
+                Promise::Recovery.fail("no coordinator has taken over");
+            }
+            world.operator().demand_recovery(false);
+        });
+        if let Err(failure) = story {
+            panic!("seed {seed}: {failure}");
+        }
+    }
+}
+
+#[test]
 fn an_old_store_is_not_trusted_while_all_who_know_better_are_cut_off() {
     play_with(with_one_master, |world| {
         let (old, knowing) = write_under_a_commit_that_few_know(world);
         let isolate = |world: &mut World| world.isolate(&knowing, FOREVER);
         world.operator().demand_refusal_while(old, isolate);
+    });
+}
+
+#[test]
+fn an_active_coordinator_that_was_paused_does_not_trust_an_old_store() {
+    coordinator_misses_a_restart_of_the_store(|world| {
+        let active = world.active_coordinator();
+        world.pause(active, Step::Receive, FOREVER);
+        (active, None)
+    });
+}
+
+#[test]
+fn an_active_coordinator_that_was_cut_off_does_not_trust_an_old_store() {
+    coordinator_misses_a_restart_of_the_store(|world| {
+        let active = world.active_coordinator();
+        world.isolate(&[active], FOREVER);
+        (active, None)
+    });
+}
+
+#[test]
+fn a_standby_that_was_paused_does_not_trust_an_old_store() {
+    coordinator_misses_a_restart_of_the_store(|world| {
+        let packet = world.await_sent(is_leading);
+        let standby = packet.to;
+        world.pause(standby, Step::Receive, FOREVER);
+        world.transmit(Box::new(packet));
+        (standby, None)
+    });
+}
+
+#[test]
+fn a_late_word_of_the_last_coordinator_does_not_vouch_for_an_old_store() {
+    coordinator_misses_a_restart_of_the_store(|world| {
+        let packet = world.await_sent(is_leading);
+        world.kill(packet.to);
+        (packet.to, Some(packet))
+    });
+}
+
+fn is_leading(packet: &Packet) -> bool {
+    matches!(
+        packet.message,
+        Message::Coordinator(ToCoordinator::Leading { .. })
+    )
+}
+
+/// `keep_away` returns a coordinator that hears nothing until the store is old, and any message
+/// that it gets only then.
+fn coordinator_misses_a_restart_of_the_store(keep_away: fn(&mut World) -> (Id, Option<Packet>)) {
+    let setup = |seed| Setup {
+        coordinators: 3,
+        ..with_one_master(seed)
+    };
+    play_with(setup, |world| {
+        world.run_for(SECOND * 5);
+        let (absent, late) = keep_away(world);
+        world.run_for(SECOND * 3);
+        let (old, knowing) = write_unknown_to_most(world, Some(absent));
+        world.run_for(SECOND / 2);
+        let active = world.active_coordinator();
+        world.kill(active);
+        world.heal_network();
+        world.isolate(&[absent], FOREVER);
+        world.isolate(&knowing, FOREVER);
+        world.trouble_store(1, FOREVER);
+        world.run_for(SECOND * 10);
+        let (counter, present) = (old.counter, std::mem::replace(&mut world.store, old));
+        world.end_faults();
+        world.isolate(&knowing, FOREVER);
+        world.run_for(SECOND * 2);
+        if let Some(packet) = late {
+            world.transmit(Box::new(packet));
+        }
+        if world.run_until(SECOND * 20, |world| world.store.counter != counter) {
+            Promise::Stability.fail("a coordinator accepts an old store");
+        }
+        world.store = present;
     });
 }
 
