@@ -10,6 +10,9 @@
 The list is in the entry itself, so it cannot be lost apart from it, and needs no sweeper. After an accepted loss, the check withholds each key that has a missing or older partner. Nothing is deleted: the key gets `-TORN` until it is
 [replaced, deleted or released](../../docs/snapshots.md#after-a-loss), and `status` and the node's log name it. In one run of the script, 6192 pairs were whole, 123 were gone and none was half there. The other 1685 were refused.
 
+A write to one large collection could be torn too, if one of its pages went back to a version with as many items and bytes. The header now has the sum of the items' hashes, and a collection that does not match it is withheld
+(`a_write_to_several_pages_of_one_collection_is_not_left_half_applied`). That costs 8 bytes in each write to a large collection, and a hash of each item that is added or removed.
+
 **Tests.** `an_accepted_loss_leaves_no_transaction_half_applied` and three more in the simulator's `torn.rs`, with the mutants `ServeTornTransactions` and `ChangeDropsTies`. In the client port's `torn.rs`,
 `whatever_entries_are_lost_a_transaction_is_served_whole_or_not_at_all` drops random entries of random transactions. 3,000 random seeds of the simulator passed with the fix.
 
@@ -25,5 +28,4 @@ The list is in the entry itself, so it cannot be lost apart from it, and needs n
 **What remains.**
 - *Transactions from below level 4.* No fix is possible. After a copy, the entry of `y` has the same bytes whether `MSET x y` or two `SET`s wrote it, which `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` shows.
   Once `x` is lost, nothing tells the two histories apart. The test is `known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied`.
-- *A write to one large collection alone.* If it changes items in several pages, and one of those goes back to a version with as many items and bytes, the collection passes its check with half of that write.
-  The test is `known_bug_a_write_to_several_pages_of_one_collection_is_left_half_applied`. A sum of the items' hashes in the collection's header would show it, at a cost to every write to a large collection.
+- *Collections that became large below level 4* have no sum, so a write to several of their pages can be left half applied.

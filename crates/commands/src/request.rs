@@ -155,9 +155,8 @@ impl<'a> Request<'a> {
         let slot = slot.unwrap_or_default();
         // Writing adds work without checking the limit, so that is checked once more at the end.
         let result = body(&mut call).and_then(|result| call.keys.charge(0).map(|()| result));
-        let may_tie = call.shared.feature_level >= Some(FeatureLevel::SAFEGUARDS);
         let result = result.and_then(|result| {
-            call.keys.tie_writes(may_tie);
+            call.keys.tie_writes();
             call.keys.check_gap().map(|()| result)
         });
         let (first_sent_ms, is_repeated) = (call.first_sent_ms, call.is_repeated);
@@ -204,6 +203,7 @@ impl<'a> Request<'a> {
         let (seed, wall_ms) = (self.seed(), self.clock.wall_ms);
         let (log, in_slot) = (self.host.log(), slot.unwrap_or_default());
         let mut keys = View::new(log, in_slot, final_above, wall_ms, seed, self.arena);
+        keys.may_tie = self.shared.feature_level >= Some(FeatureLevel::SAFEGUARDS);
         keys.deadline = self.shared.timer.deadline();
         if !self.shared.hints.is_empty() {
             keys.hints = self.arena.alloc_slice_copy(&self.shared.hints);

@@ -2,8 +2,8 @@
 //!
 //! A log with a gap can have pages of one collection from different times, and can lack others. No
 //! command can work on such a tree (rule: no-torn-collections). Each page is sound by itself, so
-//! the check is of how they fit together. A collection that passes may have older values in it, as
-//! any key may, but it does not contradict itself. One that fails is removed.
+//! the check is of how they fit together. A collection that fails is removed. One that passes does
+//! not contradict itself, but may have an older page. It is withheld if its header's sum shows so.
 //!
 //! The check then goes through the slots again, and marks each key whose ties it
 //! cannot show to be whole (rule: no-torn-transactions). That comes second, because a collection
@@ -21,9 +21,7 @@ use crate::view::LOOKUP_WORK;
 use scatterback_log::{Entry, Kind, Log, Ties, Write};
 use scatterback_probes::Mutant;
 use scatterback_protocol::{Seq, Slot, SlotRange};
-use siphasher::sip::SipHasher13;
 use std::collections::BTreeSet;
-use std::hash::{Hash, Hasher};
 
 const ENTRIES_PER_STEP: usize = 64;
 /// What decoding and hashing a page costs for each of its bytes.
@@ -146,20 +144,10 @@ impl LossCheck {
                 (Some(found), ..) if self.is_at_ties => {
                     let entry = log.get(found.slot, &found.key).expect("it has that number");
                     if !ties::are_whole(entry, log, &mut work) {
-                        let value = entry.value.to_vec();
-                        let write = Write {
-                            kind: entry.kind,
-                            expires_at_ms: entry.expires_at_ms,
-                            key: &found.key,
-                            value: &value,
-                            ties: Ties::Broken,
-                        };
-                        let appended = may_append.then(|| log.append_removal(found.slot, &[write]));
-                        let Some(Ok(seq)) = appended else {
+                        let Some(seq) = withhold(log, found, may_append, &mut work) else {
                             return Checked::Waiting;
                         };
                         self.last_write = seq;
-                        work += WITHHOLDING_WORK + write.encoded_bytes();
                         harmed(Harm::Withheld, &found.key);
                     }
                     self.found.pop();
@@ -184,7 +172,19 @@ impl LossCheck {
                         };
                         self.last_write = seq;
                     }
+                    let is_removed = repair.doomed.as_ref() == Some(&found.key);
                     repair.doomed.inspect(|key| harmed(Harm::Removed, key));
+                    let is_served = |it: Entry| it.ties != Ties::Broken;
+                    if sound.is_some_and(Walk::has_gone_back)
+                        && !is_removed
+                        && log.get(found.slot, &found.key).is_some_and(is_served)
+                    {
+                        let Some(seq) = withhold(log, found, may_append, &mut work) else {
+                            return Checked::Waiting;
+                        };
+                        self.last_write = seq;
+                        harmed(Harm::Withheld, &found.key);
+                    }
                     (self.walk, _) = (None, self.found.pop());
                 }
             }
@@ -214,6 +214,21 @@ impl LossCheck {
         };
         work
     }
+}
+
+/// Writes the key again, so that it is not served. Returns `None` if the log takes no write now.
+fn withhold(log: &mut Log, found: &Found, may_append: bool, work: &mut usize) -> Option<Seq> {
+    let entry = log.get(found.slot, &found.key).filter(|_| may_append)?;
+    let value = entry.value.to_vec();
+    let write = Write {
+        kind: entry.kind,
+        expires_at_ms: entry.expires_at_ms,
+        key: &found.key,
+        value: &value,
+        ties: Ties::Broken,
+    };
+    *work += WITHHOLDING_WORK + write.encoded_bytes();
+    log.append_removal(found.slot, &[write]).ok()
 }
 
 /// The one record that settles a key's case.
@@ -297,6 +312,11 @@ impl Walk {
         self.is_torn || self.trees.is_empty()
     }
 
+    /// Whether its items are not those that it had when its key was written.
+    fn has_gone_back(&self) -> bool {
+        (self.paged.sum).is_some_and(|sum| self.first_sums.is_some_and(|it| it.hashes != sum))
+    }
+
     fn begin_tree(&mut self) {
         (self.passed, self.sums) = (None, Sums::default());
         self.unvisited.extend(self.trees.first().map(|it| Expected {
@@ -360,14 +380,12 @@ impl Walk {
             let key = order.key(item);
             let (lowest, highest) = ends.unwrap_or((key, key));
             (count, ends) = (count + 1, Some((lowest.min(key), highest.max(key))));
-            let mut hasher = SipHasher13::new();
-            (item.name, item.value).hash(&mut hasher);
-            self.sums.hashes = self.sums.hashes.wrapping_add(hasher.finish());
             if (self.last_id).is_some_and(|last| StreamId::decode(item.name) > last) {
                 return false;
             }
         }
         self.sums.item_bytes += bytes.len() as u64;
+        self.sums.hashes = self.sums.hashes.wrapping_add(Item::sum(bytes));
         let Some((lowest, highest)) = ends.filter(|_| count == items) else {
             return false;
         };

@@ -1,6 +1,7 @@
 //! What a collection holds. Items are stored one after another, each as two lengths (LEB128), the
 //! name and the value.
 
+use siphasher::sip::SipHasher13;
 use std::ops::Range;
 
 /// One element of a collection.
@@ -29,6 +30,12 @@ impl<'v> Item<'v> {
     /// An item without a value.
     pub fn named(name: &'v [u8]) -> Self {
         Item { name, value: &[] }
+    }
+
+    /// The same for the same encoded items in any order. It is stored, so it may never change.
+    pub(crate) fn sum(items: &[u8]) -> u64 {
+        let hashes = Item::walk(items).map(|(place, _)| SipHasher13::new().hash(&items[place]));
+        hashes.fold(0, u64::wrapping_add)
     }
 
     pub(crate) fn encoded_bytes(self) -> usize {

@@ -64,6 +64,8 @@ pub struct View<'a: 'log, 'log> {
     final_above: Option<Seq>,
     /// It shows the keys as they were before all unsaved writes.
     pub is_of_saved: bool,
+    /// The feature level allows new ties, and the sum of a new collection's items.
+    pub may_tie: bool,
     /// Guesses from [`crate::read_ahead`], which may spare the request a descent through a tree.
     pub hints: &'a [Hint],
     /// It stops a request whose work has been priced too low.
@@ -148,6 +150,7 @@ impl<'a, 'log> View<'a, 'log> {
             log,
             final_above,
             is_of_saved: false,
+            may_tie: false,
             hints: &[],
             deadline: Deadline::default(),
             unchecked_work: 0,
@@ -501,14 +504,13 @@ impl<'a, 'log> View<'a, 'log> {
         self.log.value_bytes_max()
     }
 
-    /// Gives the writes their ties, once the request has run. New ones need `may_tie`, since the
-    /// last release cannot read them (rule: no-torn-transactions).
+    /// Gives the writes their ties, once the request has run (rule: no-torn-transactions).
     #[inline]
-    pub fn tie_writes(&mut self, may_tie: bool) {
+    pub fn tie_writes(&mut self) {
         let writes = &mut self.effects.writes;
         if writes.len() > 1 || !writes.is_empty() && !self.inherited.is_empty() {
             let place = (self.log, self.slot);
-            ties::tie(writes, &mut self.inherited, may_tie, place, self.arena);
+            ties::tie(writes, &mut self.inherited, self.may_tie, place, self.arena);
         }
     }
 

@@ -358,6 +358,32 @@ fn a_key_is_withheld_if_the_page_that_was_written_with_it_is_older() {
     );
 }
 
+#[test]
+fn the_sum_of_a_collections_items_stays_right_whatever_changes_it() {
+    for seed in 0..4 {
+        let (mut rig, mut rng) = (rig_with_ties(), Rng::with_seed(seed));
+        for step in 0..600 {
+            let of = step % 5;
+            rig.ask(&change(of, step, &mut rng).replace('@', KEYS[of]));
+            // A rename writes two keys, and so has ties.
+            for command in odd_change(step, &mut rng)
+                .split(';')
+                .filter(|it| !it.starts_with("RENAME"))
+            {
+                rig.send_bytes(0, &encode(&Vec::from_iter(command.split(' '))));
+                rig.save();
+                assert!(!rig.read(0).is_empty());
+            }
+            if step % 20 == 19 {
+                let before = rig.host.log.last_seq();
+                check(&mut rig);
+                assert_eq!(rig.host.log.last_seq(), before, "seed {seed}, step {step}");
+            }
+        }
+        assert!(rig.count(Kind::Root) > 0);
+    }
+}
+
 /// Recovers without the first page in this part of the log.
 fn lose_first_page(rig: &mut Rig, record: Range<usize>) {
     let (mut entries, mut at) = (
@@ -448,8 +474,7 @@ fn known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied() {
 }
 
 #[test]
-#[should_panic(expected = "half of a write is served")]
-fn known_bug_a_write_to_several_pages_of_one_collection_is_left_half_applied() {
+fn a_write_to_several_pages_of_one_collection_is_not_left_half_applied() {
     let mut rig = rig_with_ties();
     rig.ask(&large_hash("{t}hash"));
     let fields = Vec::from_iter((100..130).map(|it| format!("field-{it}")));

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! Kind::Collection:  type, metadata, items
-//! Kind::Root:        id (8 bytes), type, metadata, number of items, their bytes, number of pages
+//! Kind::Root:        id (8 bytes), type, metadata, number of items, their bytes, number of pages,
+//!                    and perhaps the sum of the items' hashes (8 bytes)
 //! ```
 //!
 //! The metadata is what a type keeps besides its items, such as a stream's last id.
@@ -30,6 +31,9 @@ pub struct Paged {
     pub pages: Pages,
     pub items: u64,
     pub item_bytes: u64,
+    /// The [`Item::sum`](crate::Item::sum) of all items, if it got its pages at feature level 4. It
+    /// shows whether a page has gone back (rule: no-torn-transactions).
+    pub sum: Option<u64>,
 }
 
 impl<'log> Header<'log> {
@@ -52,6 +56,7 @@ impl<'log> Header<'log> {
                     id,
                     next: Varint::read(&mut rest)?,
                 },
+                sum: rest.first_chunk().copied().map(u64::from_le_bytes),
             }),
         };
         Some(Header {
@@ -70,6 +75,7 @@ impl<'log> Header<'log> {
                 join(&[&[self.of as u8], self.metadata, items]),
             ),
             Shape::Paged(paged) => {
+                let sum = paged.sum.map(u64::to_le_bytes);
                 let value = join(&[
                     &paged.pages.id.to_le_bytes(),
                     &[self.of as u8],
@@ -77,6 +83,7 @@ impl<'log> Header<'log> {
                     &Varint::new(paged.items),
                     &Varint::new(paged.item_bytes),
                     &Varint::new(paged.pages.next),
+                    sum.as_ref().map_or(&[], |it| it),
                 ]);
                 (Kind::Root, value)
             }
@@ -96,6 +103,7 @@ mod tests {
             pages,
             items,
             item_bytes,
+            sum: None,
         }) = header.shape
         else {
             panic!("a root has pages");
