@@ -248,8 +248,20 @@ Its faults, seeds and limits are the same. Not yet reviewed.
 The expected failure for slow syncs now also fails, for another reason than its expected one, if a disk is taken for failed. Not yet reviewed.
 ## Torn transactions and the owner that has not heard of a loss
 
-Not yet reviewed. Two expected failures in the simulator's `torn.rs` have become ordinary tests, with the same faults and the same assertions, and each checks more afterwards. Like `loss/torn_transactions`, the one of transactions takes a refusal for a right answer.
+Two expected failures in the simulator's `torn.rs` have become ordinary tests, with the same faults and the same assertions, and each checks more afterwards. Like `loss/torn_transactions`, the one of transactions takes a refusal for a right answer.
 `a_copied_entry_does_not_tell_whether_it_was_part_of_a_transaction` has a new name and keeps its comparison, and now also shows that the entries differ at feature level 4.
+
+Reviewed, by comparing each test with its old text. The faults, their order and the old assertions are the same, and the mutants `ServeTornTransactions` and `GiveUpUnannounced` fail them. The test of transactions accepts `-TORN` only where `DEL` then finds exactly one key of the pair, so refusing everything does not pass.
+The owner's test passes because the loss no longer takes effect. The write is still removed with its collection when the operator accepts the loss again, as [the bug's file](bugs/torn-collections.md) says.
+
+## The audit and `-TORN`
+
+Not yet reviewed. The audit did not know `-TORN`. It took the error for the reply of a request that had run, which made the group's history illegal. It now takes it for a refusal, but only after an operator has accepted a loss, and only for keys that the scenario has given up, whose histories were allowed to be illegal already.
+For any other key, and at any other time, it is still a wrong answer. `accept-loss` must still find an illegal history, and `-TORN` no longer counts as one. The two scenarios now say which keys are given up before they say that a loss is accepted, since the clients read both.
+
+`a_key_is_withheld_if_the_page_that_was_written_with_it_is_older` now makes its hash below feature level 4. Only such a collection's pages are still partners. The fault and the assertions are the same.
+With a sum, the collection is withheld and so no half is served, but its partner is served. `whatever_entries_are_lost_a_large_collection_agrees_with_the_keys_that_were_written_with_it` checks that case.
+The proxy's `writes_that_are_refused_together_are_tried_one_by_one` now expects `PING batched-writes` at the end of the batch, and is otherwise the same.
 
 ## The time of a single machine
 

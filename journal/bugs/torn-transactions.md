@@ -11,7 +11,7 @@ The list is in the entry itself, so it cannot be lost apart from it, and needs n
 [replaced, deleted or released](../../docs/snapshots.md#after-a-loss), and `status` and the node's log name it. In one run of the script, 6192 pairs were whole, 123 were gone and none was half there. The other 1685 were refused.
 
 A write to one large collection could be torn too, if one of its pages went back to a version with as many items and bytes. The header now has the sum of the items' hashes, and a collection that does not match it is withheld
-(`a_write_to_several_pages_of_one_collection_is_not_left_half_applied`). That costs 8 bytes in each write to a large collection, and a hash of each item that is added or removed.
+(`a_write_to_several_pages_of_one_collection_is_not_left_half_applied`). That costs 8 bytes in each write to a large collection, and a checksum of each item that is added or removed. For a list it is a checksum of each leaf that changes, before and after.
 
 **Tests.** `an_accepted_loss_leaves_no_transaction_half_applied` and three more in the simulator's `torn.rs`, with the mutants `ServeTornTransactions` and `ChangeDropsTies`. In the client port's `torn.rs`,
 `whatever_entries_are_lost_a_transaction_is_served_whole_or_not_at_all` drops random entries of random transactions. 3,000 random seeds of the simulator passed with the fix.
@@ -21,11 +21,27 @@ A write to one large collection could be torn too, if one of its pages went back
 - A key that was only ever written alone, or has been replaced since, is stored as before. A change such as `INCR` to a key with ties copies its list.
 - A list that would be too long, or would not fit the segment or the memory, is left out, and the entry only says that it has partners. Any accepted loss in that master's log withholds such a key. So it does one whose partner was deleted, renamed or expired since, once the tombstone has been dropped.
 - After an accepted loss, keys with ties answer only when the check has ended, and take writes only when there are new copies. A request that reads and writes, such as `INCR`, or `GET` of a key that has just expired, waits for the check whatever its key.
+- Listing the partners takes time. In the client port alone, an `MSET` of 2 keys took about 1.3 times as long as below level 4, one of 10 keys about twice, and one of 28 keys four to six times.
 - A snapshot leaves out the keys that are withheld.
 
 **What was not built.** Keeping a record's entries together would pass the script, but a later write to one key can be lost after the cleaner has dropped the value that it replaced. A mark without a list would withhold every key that was ever in a transaction.
 
+**Attacked.** These were found and fixed, each with a test in the client port's `torn.rs` unless another place is named:
+- The proxy sends a client's pipelined writes to one slot as a transaction, so plain `SET`s were tied to each other. They took more memory, and any loss withheld those of a long pipeline. It now ends such a batch with `PING batched-writes`, which nodes of every release accept
+  (`writes_that_only_travel_together_are_not_tied`, and the proxy's `pipelined_writes_do_not_pass_for_a_transaction_of_the_clients`). That adds one command to each batch. A proxy of the last release does not say so, and its batches are tied.
+- After a lost `RENAME`, withholding the old key for its sum made it the newer of the two, and the check removed the right one. Collections are now withheld only after all have been checked (`the_newer_of_two_keys_keeps_their_pages_also_if_they_have_a_sum`).
+- A sum of items cannot see their order, so a transaction that swapped items of a large list was served half applied. A list's sum is now of its leaves and their page numbers (`a_transaction_that_only_reorders_a_large_list_is_not_left_half_applied`).
+- Pages filled the lists of a large collection's partners, so that any loss withheld those. The sum makes that needless (`the_pages_of_a_collection_with_a_sum_do_not_fill_its_partners_lists`).
+- A collection that was released kept its wrong sum, and was withheld again at every later loss (`a_collection_that_was_released_is_not_withheld_again_for_the_same_loss`).
+- A script that had written could return `-TORN`, which means that it had no effect (`a_scripts_own_error_never_passes_for_a_refusal`).
+- `restore` without `--replace` stopped at a large key that was withheld (the loader's `a_withheld_key_counts_as_existing_and_does_not_stop_the_restore`).
+- Neither the hashes nor the lists were counted as work. The hashes are now checksums, which cost no more than reading the items does, and the lists shorten the turn. No test shows this.
+
 **What remains.**
+- *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value and its tombstone, the deletion has no entry. If the other writes are then lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.
+  So no check can find it, short of keeping every tombstone for ever. The test is `known_bug_a_deletion_outlasts_the_rest_of_its_transaction`.
+- *A second loss that takes a withheld key's mark.* The key's older entry is then judged again, and passes if a client has since made the lost partner anew. A new write cannot know that it stands in for a lost one, so the older entry would have to leave the new log before its copies are made.
+  That has not been tried. The test is `known_bug_a_second_loss_can_take_the_mark_of_a_withheld_key`.
 - *Transactions from below level 4.* No fix is possible. After a copy, the entry of `y` has the same bytes whether `MSET x y` or two `SET`s wrote it, which `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` shows.
   Once `x` is lost, nothing tells the two histories apart. The test is `known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied`.
 - *Collections that became large below level 4* have no sum, so a write to several of their pages can be left half applied.

@@ -72,6 +72,7 @@ pub use clients::{ClientStats, Clients};
 pub use families::dump::{has_too_many_fields, to_rdb};
 pub use families::scripts::UNREPEATABLE;
 pub use families::server::REDIS_VERSION;
+pub use families::transactions::END_OF_BATCH;
 pub use host::{Access, Host, Writes};
 pub use latency::{CommandLatency, Latencies};
 pub use pubsub::Peers;

@@ -41,6 +41,9 @@ pub struct LossCheck {
     /// The keys that are found and not judged yet. The last is being checked.
     found: Vec<Found>,
     walk: Option<Walk>,
+    /// Collections that have an older page. Withholding makes a key's entry newer, so that waits
+    /// until it is settled which key keeps the pages that two claim.
+    gone_back: Vec<Found>,
     last_write: Seq,
 }
 
@@ -68,6 +71,8 @@ struct Found {
     slot: Slot,
     key: Vec<u8>,
     seq: Seq,
+    /// It is a collection whose items add up to this, and not to the sum in its header.
+    other_sum: Option<u64>,
 }
 
 /// The way through one collection's trees, each from its first item to its last.
@@ -102,7 +107,7 @@ struct Expected {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Sums {
     item_bytes: u64,
-    /// The same for the same items in any order.
+    /// The same for both trees, if there are two.
     hashes: u64,
 }
 
@@ -115,6 +120,7 @@ impl LossCheck {
             cursor: Some((slots.first, 0)),
             found: Vec::new(),
             walk: None,
+            gone_back: Vec::new(),
             last_write: Seq(0),
         }
     }
@@ -133,6 +139,7 @@ impl LossCheck {
             match (self.found.last(), self.cursor, &mut self.walk) {
                 (None, None, _) if !self.is_at_ties && !Mutant::ServeTornTransactions.is_on() => {
                     (self.is_at_ties, self.cursor) = (true, Some((self.slots.first, 0)));
+                    self.found = std::mem::take(&mut self.gone_back);
                 }
                 (None, None, _) if log.is_saved(self.last_write) => return Checked::All,
                 (None, None, _) => return Checked::Waiting,
@@ -143,7 +150,7 @@ impl LossCheck {
                 }
                 (Some(found), ..) if self.is_at_ties => {
                     let entry = log.get(found.slot, &found.key).expect("it has that number");
-                    if !ties::are_whole(entry, log, &mut work) {
+                    if found.other_sum.is_some() || !ties::are_whole(entry, log, &mut work) {
                         let Some(seq) = withhold(log, found, may_append, &mut work) else {
                             return Checked::Waiting;
                         };
@@ -172,20 +179,11 @@ impl LossCheck {
                         };
                         self.last_write = seq;
                     }
-                    let is_removed = repair.doomed.as_ref() == Some(&found.key);
                     repair.doomed.inspect(|key| harmed(Harm::Removed, key));
-                    let is_served = |it: Entry| it.ties != Ties::Broken;
-                    if sound.is_some_and(Walk::has_gone_back)
-                        && !is_removed
-                        && log.get(found.slot, &found.key).is_some_and(is_served)
-                    {
-                        let Some(seq) = withhold(log, found, may_append, &mut work) else {
-                            return Checked::Waiting;
-                        };
-                        self.last_write = seq;
-                        harmed(Harm::Withheld, &found.key);
-                    }
-                    (self.walk, _) = (None, self.found.pop());
+                    let other_sum = sound.and_then(Walk::other_sum);
+                    let found = self.found.pop().filter(|_| other_sum.is_some());
+                    (self.gone_back).extend(found.map(|it| Found { other_sum, ..it }));
+                    self.walk = None;
                 }
             }
             *work_left = work_left.saturating_sub(work);
@@ -205,7 +203,12 @@ impl LossCheck {
             };
             if is_wanted {
                 let (key, seq) = (entry.key.to_vec(), entry.seq);
-                self.found.push(Found { slot, key, seq });
+                self.found.push(Found {
+                    slot,
+                    key,
+                    seq,
+                    other_sum: None,
+                });
             }
         });
         self.cursor = match next {
@@ -216,10 +219,14 @@ impl LossCheck {
     }
 }
 
-/// Writes the key again, so that it is not served. Returns `None` if the log takes no write now.
+/// Writes the key again, so that it is not served. A collection gets the sum that it will need if
+/// it is released. Returns `None` if the log takes no write now.
 fn withhold(log: &mut Log, found: &Found, may_append: bool, work: &mut usize) -> Option<Seq> {
     let entry = log.get(found.slot, &found.key).filter(|_| may_append)?;
-    let value = entry.value.to_vec();
+    let mut value = entry.value.to_vec();
+    if let Some((old, new)) = value.last_chunk_mut().zip(found.other_sum) {
+        *old = new.to_le_bytes();
+    }
     let write = Write {
         kind: entry.kind,
         expires_at_ms: entry.expires_at_ms,
@@ -312,9 +319,10 @@ impl Walk {
         self.is_torn || self.trees.is_empty()
     }
 
-    /// Whether its items are not those that it had when its key was written.
-    fn has_gone_back(&self) -> bool {
-        (self.paged.sum).is_some_and(|sum| self.first_sums.is_some_and(|it| it.hashes != sum))
+    /// The sum of its items, if they are not those that it had when its key was written.
+    fn other_sum(&self) -> Option<u64> {
+        let found = self.first_sums?.hashes;
+        (self.paged.pages.sum? != found).then_some(found)
     }
 
     fn begin_tree(&mut self) {
@@ -350,7 +358,7 @@ impl Walk {
         self.is_torn = !fits
             || !match bytes {
                 [] => false,
-                [0, items @ ..] => self.visit_leaf(items, expected.items),
+                [0, items @ ..] => self.visit_leaf(number, items, expected.items),
                 _ => Branch::decode(bytes, read(&pages.tally_key(slot, number)))
                     .is_ok_and(|branch| self.visit_branch(branch, expected.items)),
             };
@@ -373,7 +381,7 @@ impl Walk {
         counts.fold(0, u64::saturating_add) == items
     }
 
-    fn visit_leaf(&mut self, bytes: &[u8], items: u64) -> bool {
+    fn visit_leaf(&mut self, page: u64, bytes: &[u8], items: u64) -> bool {
         let order = self.trees[0].order;
         let (mut count, mut ends) = (0, None);
         for item in Item::decode_all(bytes) {
@@ -385,7 +393,7 @@ impl Walk {
             }
         }
         self.sums.item_bytes += bytes.len() as u64;
-        self.sums.hashes = self.sums.hashes.wrapping_add(Item::sum(bytes));
+        self.sums.hashes = (self.sums.hashes).wrapping_add(self.trees[0].sum_of_leaf(page, bytes));
         let Some((lowest, highest)) = ends.filter(|_| count == items) else {
             return false;
         };

@@ -1,7 +1,7 @@
 //! What a collection holds. Items are stored one after another, each as two lengths (LEB128), the
 //! name and the value.
 
-use siphasher::sip::SipHasher13;
+use scatterback_protocol::checksum::checksum;
 use std::ops::Range;
 
 /// One element of a collection.
@@ -33,9 +33,18 @@ impl<'v> Item<'v> {
     }
 
     /// The same for the same encoded items in any order. It is stored, so it may never change.
+    ///
+    /// An item that is removed has paid only for its checksum to be verified, so this may cost no
+    /// more. The checksums are scrambled, or like changes to two items would too often cancel out.
     pub(crate) fn sum(items: &[u8]) -> u64 {
-        let hashes = Item::walk(items).map(|(place, _)| SipHasher13::new().hash(&items[place]));
+        let hashes = Item::walk(items).map(|(place, _)| Item::hash(0, &items[place]));
         hashes.fold(0, u64::wrapping_add)
+    }
+
+    /// Of encoded items in this order, in the page with this number. It may never change either.
+    pub(crate) fn hash(page: u64, items: &[u8]) -> u64 {
+        let scramble = |it: u64| (it ^ it >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        scramble(scramble(scramble(u64::from(checksum(items)) + 1)) ^ page)
     }
 
     pub(crate) fn encoded_bytes(self) -> usize {

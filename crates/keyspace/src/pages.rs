@@ -30,6 +30,10 @@ pub struct Pages {
     pub id: u64,
     /// The number of the next new page. Numbers are never used twice.
     pub next: u64,
+    /// The sum of [`Tree::sum_of_leaf`](crate::tree::Tree::sum_of_leaf) over the first tree, if
+    /// the collection got its pages at feature level 4. It shows whether a page has gone back
+    /// (rule: no-torn-transactions).
+    pub sum: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -74,6 +78,7 @@ impl Pages {
         let pages = Pages {
             id: keys.next_seq().0,
             next: TREES_MAX,
+            sum: keys.may_tie.then_some(0),
         };
         pages.anchor_to(keys, key);
         pages
@@ -106,6 +111,11 @@ impl Pages {
 
     pub fn tally_key(self, slot: Slot, number: u64) -> PageKey {
         PageKey::new(slot, TALLY, [self.id, number])
+    }
+
+    /// Changes the sum by what this returns, if there is a sum.
+    pub fn add_to_sum(&mut self, change: impl FnOnce() -> u64) {
+        self.sum = self.sum.map(|sum| sum.wrapping_add(change()));
     }
 
     pub fn allocate(&mut self) -> u64 {
@@ -211,7 +221,11 @@ struct Unfreed {
 /// If the collection with this id is gone, deletes some of its pages, or at last its anchor.
 /// Returns whether there is more to delete.
 pub fn sweep(keys: &mut View, id: u64) -> Outcome<bool> {
-    let pages = Pages { id, next: 0 };
+    let pages = Pages {
+        id,
+        next: 0,
+        sum: None,
+    };
     let anchor_key = pages.anchor_key(keys);
     let Some((key, mut unfreed)) = keys.get(anchor_key)?.and_then(|it| decode_anchor(it.bytes))
     else {

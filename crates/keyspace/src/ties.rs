@@ -13,7 +13,9 @@
 //! flags: bit 7 "it was deleted", bit 6 "has `after`", which is otherwise the last tie's
 //! ```
 
-use crate::view::{LOOKUP_WORK, check_work};
+use crate::collection::header::{Header, Shape};
+use crate::types::Type;
+use crate::view::{LOOKUP_WORK, STEP_WORK, check_work};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use scatterback_log::{Entry, Kind, Log, Ties, Write, hidden_tag};
@@ -62,27 +64,32 @@ pub(crate) fn pass<'v>(inherited: &mut ArenaVec<Inherited<'v>>, from: &[u8], to:
 }
 
 /// Gives the writes of one request their ties. If it `may_tie`, the keys that it writes together
-/// become each other's partners. Ties never make a record too large for the log.
+/// become each other's partners. Ties never make a record too large for the log. Returns the work
+/// that this took.
 pub(crate) fn tie<'a>(
     writes: &mut [Write<'a>],
     inherited: &mut ArenaVec<Inherited>,
     may_tie: bool,
     (log, slot): (&Log, Slot),
     arena: &'a Bump,
-) {
+) -> usize {
     let is_visible = |write: &Write| !write.key.starts_with(&hidden_tag(slot));
     let is_transaction = may_tie && writes.iter().filter(|it| is_visible(it)).nth(1).is_some();
     if !is_transaction && inherited.is_empty() {
-        return;
+        return 0;
     }
-    // A collection that passes its check may still have an older page.
-    let is_partner = |it: &&Write| is_transaction && (is_visible(it) || it.kind == Kind::Page);
+    // Only its sum could show that a collection has an older page.
+    let needs_pages = is_transaction && writes.iter().any(lacks_sum);
+    let is_partner =
+        |it: &&Write| is_transaction && is_visible(it) || needs_pages && it.kind == Kind::Page;
     let partners = writes.iter().filter(is_partner).map(|write| Tie {
         key: [write.key, &[], &[]],
         after: log.last_seq(),
         was_deleted: write.kind == Kind::Tombstone,
     });
     let partners = ArenaVec::from_iter_in(partners.take(PARTNERS_MAX + 1), arena);
+    let compared: usize = inherited.iter().map(|it| it.by.len()).sum();
+    let mut work = compared / 4 * inherited.len().max(1).ilog2() as usize;
     inherited.sort_unstable_by_key(|it| (it.by, it.from, it.ties != Ties::Unlisted));
     inherited.dedup_by_key(|it| (it.by, it.from));
     for write in writes.iter_mut().filter(|it| it.kind.is_key()) {
@@ -100,7 +107,7 @@ pub(crate) fn tie<'a>(
                     },
                 ],
             ) if *from == write.key => Ties::Listed(arena.alloc_slice_copy(list)),
-            (partners, inherited) => list(write.key, partners, inherited, arena),
+            (partners, inherited) => list(write.key, partners, inherited, arena, &mut work),
         };
     }
     if !log.has_room_for_record(slot, writes.iter().map(Write::encoded_bytes).sum())
@@ -110,6 +117,13 @@ pub(crate) fn tie<'a>(
             write.ties = Ties::Unlisted;
         }
     }
+    work
+}
+
+fn lacks_sum(write: &Write) -> bool {
+    let decode = |of| Header::decode(of, write.kind, write.value);
+    let header = Type::of(write.kind, write.value).and_then(decode);
+    header.is_some_and(|it| matches!(it.shape, Shape::Paged(paged) if paged.pages.sum.is_none()))
 }
 
 /// Whether the record would fit a segment, and no list is longer than the one that it replaces.
@@ -124,7 +138,13 @@ fn keeps_its_size(writes: &[Write], log: &Log, slot: Slot) -> bool {
 }
 
 /// The ties of the key `own`. Of two ties to one partner, the first is kept, which is the newer.
-fn list<'a>(own: &[u8], partners: &[Tie], inherited: &[Inherited], arena: &'a Bump) -> Ties<'a> {
+fn list<'a>(
+    own: &[u8],
+    partners: &[Tie],
+    inherited: &[Inherited],
+    arena: &'a Bump,
+    work: &mut usize,
+) -> Ties<'a> {
     if partners.len() > PARTNERS_MAX || inherited.len() > PARTNERS_MAX {
         return Ties::Unlisted;
     }
@@ -142,6 +162,7 @@ fn list<'a>(own: &[u8], partners: &[Tie], inherited: &[Inherited], arena: &'a Bu
         if tie.key_bytes() > 2 * usize::from(u8::MAX) + usize::from(MIDDLE_BYTES_MAX) {
             return Ties::Unlisted;
         }
+        *work += STEP_WORK / 2 + 2 * tie.key_bytes();
         key.clear();
         tie.key.iter().for_each(|part| key.extend_from_slice(part));
         let start = same_bytes(own.iter(), key.iter());

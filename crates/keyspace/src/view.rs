@@ -83,6 +83,16 @@ pub struct View<'a: 'log, 'log> {
     inherited: ManuallyDrop<ArenaVec<'log, Inherited<'log>>>,
     /// Whether the entry that was last looked up has [`Ties::Broken`].
     has_met_torn: bool,
+    togetherness: Togetherness<'a>,
+}
+
+/// Whether the keys that a request writes must survive a loss together.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Togetherness<'a> {
+    Needed,
+    /// Its commands only travel together, and none has written two keys. The current one has
+    /// written this.
+    Unneeded(Option<&'a [u8]>),
 }
 
 /// What a request has done, none of it to the log yet.
@@ -160,6 +170,7 @@ impl<'a, 'log> View<'a, 'log> {
             positions: HashTable::new(),
             inherited: ManuallyDrop::new(ArenaVec::new_in(arena)),
             has_met_torn: false,
+            togetherness: Togetherness::Needed,
         }
     }
 
@@ -187,6 +198,19 @@ impl<'a, 'log> View<'a, 'log> {
             self.removing(|keys| keys.put_copy(key, value, value.expires_at_ms));
         }
         Ok(())
+    }
+
+    /// Says that the request's commands are independent. Their keys are not tied to each other,
+    /// unless one of them writes several.
+    pub fn begin_batch(&mut self) {
+        self.togetherness = Togetherness::Unneeded(None);
+    }
+
+    /// To be called between the commands of a batch.
+    pub fn begin_command(&mut self) {
+        if let Togetherness::Unneeded(written) = &mut self.togetherness {
+            *written = None;
+        }
     }
 
     /// Says that the value that was read from one key is written to another.
@@ -334,6 +358,12 @@ impl<'a, 'log> View<'a, 'log> {
             return self.delete(key);
         }
         self.rely_on(expires_at_ms);
+        if let Togetherness::Unneeded(written) = &mut self.togetherness
+            && !key.starts_with(&hidden_tag(self.slot))
+            && written.replace(key).is_some_and(|other| other != key)
+        {
+            self.togetherness = Togetherness::Needed;
+        }
         let write = Write {
             kind,
             expires_at_ms,
@@ -510,7 +540,9 @@ impl<'a, 'log> View<'a, 'log> {
         let writes = &mut self.effects.writes;
         if writes.len() > 1 || !writes.is_empty() && !self.inherited.is_empty() {
             let place = (self.log, self.slot);
-            ties::tie(writes, &mut self.inherited, self.may_tie, place, self.arena);
+            let may_tie = self.may_tie && self.togetherness == Togetherness::Needed;
+            // It is too late to refuse the request for this, but it shortens the turn.
+            self.effects.work += ties::tie(writes, &mut self.inherited, may_tie, place, self.arena);
         }
     }
 

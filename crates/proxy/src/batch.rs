@@ -9,6 +9,7 @@ use crate::replies;
 use crate::request::{Attempts, Body, Kind, Origin, Request, Unanswered, refusal, refusal_of_time};
 use scatterback_client::routing::{Ticket, is_lasting};
 use scatterback_client::{Command, Error};
+use scatterback_commands::END_OF_BATCH;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use smallvec::SmallVec;
@@ -21,6 +22,7 @@ pub struct Batch {
     origin: Origin,
     ticket: Option<Ticket>,
     places: SmallVec<[Place; 1]>,
+    /// One for each place. Several are followed by [`END_OF_BATCH`], whose reply is dropped.
     commands: SmallVec<[Command; 1]>,
     bytes: usize,
 }
@@ -47,13 +49,16 @@ impl Batch {
     }
 
     pub fn has_room_for(&self, command: &Command) -> bool {
-        self.commands.len() < COMMANDS_MAX && self.bytes + command.bytes() <= BYTES_MAX
+        self.places.len() < COMMANDS_MAX && self.bytes + command.bytes() <= BYTES_MAX
     }
 
     pub fn add(&mut self, place: Place, command: Command) {
         self.bytes += command.bytes();
+        self.commands.insert(self.places.len(), command);
         self.places.push(place);
-        self.commands.push(command);
+        if self.places.len() == 2 {
+            self.commands.push(Command::from_words(&END_OF_BATCH));
+        }
     }
 
     pub fn encode(&self, wire: &mut Vec<u8>) -> usize {

@@ -137,7 +137,10 @@ fn writes_that_are_refused_together_are_tried_one_by_one() {
     });
     let replies = rig.connect().ask("DEL a;SET a 1;DEL a", 3);
     assert_eq!(replies, ":1 -OOM full :1");
-    assert_eq!(rig.seen()[1].command, "SET a 1,DEL a,EXEC");
+    assert_eq!(
+        rig.seen()[1].command,
+        "SET a 1,DEL a,PING batched-writes,EXEC"
+    );
 }
 
 #[test]

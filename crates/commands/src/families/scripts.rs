@@ -23,7 +23,7 @@ pub const UNREPEATABLE: &str = "ERR within ONCE, a script must declare a key if 
 
 /// The codes by which a node or a proxy tells clients whether a request has had an effect, or makes
 /// them send it again. A script has run when it returns, so it may not use them.
-const RESERVED_CODES: [&str; 13] = [
+const RESERVED_CODES: [&str; 14] = [
     "ASK",
     "CLUSTERDOWN",
     "FORGOTTEN",
@@ -35,6 +35,7 @@ const RESERVED_CODES: [&str; 13] = [
     "NOSCRIPT",
     "OOM",
     "READONLY",
+    "TORN",
     "TRYAGAIN",
     "UNAVAILABLE",
 ];

@@ -17,6 +17,9 @@ use std::ops::Range;
 
 /// What queueing a command or an argument costs beyond its bytes.
 const OVERHEAD_BYTES: usize = 48;
+/// As the last command of a transaction, this says that the others need not survive a loss together
+/// (rule: no-torn-transactions). Nodes of every release accept it.
+pub const END_OF_BATCH: [&[u8]; 2] = [b"PING", b"batched-writes"];
 
 #[derive(Default)]
 pub struct Transaction {
@@ -181,6 +184,13 @@ impl Transaction {
         arena.alloc_slice_fill_iter(self.arguments[queued.args.clone()].iter().map(copy))
     }
 
+    fn is_batch(&self) -> bool {
+        self.queued.last().is_some_and(|last| {
+            let args = self.arguments[last.args.clone()].iter();
+            args.map(|it| &self.text[it.clone()]).eq(END_OF_BATCH)
+        })
+    }
+
     fn dry_run(&self, request: &mut Request) {
         let (arena, work_max) = (request.arena, request.tally.work + DRY_RUN_WORK);
         for queued in &self.queued {
@@ -223,8 +233,12 @@ impl Transaction {
                     return Ok(());
                 }
                 call.reply.array(self.queued.len());
+                if self.is_batch() {
+                    call.keys.begin_batch();
+                }
                 self.queued.iter().try_for_each(|queued| {
                     call.keys.check_deadline()?;
+                    call.keys.begin_command();
                     call.run(queued.run, self.args(queued, arena))
                 })
             })

@@ -207,6 +207,20 @@ fn of_two_keys_that_share_their_pages_after_a_lost_rename_the_newer_keeps_them()
     }
 }
 
+/// The older key's sum is wrong too, and withholding it must not make it pass for the newer.
+#[test]
+fn the_newer_of_two_keys_keeps_their_pages_also_if_they_have_a_sum() {
+    for (old, new) in [("{t}a", "{t}b"), ("{t}b", "{t}a")] {
+        let mut rig = rig_with_ties();
+        rig.ask(&large_hash(old));
+        let lost = write(&mut rig, &format!("RENAME {old} {new}"));
+        rig.ask(&format!("HSET {new} field-0 9"));
+        assert_eq!(lose(&mut rig, lost), [old]);
+        let reply = rig.ask(&format!("HGET {new} field-0;EXISTS {old}"));
+        assert_eq!(reply, "$1 9 :0");
+    }
+}
+
 #[test]
 fn the_sweeper_spares_a_collection_whose_rename_was_lost_and_whose_old_key_is_reused() {
     let mut rig = Rig::new();
@@ -343,8 +357,10 @@ fn a_key_is_withheld_if_its_partner_is_removed_as_a_torn_collection() {
 
 #[test]
 fn a_key_is_withheld_if_the_page_that_was_written_with_it_is_older() {
-    let mut rig = rig_with_ties();
+    // It has no sum, since it became large below that level.
+    let mut rig = Rig::new();
     rig.ask(&large_hash("{t}hash"));
+    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::SAFEGUARDS;
     let record = write(&mut rig, "MULTI;HSET {t}hash field-0 9;SET {t}y 1;EXEC");
     lose_first_page(&mut rig, record);
     assert_eq!(rig.ask("HGET {t}hash field-0").get(..5), Some("-TORN"));
@@ -491,4 +507,147 @@ fn a_write_to_several_pages_of_one_collection_is_not_left_half_applied() {
         count == 0 || count == fields.len(),
         "half of a write is served"
     );
+}
+
+/// Each transaction puts its number in all of its keys, and in one of a large hash's many pages.
+#[test]
+fn whatever_entries_are_lost_a_large_collection_agrees_with_the_keys_that_were_written_with_it() {
+    let (mut withheld_count, mut served_count) = (0, 0);
+    for seed in 0..200 {
+        let (mut rig, mut rng) = (rig_with_ties(), Rng::with_seed(seed));
+        let whole = write(&mut rig, &large_hash("{t}hash"));
+        let fields = rng.choose_multiple(100..500, 12);
+        for it in &fields {
+            rig.ask(&format!(
+                "MULTI;HSET {{t}}hash field-{it} new;APPEND {{t}}y <{it}>;EXEC"
+            ));
+        }
+        let later = rig.saved.split_off(whole.end);
+        let kept = (scatterback_log::entries(&later).flatten()).filter(|_| rng.usize(..12) > 0);
+        rig.saved.extend(kept.flat_map(|it| it.bytes));
+        rig.recover();
+        withheld_count += check_for(Harm::Withheld, &mut rig).len();
+        let y = rig.ask("GET {t}y");
+        for it in &fields {
+            let value = rig.ask(&format!("HGET {{t}}hash field-{it}"));
+            if !y.starts_with("-TORN") && !value.starts_with("-TORN") {
+                let has_it = y.contains(&format!("<{it}>"));
+                assert_eq!(value == "$3 new", has_it, "seed {seed}, field {it}");
+                served_count += 1;
+            }
+        }
+    }
+    assert!(withheld_count > 50 && served_count > 50);
+}
+
+/// Each page keeps its items, its count and its size.
+#[test]
+fn a_transaction_that_only_reorders_a_large_list_is_not_left_half_applied() {
+    let mut rig = rig_with_ties();
+    let items = String::from_iter((1000..2000).map(|it| format!(" {it}")));
+    rig.ask(&format!("RPUSH {{t}}list{items}"));
+    let swaps = "LSET @ 0 1001;LSET @ 1 1000;LSET @ 500 1501;LSET @ 501 1500";
+    let commands = format!("MULTI;{swaps};EXEC").replace('@', "{t}list");
+    let record = write(&mut rig, &commands);
+    lose_first_page(&mut rig, record);
+    let reply = rig.ask("LINDEX {t}list 0;LINDEX {t}list 500");
+    assert!(reply.starts_with("-TORN"), "{reply}");
+}
+
+#[test]
+fn the_pages_of_a_collection_with_a_sum_do_not_fill_its_partners_lists() {
+    let mut rig = rig_with_ties();
+    rig.ask(&large_hash("{t}hash"));
+    for it in 0..100 {
+        let field = it * 5;
+        rig.ask(&format!(
+            "MULTI;HINCRBY {{t}}hash field-{field} 1;DECR {{t}}gold;EXEC"
+        ));
+    }
+    assert_eq!(lose_copies(&mut rig, |_| false), [""; 0]);
+}
+
+#[test]
+fn a_collection_that_was_released_is_not_withheld_again_for_the_same_loss() {
+    let mut rig = rig_with_ties();
+    rig.ask(&large_hash("{t}hash"));
+    let record = write(&mut rig, "HSET {t}hash field-100 new");
+    lose_first_page(&mut rig, record);
+    assert!(rig.ask("HLEN {t}hash").starts_with("-TORN"));
+    assert_eq!(rig.ask("RENAME {t}hash {t}hash;HLEN {t}hash"), "+OK :500");
+    assert_eq!(lose_copies(&mut rig, |_| false), [""; 0]);
+}
+
+#[test]
+fn a_receipt_is_no_partner() {
+    let mut rig = rig_with_ties();
+    let now = rig.clock.wall_ms;
+    assert_eq!(rig.ask(&format!("ONCE client 1 0 {now} INCR {{t}}x")), ":1");
+    assert_eq!(rig.count(Kind::Receipts), 1);
+    rig.host.log.scan(Slot::of(b"t"), 0, usize::MAX, |it| {
+        assert_eq!(it.ties, Ties::None)
+    });
+}
+
+/// Nothing is left of the transaction, so no check could tell this from a log that never had it.
+#[test]
+#[should_panic(expected = "half of a transaction is served")]
+fn known_bug_a_deletion_outlasts_the_rest_of_its_transaction() {
+    let mut rig = rig_with_ties();
+    let uncleaned = write(&mut rig, "SET {t}gold 0");
+    rig.ask("SET {t}voucher 1;MULTI;DEL {t}voucher;INCR {t}gold;EXEC");
+    // The cleaner has copied the new gold out of the rest, and that copy is lost.
+    rig.saved.truncate(uncleaned.end);
+    rig.recover();
+    check(&mut rig);
+    assert_ne!(
+        rig.ask("MGET {t}voucher {t}gold"),
+        "*2 $-1 $1 0",
+        "half of a transaction is served"
+    );
+}
+
+#[test]
+#[should_panic(expected = "half of a transaction is served")]
+fn known_bug_a_second_loss_can_take_the_mark_of_a_withheld_key() {
+    let mut rig = rig_with_ties();
+    rig.ask("MSET {t}x 10 {t}y 10");
+    // The mark is not among what is saved afterwards, as if its segment were lost.
+    assert_eq!(lose_copies(&mut rig, |key| key == b"{t}y"), ["{t}x"]);
+    assert_eq!(rig.ask("INCR {t}y"), ":1");
+    rig.recover();
+    check(&mut rig);
+    assert_ne!(
+        rig.ask("MGET {t}x {t}y"),
+        "*2 $2 10 $1 1",
+        "half of a transaction is served"
+    );
+}
+
+/// The proxy sends a client's pipelined writes to one slot in this form.
+fn batch(commands: &str) -> String {
+    format!("MULTI;{commands};PING batched-writes;EXEC")
+}
+
+#[test]
+fn writes_that_only_travel_together_are_not_tied() {
+    let mut rig = rig_with_ties();
+    let sets = Vec::from_iter((0..100).map(|it| format!("SET {{t}}{it} 1")));
+    rig.ask(&batch(&sets.join(";")));
+    rig.ask(&batch(&format!("INCR {{t}}0;{}", large_hash("{t}hash"))));
+    assert_eq!(rig.count(Kind::String), 100);
+    rig.host.log.scan(Slot::of(b"t"), 0, usize::MAX, |it| {
+        assert_eq!(it.ties, Ties::None)
+    });
+}
+
+#[test]
+fn a_batch_keeps_old_ties_and_ties_the_keys_of_each_command() {
+    let mut rig = rig_with_ties();
+    rig.ask("MSET x{t}0 1 y{t}0 1;SET y{t}2 1");
+    rig.ask(&batch("INCR y{t}0;SET {t}plain 1"));
+    rig.ask(&batch("SET y{t}1 0;MSET x{t}1 1 y{t}1 1;INCR y{t}1"));
+    rig.ask(&batch("SET x{t}2 0;MSET x{t}2 1 y{t}2 1"));
+    let withheld = lose_copies(&mut rig, |key| key.starts_with(b"x"));
+    assert_eq!(withheld, ["y{t}0", "y{t}1", "y{t}2"]);
 }

@@ -31,9 +31,6 @@ pub struct Paged {
     pub pages: Pages,
     pub items: u64,
     pub item_bytes: u64,
-    /// The [`Item::sum`](crate::Item::sum) of all items, if it got its pages at feature level 4. It
-    /// shows whether a page has gone back (rule: no-torn-transactions).
-    pub sum: Option<u64>,
 }
 
 impl<'log> Header<'log> {
@@ -55,8 +52,8 @@ impl<'log> Header<'log> {
                 pages: Pages {
                     id,
                     next: Varint::read(&mut rest)?,
+                    sum: rest.first_chunk().copied().map(u64::from_le_bytes),
                 },
-                sum: rest.first_chunk().copied().map(u64::from_le_bytes),
             }),
         };
         Some(Header {
@@ -75,7 +72,7 @@ impl<'log> Header<'log> {
                 join(&[&[self.of as u8], self.metadata, items]),
             ),
             Shape::Paged(paged) => {
-                let sum = paged.sum.map(u64::to_le_bytes);
+                let sum = paged.pages.sum.map(u64::to_le_bytes);
                 let value = join(&[
                     &paged.pages.id.to_le_bytes(),
                     &[self.of as u8],
@@ -103,12 +100,12 @@ mod tests {
             pages,
             items,
             item_bytes,
-            sum: None,
         }) = header.shape
         else {
             panic!("a root has pages");
         };
         assert_eq!((pages.id, items, item_bytes, pages.next), (7, 300, 100, 5));
+        assert_eq!(pages.sum, None);
         assert_eq!(
             header.encode(|parts| parts.concat()),
             (Kind::Root, stored.to_vec())

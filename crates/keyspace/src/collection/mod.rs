@@ -609,10 +609,6 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
                     paged.items = paged.items.saturating_add_signed(edit.gain);
                     paged.item_bytes = (paged.item_bytes + edit.new.len() as u64)
                         .saturating_sub(edit.place.len() as u64);
-                    if let Some(sum) = &mut paged.sum {
-                        let old = Item::sum(&path.leaf.items[edit.place.clone()]);
-                        *sum = sum.wrapping_add(Item::sum(edit.new)).wrapping_sub(old);
-                    }
                 }
                 tree.edit(keys, &mut paged.pages, path, edit)
             }
@@ -657,7 +653,6 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
                 pages,
                 items: self.len(),
                 item_bytes: items.len() as u64,
-                sum: keys.may_tie.then(|| Item::sum(items)),
             });
         }
         self.store(keys);

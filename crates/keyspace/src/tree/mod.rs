@@ -77,6 +77,7 @@ pub struct Edit<'e> {
 impl Tree {
     /// Writes a new tree of these items, which are in order.
     pub fn build(self, keys: &mut View, pages: &mut Pages, items: &[u8]) -> Outcome {
+        self.sum_items(pages, &[], items);
         self.store_root(keys, pages, Node::Leaf(items), 0, Growth::Back)
             .map(drop)
     }
@@ -173,6 +174,9 @@ impl Tree {
         let growth = path.growth(self.order, &edit.place);
         let mut node = Node::Leaf(edit.apply(keys, path.leaf.items));
         let mut has_shrunk = edit.new.len() < edit.place.len();
+        self.sum_items(pages, &path.leaf.items[edit.place.clone()], edit.new);
+        let page = (path.steps.last()).map_or(self.root, |it| it.branch.page(it.child));
+        self.subtract_page(pages, page, &Node::Leaf(path.leaf.items));
         while let Some(step) = path.steps.pop() {
             let most = self.bytes_max(keys, node.level());
             let weight = node.weight(most);
@@ -182,6 +186,7 @@ impl Tree {
             };
             if neighbour.is_none() && (1..=most).contains(&weight) {
                 put(keys, *pages, step.branch.page(step.child), &node);
+                self.add_page(pages, step.branch.page(step.child), &node);
                 for step in path.steps.iter().chain([&step]) {
                     step.count(keys, *pages, edit.gain);
                 }
@@ -191,6 +196,7 @@ impl Tree {
             let mut span = step.child..step.child + 1;
             if let Some((index, other)) = neighbour {
                 Mark::PagesMerged.hit();
+                self.subtract_page(pages, step.branch.page(index), &other);
                 span = index.min(step.child)..index.max(step.child) + 1;
                 let [left, right] = if index < step.child {
                     [other, node]
@@ -276,8 +282,10 @@ impl Tree {
             let page = pages.read(keys, only, node.level() > 1)?;
             node = Node::of(keys, page);
             pages.delete(keys, only, node.level());
+            self.subtract_page(pages, only, &node);
         }
         put(keys, *pages, self.root, &node);
+        self.add_page(pages, self.root, &node);
         let Node::Leaf(items) = node else {
             return Ok(None);
         };
@@ -323,6 +331,7 @@ impl Tree {
                 put(keys, *pages, page, &part.node);
                 page
             });
+            self.add_page(pages, page, &part.node);
             children.push(Child {
                 boundary: part.boundary,
                 page,
@@ -331,6 +340,33 @@ impl Tree {
         }
         reusable.for_each(|page| pages.delete(keys, page, level));
         children
+    }
+
+    /// What a leaf adds to the collection's sum. The items of a list can change places, so its
+    /// leaves are hashed whole. Other items are hashed one by one, which costs a change less.
+    pub fn sum_of_leaf(self, page: u64, items: &[u8]) -> u64 {
+        match self.order {
+            Order::Position => Item::hash(page, items),
+            _ => Item::sum(items),
+        }
+    }
+
+    fn sum_items(self, pages: &mut Pages, removed: &[u8], added: &[u8]) {
+        if self.root == 0 && self.order != Order::Position {
+            pages.add_to_sum(|| Item::sum(added).wrapping_sub(Item::sum(removed)));
+        }
+    }
+
+    fn add_page(self, pages: &mut Pages, page: u64, node: &Node) {
+        if let (Order::Position, Node::Leaf(items)) = (self.order, node) {
+            pages.add_to_sum(|| self.sum_of_leaf(page, items));
+        }
+    }
+
+    fn subtract_page(self, pages: &mut Pages, page: u64, node: &Node) {
+        if let (Order::Position, Node::Leaf(items)) = (self.order, node) {
+            pages.add_to_sum(|| self.sum_of_leaf(page, items).wrapping_neg());
+        }
     }
 
     /// With tiny segments, as in the simulator, pages are tiny too, so that a path fits a record.

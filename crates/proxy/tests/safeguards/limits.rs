@@ -227,3 +227,21 @@ fn known_bug_a_pipeline_of_slow_writes_holds_up_other_deep_pipelines() {
     let run = slow_requests_run_before("SPOP", "", 40);
     assert!(run < 200, "one deep pipeline has waited for another");
 }
+
+/// Tied keys take more memory, and a loss would withhold them (rule: no-torn-transactions).
+#[test]
+fn pipelined_writes_do_not_pass_for_a_transaction_of_the_clients() {
+    let rig = Rig::new(1, |_| None);
+    let mut client = rig.connect();
+    let replies = client.ask("INCR {t}a;INCR {t}b;INCR {t}c", 3);
+    // The first goes alone.
+    assert_eq!(replies, "+OK :1 :1");
+    let batch = rig.await_request("EXEC", 0).command;
+    assert!(
+        batch.ends_with("INCR {t}c,PING batched-writes,EXEC"),
+        "{batch}"
+    );
+    client.ask("MULTI;INCR {t}a;INCR {t}b;EXEC", 4);
+    let transaction = rig.await_request("EXEC", 1).command;
+    assert_eq!(transaction, "INCR {t}a,INCR {t}b,EXEC");
+}

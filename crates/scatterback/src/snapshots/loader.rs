@@ -115,9 +115,7 @@ impl Loader {
         value: &Value<'_>,
         expires_at_ms: Option<u64>,
     ) -> anyhow::Result<Loaded> {
-        if !self.replaces
-            && self.client.call(Command::read("EXISTS", key)).await? == Reply::Integer(1)
-        {
+        if !self.replaces && exists(self.client.call(Command::read("EXISTS", key)).await)? {
             return Ok(Loaded::Existing);
         }
         let (prefix, name) = (Slot::of(key).some_key(), hex::encode(Sha256::digest(key)));
@@ -323,6 +321,14 @@ fn format_id((ms, seq): StreamId) -> String {
     format!("{ms}-{seq}")
 }
 
+/// What an answer to `EXISTS` says. A key that is withheld after a loss is there too.
+fn exists(answer: Result<Reply, Error>) -> Result<bool, Error> {
+    match answer {
+        Err(Error::Server(why)) if why.starts_with("TORN") => Ok(true),
+        answer => Ok(answer? == Reply::Integer(1)),
+    }
+}
+
 /// Whether a request was refused, without effect, for its size.
 fn is_too_much(error: &Error) -> bool {
     let reasons = ["too much", "too large", "ran for too long"];
@@ -351,7 +357,16 @@ fn ensure_no_error(replies: &[Reply]) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use scatterback_keyspace::outcome::{Stop, TOO_MUCH, TOO_SLOW};
+    use scatterback_keyspace::outcome::{Stop, TOO_MUCH, TOO_SLOW, TORN};
+
+    #[test]
+    fn a_withheld_key_counts_as_existing_and_does_not_stop_the_restore() {
+        let Stop::Refused(why) = TORN else {
+            unreachable!()
+        };
+        let error = scatterback_client::routing::error_of(why.into());
+        assert_eq!(exists(Err(error)), Ok(true));
+    }
 
     #[test]
     fn a_batch_is_halved_if_it_meets_the_limit_on_work_or_that_on_processor_time() {
