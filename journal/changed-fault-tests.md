@@ -267,3 +267,8 @@ The proxy's `writes_that_are_refused_together_are_tried_one_by_one` now expects 
 
 Not yet reviewed. In the unit test `a_majority_decides_and_without_one_the_cluster_keeps_its_time`, one row expected the coordinator's own clock to set the time against that of the only machine that was up. That was [the bug](bugs/first-clock-decides.md), and the row now expects no time.
 The other rows are unchanged, and there are five new ones. The wide seeds changed no existing seed: six seeds of the two older ranges had the same fingerprints before and after `82c94cd`, and what was added later applies only to wide ones.
+
+## A script whose slot goes to an old node
+
+Not yet reviewed. `known_bug_a_script_publishes_early_if_its_slot_has_just_gone_to_an_old_node` had nodes that said that they could withhold messages, and then could not. [The fix](bugs/split-script-messages.md) is that no node says so while that can happen.
+Its replacement sends the same transaction to new nodes below feature level 4, and demands that no part of it runs. A test of the real client port checks the node's answer.

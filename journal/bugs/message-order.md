@@ -22,6 +22,8 @@ That costs three more fields, and one more round trip for the first message to a
 **What remains.** The proxy goes on as soon as it hears that a node is dead. If neither the next publisher's node nor the subscriber's has heard that, they see just what they would see if the node lived and its message were concurrent, which must be delivered.
 The same holds if the node has already returned in the map of the first, and the second still has the map from before its death. Only the proxy knows better. It would have to pass that on with each message, which we have not built.
 `known_bug_a_dead_nodes_last_message_is_overtaken_between_nodes_that_have_no_new_map` shows it.
+Below feature level 4, nodes confirm nothing, since those of the last release cannot. Such a node neither waits before it answers nor tells when its message has arrived, so no proxy can know when the next may go.
+Refusing messages for the whole upgrade would be worse. `known_bug_below_feature_level_4_a_message_through_another_node_overtakes` shows it.
 
 **Attacked.** With a subscriber's node paused, plain writes to healthy masters waited up to 450 ms behind other clients' transactions that publish. With links of their own for those, they waited no longer than writes to masters without publishers (`a_write_does_not_wait_behind_another_clients_message`).
 A split transaction also sent its messages out of order: a `PUBLISH` came after a later script's message, and scripts ran in the order in which their slots were first named. Both are fixed (`the_commands_and_scripts_of_a_split_transaction_publish_in_order`).

@@ -7,7 +7,7 @@ use crate::pubsub::{Publication, Scope};
 use crate::request::{Call, Request};
 use crate::table::{Command, common_slot};
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX};
-use scatterback_protocol::Slot;
+use scatterback_protocol::{FeatureLevel, Slot};
 use std::time::Duration;
 
 /// A subscription is confirmed after this long, even if a node that should know of it is silent.
@@ -56,8 +56,12 @@ pub fn sunsubscribe(request: &mut Request) -> Outcome {
 
 /// Tells of this node's own subscribers, as in Redis Cluster.
 pub fn pubsub(call: &mut Call) -> Outcome {
-    if call.args.len() == 2 && call.args[1].eq_ignore_ascii_case(b"withhold") && !call.is_scripted {
-        return withhold(call);
+    if call.args[1].eq_ignore_ascii_case(b"withhold") && !call.is_scripted {
+        match call.args[2..] {
+            [] => return withhold(call),
+            [word] if word.eq_ignore_ascii_case(b"anywhere") => return can_all_withhold(call),
+            _ => {}
+        }
     }
     let (subscriptions, subcommand) = (
         call.shared.pubsub.subscriptions(),
@@ -97,6 +101,15 @@ pub fn pubsub(call: &mut Call) -> Outcome {
         ("numpat", _) if scope == Scope::Channel => return Err(wrong_arity("pubsub|numpat")),
         _ => return Err(unknown_subcommand(call.args)),
     }
+    Ok(())
+}
+
+/// Only the feature level shows that no slot can go to a node which cannot withhold.
+fn can_all_withhold(call: &mut Call) -> Outcome {
+    if call.shared.feature_level < Some(FeatureLevel::SAFEGUARDS) {
+        return Err(refused("ERR the feature level is below 4"));
+    }
+    call.reply.ok();
     Ok(())
 }
 

@@ -197,6 +197,19 @@ fn a_new_map_costs_the_same_however_many_sharded_channels_a_slot_has() {
 }
 
 #[test]
+fn a_node_says_that_all_can_withhold_messages_only_at_feature_level_4() {
+    use scatterback_protocol::FeatureLevel;
+    let mut rig = Rig::new();
+    for (level, answer) in [
+        (FeatureLevel::RACKS, "-ERR the feature level is below 4"),
+        (FeatureLevel::SAFEGUARDS, "+OK"),
+    ] {
+        rig.host.map.as_mut().unwrap().feature_level = level;
+        assert_eq!(rig.ask("PUBSUB WITHHOLD ANYWHERE"), answer);
+    }
+}
+
+#[test]
 fn a_transaction_can_withhold_its_earlier_messages_but_a_script_cannot() {
     let mut rig = Rig::new();
     rig.send(1, "SUBSCRIBE news");

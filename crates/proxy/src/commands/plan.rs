@@ -27,7 +27,7 @@ const PARTS_AT_ONCE: usize = 256;
 
 pub const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot: give them the same hash tag, as in {user1}coins and {user1}items";
 const NEEDS_FLAG: &str = ", or start the proxy with --split-writes if it need not be atomic";
-const NEEDS_UPGRADE: &str = "ERR a transaction across slots cannot have scripts in several slots, or in the watched one, until all nodes are upgraded";
+const NEEDS_UPGRADE: &str = "ERR a transaction across slots cannot have scripts in several slots, or in the watched one, until all nodes are upgraded and the feature level is raised";
 
 pub struct Plan {
     is_transaction: bool,
@@ -311,9 +311,10 @@ impl Plan {
     }
 
     /// An older node would run a script, publish its messages, and only then refuse to withhold them.
+    /// A slot may move at any time, so there must be no such node, now or later.
     async fn check_nodes_withhold(&self, cluster: &Cluster, origin: Origin) -> Result<(), Error> {
         let ask = async |part| {
-            let (slot, question) = (self.request(part).slot, withhold());
+            let (slot, question) = (self.request(part).slot, withhold().arg("ANYWHERE"));
             let question = Request::new(slot, Kind::Question, &question);
             let answer = replies::unless_error(question.run(cluster, origin).await?);
             answer.map_err(|why| mistake(format!("{NEEDS_UPGRADE} ({why})")))

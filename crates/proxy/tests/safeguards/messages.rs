@@ -136,6 +136,24 @@ fn a_message_is_passed_on_once_although_two_nodes_deliver_it() {
     assert_eq!(subscriber.read(1), format!("*3 +message +{channel} +8.1"));
 }
 
+#[test]
+#[should_panic(expected = "a message has come twice")]
+fn known_bug_a_message_comes_twice_through_nodes_of_the_last_release() {
+    let rig = Rig::new(2, |it| {
+        (it.command == "CLIENT ORDERED ON").then(|| "-ERR unknown subcommand".into())
+    });
+    let (mut subscriber, channel) = (rig.connect(), rig.name_at(0));
+    let push = |text| format!(">3\r\n+message\r\n+{channel}\r\n+{text}\r\n");
+    subscriber.ask(&format!("SUBSCRIBE {channel}"), 1);
+    (rig.await_request("subscribe name", 0)).write(push("first").as_bytes());
+    assert!(subscriber.read(1).ends_with("first"));
+    rig.declare_dead(0);
+    let feed = rig.await_request("subscribe name", 1);
+    feed.write((push("first") + &push("second")).as_bytes());
+    let next = subscriber.read(1);
+    assert!(!next.contains("first"), "a message has come twice");
+}
+
 /// Sends commands, in which the node is slow to run the one with `slow`. Returns whether any with a
 /// message arrived meanwhile.
 fn is_overtaken(commands: &str, replies: usize) -> bool {
@@ -272,7 +290,8 @@ fn a_script_in_the_watched_slot_publishes_after_the_writes_of_other_slots() {
 #[test]
 fn scripts_whose_messages_an_old_node_cannot_withhold_are_refused_before_any_write() {
     let rig = Rig::new(3, |it| {
-        (it.node == 2 && it.command == "PUBSUB WITHHOLD").then(|| "-ERR unknown subcommand".into())
+        (it.node == 2 && it.command.starts_with("PUBSUB WITHHOLD"))
+            .then(|| "-ERR unknown subcommand".into())
     });
     let [new, old] = [0, 2].map(|node| rig.name_at(node));
     let replies = rig
@@ -290,15 +309,14 @@ fn scripts_whose_messages_an_old_node_cannot_withhold_are_refused_before_any_wri
     assert!(replies.ends_with("*2 :1 :1"), "{replies}");
 }
 
-/// As [`is_overtaken`], with nodes of the last release. If `were_new`, the slots were still at new
-/// nodes when the proxy asked about that.
-fn is_overtaken_at_old_nodes(commands: &str, replies: usize, were_new: bool) -> bool {
+/// As [`is_overtaken`], with nodes of the last release.
+fn is_overtaken_at_old_nodes(commands: &str, replies: usize) -> bool {
     let (is_done, is_overtaken) = (AtomicBool::new(false), Arc::new(AtomicBool::new(false)));
     let noted = is_overtaken.clone();
     let rig = Rig::new(3, move |it| {
         if it.needs_new_node {
             return Some(format!("-{UNKNOWN_WORD}"));
-        } else if it.command == "PUBSUB WITHHOLD" && !were_new {
+        } else if it.command.starts_with("PUBSUB WITHHOLD") {
             return Some("-ERR unknown subcommand".into());
         } else if it.command.contains("slow") {
             std::thread::sleep(Duration::from_millis(300));
@@ -327,19 +345,20 @@ fn at_an_old_node_a_script_waits_for_the_earlier_commands() {
             5,
         ),
     ] {
-        assert!(
-            !is_overtaken_at_old_nodes(commands, replies, false),
-            "{commands}"
-        );
+        assert!(!is_overtaken_at_old_nodes(commands, replies), "{commands}");
     }
 }
 
 #[test]
-#[should_panic(expected = "a script's message has come before a write")]
-fn known_bug_a_script_publishes_early_if_its_slot_has_just_gone_to_an_old_node() {
-    let commands = "MULTI;EVAL publish(news) 1 KEY0;EVAL publish(slow) 1 KEY2;EXEC";
-    assert!(
-        !is_overtaken_at_old_nodes(commands, 4, true),
-        "a script's message has come before a write"
-    );
+fn scripts_in_two_slots_are_refused_while_a_slot_could_go_to_an_old_node() {
+    // The present owners are new nodes, below feature level 4.
+    let rig = Rig::new(3, |it| {
+        let is_question = it.command == "PUBSUB WITHHOLD ANYWHERE";
+        is_question.then(|| "-ERR the feature level is below 4".into())
+    });
+    let [a, b] = [0, 2].map(|node| rig.name_at(node));
+    let commands = format!("MULTI;EVAL publish(news) 1 {a};EVAL publish(slow) 1 {b};EXEC");
+    let replies = rig.connect().ask(&commands, 4);
+    assert!(replies.contains("feature level is raised"), "{replies}");
+    assert!(rig.seen("EXEC").is_empty());
 }

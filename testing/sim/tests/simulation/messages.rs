@@ -101,6 +101,18 @@ fn ordered_connections_keep_the_order_of_messages_through_two_nodes() {
 }
 
 #[test]
+#[should_panic(expected = "a subscriber heard [\"2\", \"1\"]")]
+fn known_bug_below_feature_level_4_a_message_through_another_node_overtakes() {
+    let mixed = |seed| Setup {
+        mixed_builds: true,
+        ..setup(seed)
+    };
+    play_with(mixed, |world| {
+        publish_through_two_nodes(world, SECOND / 5, false)
+    });
+}
+
+#[test]
 fn a_fence_is_answered_after_the_messages_of_the_connection_that_it_closes() {
     play_with(setup, |world| {
         publish_through_two_nodes(world, SECOND / 5, true)
