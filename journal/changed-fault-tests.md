@@ -272,3 +272,11 @@ The other rows are unchanged, and there are five new ones. The wide seeds change
 
 Not yet reviewed. `known_bug_a_script_publishes_early_if_its_slot_has_just_gone_to_an_old_node` had nodes that said that they could withhold messages, and then could not. [The fix](bugs/split-script-messages.md) is that no node says so while that can happen.
 Its replacement sends the same transaction to new nodes below feature level 4, and demands that no part of it runs. A test of the real client port checks the node's answer.
+
+## Clients that have left the proxy
+
+Not yet reviewed. `known_bug_a_split_transaction_goes_on_after_its_client_has_given_up` demanded that no part be sent again, which would leave the transaction half applied. Two tests replace it, and ask which value stays.
+With one proxy the test passes, and also demands that the transaction is finished. With two it is [still expected to fail](bugs/gone-client.md).
+
+`no_write_overtakes_those_of_a_client_that_hung_up_too_soon_to_have_given_up` demanded that the second client's write never runs, since it waits for the first's. The first client's write is now stopped, so the second need not wait.
+The test now demands that they do not both run. It also has a case in which the first client has turned its replies off, so that its write runs as before.

@@ -32,7 +32,7 @@ On real processes of 3f21284, with the backups paused, the closed client's `SET`
 - A close can also be stuck on the client's machine, behind data for which the node's socket has no room. But a closed socket answers any data with a reset. So after a second without a reply, a connection with unread input
   writes again only 100 ms after its next reply. If it has none to send, its first write gets `-TRYAGAIN` ([`stall.rs`](../../crates/commands/src/stall.rs)).
 - The proxy takes a client that hangs up after 250 ms without a reply to have given up. It begins and repeats none of its writes, and has the nodes refuse those that they hold (`CLIENT WITHDRAW`). It waits for a reset as a node does.
-  It stops a flush by resetting the links that carry it, which may lose the same user's messages that wait behind it. Only a transaction or a `RENAME` that has begun on several slots is finished.
+  It stops a flush by resetting the links that carry it, which may lose the same user's messages that wait behind it. Only a transaction that has begun on several slots is finished. [A later fix](gone-client.md) covers clients that close sooner.
 
 The tests are `no_write_runs_late_if_the_close_is_behind_many_waiting_requests` and those after it in the port's `blocking.rs`, `no_write_runs_after_a_close_that_is_behind_unread_requests` on real processes, and `stopping.rs` of the proxy.
 With the fix, the new value was kept in all six cases.

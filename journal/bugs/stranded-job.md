@@ -35,3 +35,7 @@ On real nodes, nine workers then lost or doubled none of 200 elements: with the 
 Two hundred more proxies made their first search without a death, and the slowest move took 0.36 s, while they were starting. A proxy with a read-only login settled another's moves under a client's new password. Receipts that expire and `accept-loss` were only read.
 
 On real nodes of `8b5a952`, a move from or to a key of another type got `-WRONGTYPE` and left the list as it was, also when the request or the reply of the step that failed was lost.
+
+A second attack found siblings of the last fault. A move still took a later job if it was held up after its first read, or did not block. It now puts that job back (`nor_one_whose_move_is_held_up_at_a_later_step_or_does_not_block`).
+A `BLPOP` on several slots popped the job, which was then lost (`nor_does_one_that_pops_from_several_lists`). A blocking pop in one slot was sent once more after its client had left (`a_blocking_pop_is_not_sent_again_once_its_client_has_left`). Both now stop.
+That costs a client that has half-closed its reply, if a fault holds up such a pop. These were shown against a real client port or scripted nodes, and not on real processes.

@@ -3,6 +3,7 @@
 use crate::clients::Clients;
 use crate::link::{Dial, Link, SILENCE_MAX};
 use crate::map::{Map, Node};
+use crate::pipeline::LeftBehind;
 use crate::request::Unanswered;
 use crate::stats::Counters;
 use crate::{Access, Config};
@@ -32,8 +33,8 @@ pub struct Cluster {
     pub departures: RefCell<Departures<Node>>,
     /// The attempts that nobody waits for any more, until they are withdrawn.
     pub abandoned: RefCell<Vec<Unanswered>>,
-    /// By slot, the work that clients have left behind. Each channel closes when its work has ended.
-    pub left_behind: RefCell<HashMap<Slot, Vec<watch::Receiver<()>>>>,
+    /// By slot, the writes that clients have left behind.
+    pub left_behind: RefCell<HashMap<Slot, Vec<LeftBehind>>>,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
     id: u128,
     generation: Cell<i64>,

@@ -92,7 +92,7 @@ impl Output {
         }
     }
 
-    pub fn client(&self) -> &Client {
+    pub fn client(&self) -> &Rc<Client> {
         &self.client
     }
 

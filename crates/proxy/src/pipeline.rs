@@ -9,11 +9,11 @@
 //!   pipeline to one key shares its waits for the backups, and its receipts.
 //! - **One job**, such as a transaction or a split command. It begins when it has all its slots.
 //!
-//! A client that has hung up may go on over another connection. So a write also waits for the work
+//! A client that has hung up may go on over another connection. So a write also waits for the writes
 //! that such clients have left behind on its slot.
 
 use crate::batch::Batch;
-use crate::clients::Client;
+use crate::clients::{Client, Latch};
 use crate::cluster::{Cluster, Lane};
 use crate::link::{Link, Outcome, encode_all};
 use crate::map::Node;
@@ -29,24 +29,36 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
-use std::time::Duration;
 use tokio::sync::watch;
 use tokio::task::spawn_local;
+use tokio::time::Instant;
 
 /// About what a request takes beyond its own bytes, for each of its slots.
 const OVERHEAD_BYTES: usize = 512;
 
-/// A client that hangs up sooner than this has not waited for its replies, and is not waited for.
-const PATIENCE_MIN: Duration = Duration::from_millis(20);
+/// A client that has hung up itself does not wait for so many others. Or a crowd of clients that each
+/// write and hang up would go one at a time, and hold up the slot for ever longer.
+const CHAIN_MAX: usize = 4;
 
 pub struct Pipeline {
     pub output: Output,
     cluster: Rc<Cluster>,
     /// Only the slots on which something is under way.
     slots: RefCell<HashMap<Slot, Turns>>,
-    has_client_left: Cell<bool>,
-    /// How many of its [`Work::Behind`] have not ended.
+    pub has_client_left: Latch,
+    left_at: Cell<Option<Instant>>,
+    /// It reads no reply either. So its writes need not wait for others', since it gets no `OK`.
+    pub is_client_gone: Latch,
+    /// How many of its [`Work::Behind`] have begun and not ended.
     behind: Cell<usize>,
+}
+
+/// The writes that one client has left behind on one slot.
+#[derive(Clone)]
+pub struct LeftBehind {
+    left_at: Instant,
+    /// It closes when they have ended.
+    ended: watch::Receiver<()>,
 }
 
 /// One slot of one client.
@@ -57,8 +69,12 @@ struct Turns {
     /// The first attempt at the writes that have the slot, or that had it last.
     first_attempt: Option<Unanswered>,
     waiting: VecDeque<Work>,
-    /// Some of its work needs other slots too, and so may wait for another master.
-    spans_slots: bool,
+    /// What has the slot may still write to it.
+    is_writing: bool,
+    /// The writes, and the jobs that write to it, that have not begun.
+    writes_to_come: usize,
+    /// The last of those that its latest [`Work::Behind`] waits for.
+    awaited: Option<watch::Receiver<()>>,
     /// Other clients' writes wait until this is dropped.
     left_behind: Option<watch::Sender<()>>,
 }
@@ -78,8 +94,8 @@ enum Work {
     Reread(Single),
     Write(Single),
     Job(Rc<Job>),
-    /// Waits for the work of clients that have hung up.
-    Behind(Vec<watch::Receiver<()>>),
+    /// Waits for the writes of clients that have hung up.
+    Behind(Vec<LeftBehind>),
 }
 
 struct Single {
@@ -93,7 +109,8 @@ struct Single {
 /// Each slot that it waits for holds a reference to it, and the last to come free starts it.
 struct Job {
     place: Place,
-    slots: Vec<Slot>,
+    /// Each with whether it writes there.
+    slots: Vec<(Slot, bool)>,
     /// It has several steps that belong together, unlike the parts of an `MSET` or a `DEL`.
     is_indivisible: bool,
     run: LocalBoxFuture<'static, Result<Vec<u8>, Error>>,
@@ -105,7 +122,9 @@ impl Pipeline {
             output: Output::new(client),
             cluster,
             slots: RefCell::default(),
-            has_client_left: Cell::new(false),
+            has_client_left: Latch::default(),
+            left_at: Cell::new(None),
+            is_client_gone: Latch::default(),
             behind: Cell::new(0),
         })
     }
@@ -118,19 +137,17 @@ impl Pipeline {
             command,
             losses: Losses::default(),
         };
-        let work = if writes {
-            self.go_behind_those_who_left(slot);
-            Work::Write(single)
-        } else {
-            Work::Read(single)
-        };
-        self.enqueue(slot, work);
+        match writes {
+            true => self.enqueue_write(slot, Work::Write(single)),
+            false => self.enqueue(slot, Work::Read(single), false),
+        }
     }
 
-    /// For anything else. `bytes` is the size of its request, and `slots` must not be empty.
+    /// For anything else. `bytes` is the size of its request. `slots` must not be empty, and says of
+    /// each whether the job writes there.
     pub fn submit_job(
         self: &Rc<Pipeline>,
-        mut slots: Vec<Slot>,
+        mut slots: Vec<(Slot, bool)>,
         bytes: usize,
         is_indivisible: bool,
         run: impl Future<Output = Result<Vec<u8>, Error>> + 'static,
@@ -143,48 +160,96 @@ impl Pipeline {
             is_indivisible,
             run: Box::pin(run),
         });
-        let spans_slots = slots.len() > 1;
-        for (job, slot) in std::iter::repeat_n(job, slots.len()).zip(slots) {
-            self.go_behind_those_who_left(slot);
-            self.enqueue(slot, Work::Job(job));
-            (self.slots.borrow_mut().entry(slot)).and_modify(|it| it.spans_slots |= spans_slots);
+        for (job, (slot, writes)) in std::iter::repeat_n(job, slots.len()).zip(slots) {
+            match writes {
+                true => self.enqueue_write(slot, Work::Job(job)),
+                false => self.enqueue(slot, Work::Job(job), false),
+            }
         }
     }
 
-    /// The client has hung up, so later writes must not overtake what is under way.
+    fn note_beginning(&self, job_slots: &[(Slot, bool)]) {
+        for &(slot, _) in job_slots.iter().filter(|&&(_, writes)| writes) {
+            self.change_turns(slot, |turns| {
+                turns.is_writing = true;
+                turns.writes_to_come -= 1;
+            });
+        }
+    }
+
+    /// The job that has this slot writes no more to it, although it may still wait for other masters.
+    pub fn note_written(&self, slot: Slot) {
+        self.change_turns(slot, |turns| turns.is_writing = false);
+    }
+
+    fn change_turns(&self, slot: Slot, change: impl FnOnce(&mut Turns)) {
+        if let Some(turns) = self.slots.borrow_mut().get_mut(&slot) {
+            change(turns);
+            self.update_left_behind(slot, turns);
+        }
+    }
+
+    /// The client has hung up, so later writes must not overtake its own.
     pub fn leave_behind(&self) {
-        if self.has_client_left.replace(true) || self.output.silence() < PATIENCE_MIN {
+        if !self.has_client_left.is_set() {
+            self.has_client_left.set();
+            self.left_at.set(Some(Instant::now()));
+            for (&slot, turns) in self.slots.borrow_mut().iter_mut() {
+                self.update_left_behind(slot, turns);
+            }
+        }
+    }
+
+    /// Others wait for exactly as long as a client that has left may still write to the slot.
+    fn update_left_behind(&self, slot: Slot, turns: &mut Turns) {
+        let Some(left_at) = self.left_at.get() else {
+            return;
+        };
+        let may_write = turns.is_writing
+            || turns.writes_to_come > 0 && !self.output.client().has_given_up.is_set();
+        if may_write == turns.left_behind.is_some() {
             return;
         }
-        // A chain of such clients would make ever more clients tire of waiting.
-        if self.behind.get() > 0 {
-            return self.suspect();
+        turns.left_behind = may_write.then(|| watch::Sender::new(()));
+        let mut by_slot = self.cluster.left_behind.borrow_mut();
+        let all = by_slot.entry(slot).or_default();
+        match turns.left_behind.as_ref().map(watch::Sender::subscribe) {
+            Some(ended) => all.push(LeftBehind { left_at, ended }),
+            None => all.retain(|it| it.ended.has_changed().is_ok()),
         }
-        let (mut all, mut slots) = (
-            self.cluster.left_behind.borrow_mut(),
-            self.slots.borrow_mut(),
-        );
-        for (&slot, turns) in slots.iter_mut().filter(|(_, it)| !it.spans_slots) {
-            let ended = turns.left_behind.insert(watch::Sender::new(())).subscribe();
-            all.entry(slot).or_default().push(ended);
+        if all.is_empty() {
+            by_slot.remove(&slot);
+        }
+    }
+
+    /// Whether a write of it is waiting for clients that have left.
+    pub fn is_behind(&self) -> bool {
+        self.behind.get() > 0
+    }
+
+    fn enqueue_write(self: &Rc<Pipeline>, slot: Slot, work: Work) {
+        self.go_behind_those_who_left(slot);
+        self.enqueue(slot, work, true);
+        if self.has_client_left.is_set() {
+            self.change_turns(slot, |_| {});
         }
     }
 
     /// Work waits only for clients that left before its own did, so no two can wait for each other.
     fn go_behind_those_who_left(self: &Rc<Pipeline>, slot: Slot) {
-        let earlier = self.cluster.left_behind.borrow().get(&slot).cloned();
-        if let Some(earlier) = earlier.filter(|_| !self.has_client_left.get()) {
-            self.behind.update(|it| it + 1);
-            self.enqueue(slot, Work::Behind(earlier));
-        }
-    }
-
-    fn forget_ended_work(&self, slot: Slot) {
-        if let Entry::Occupied(mut all) = self.cluster.left_behind.borrow_mut().entry(slot) {
-            all.get_mut().retain(|it| it.has_changed().is_ok());
-            if all.get().is_empty() {
-                all.remove();
-            }
+        let by_slot = self.cluster.left_behind.borrow();
+        let earlier = (by_slot.get(&slot).into_iter().flatten())
+            .filter(|it| self.left_at.get().is_none_or(|own| it.left_at < own));
+        let Some(last) = earlier.clone().next_back().map(|it| it.ended.clone()) else {
+            return;
+        };
+        // Waiting again for the same would only keep the writes from going together.
+        let is_awaited = |it: &Turns| it.awaited.iter().any(|it| it.same_channel(&last));
+        if !self.slots.borrow().get(&slot).is_some_and(is_awaited) {
+            let behind = Work::Behind(earlier.cloned().collect());
+            drop(by_slot);
+            self.enqueue(slot, behind, false);
+            self.change_turns(slot, |turns| turns.awaited = Some(last));
         }
     }
 
@@ -202,9 +267,12 @@ impl Pipeline {
         client.has_given_up.set();
         client.may_have_left.send_replace(false);
         client.ending.set();
-        let slots = self.slots.borrow();
-        let attempts = slots.values().filter_map(|it| it.first_attempt);
-        attempts.for_each(|it| it.withdraw(&self.cluster));
+        for (&slot, turns) in self.slots.borrow_mut().iter_mut() {
+            self.update_left_behind(slot, turns);
+            if let Some(attempt) = turns.first_attempt {
+                attempt.withdraw(&self.cluster);
+            }
+        }
     }
 
     pub fn withdraw_abandoned(&self) {
@@ -212,9 +280,13 @@ impl Pipeline {
         attempts.for_each(|it| it.withdraw(&self.cluster));
     }
 
-    fn enqueue(self: &Rc<Pipeline>, slot: Slot, work: Work) {
+    fn enqueue(self: &Rc<Pipeline>, slot: Slot, work: Work, writes: bool) {
         match self.slots.borrow_mut().entry(slot) {
-            Entry::Vacant(free) => self.begin(slot, free.insert(Turns::default()), work),
+            Entry::Vacant(free) => {
+                let turns = free.insert(Turns::default());
+                turns.writes_to_come = writes.into();
+                self.begin(slot, turns, work)
+            }
             Entry::Occupied(mut busy) => match (busy.get_mut(), work) {
                 (
                     Turns {
@@ -226,7 +298,10 @@ impl Pipeline {
                 ) if waiting.is_empty() && reads.to_repeat.is_empty() => {
                     self.send_read(slot, reads, read)
                 }
-                (turns, work) => turns.waiting.push_back(work),
+                (turns, work) => {
+                    turns.writes_to_come += usize::from(writes);
+                    turns.waiting.push_back(work)
+                }
             },
         }
     }
@@ -234,13 +309,11 @@ impl Pipeline {
     /// Nothing is under way on the slot any more.
     fn release(self: &Rc<Pipeline>, slot: Slot) {
         if let Entry::Occupied(mut turns) = self.slots.borrow_mut().entry(slot) {
+            turns.get_mut().is_writing = false;
+            self.update_left_behind(slot, turns.get_mut());
             match turns.get_mut().waiting.pop_front() {
                 Some(work) => self.begin(slot, turns.get_mut(), work),
-                None => {
-                    if turns.remove().left_behind.take().is_some() {
-                        self.forget_ended_work(slot);
-                    }
-                }
+                None => drop(turns.remove()),
             }
         }
     }
@@ -275,10 +348,13 @@ impl Pipeline {
             (Work::Write(first), owner) => {
                 let mut batch = Batch::new(slot, first.origin, self.cluster.ticket(slot));
                 batch.add(first.place, first.command);
+                turns.is_writing = true;
+                turns.writes_to_come -= 1;
                 while let Some(Work::Write(next)) = turns.waiting.pop_front_if(
                     |work| matches!(work, Work::Write(next) if batch.has_room_for(&next.command)),
                 ) {
                     batch.add(next.place, next.command);
+                    turns.writes_to_come -= 1;
                 }
                 match owner.filter(|_| self.output.client().may_begin_write()) {
                     Some(owner) => {
@@ -291,8 +367,17 @@ impl Pipeline {
             (Work::Behind(earlier), _) => {
                 let pipeline = self.clone();
                 spawn_local(async move {
-                    for mut work in earlier {
-                        drop(work.changed().await);
+                    pipeline.behind.update(|it| it + 1);
+                    let is_crowd = earlier.len() >= CHAIN_MAX;
+                    let all_ended = async {
+                        for mut writes in earlier {
+                            drop(writes.ended.changed().await);
+                        }
+                    };
+                    tokio::select! {
+                        () = all_ended => {}
+                        () = pipeline.has_client_left.wait(), if is_crowd => {}
+                        () = pipeline.is_client_gone.wait() => {}
                     }
                     pipeline.behind.update(|it| it - 1);
                     pipeline.release(slot);
@@ -305,6 +390,7 @@ impl Pipeline {
                 spawn_local(async move {
                     let client = pipeline.output.client();
                     client.await_certainty().await;
+                    pipeline.note_beginning(&job.slots);
                     let result = match job.is_indivisible && !client.has_given_up.is_set() {
                         true => job.run.await,
                         false => client.unless_given_up(job.run).await,
@@ -313,7 +399,7 @@ impl Pipeline {
                     pipeline.answer(job.place, result);
                     job.slots
                         .into_iter()
-                        .for_each(|slot| pipeline.release(slot));
+                        .for_each(|(slot, _)| pipeline.release(slot));
                 });
             }
         }

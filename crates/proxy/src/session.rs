@@ -36,6 +36,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 use tokio::io::AsyncWriteExt;
+use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// Until it has authenticated, a client is allowed what a node would allow it.
@@ -48,8 +49,9 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 const LINGER_POLL: Duration = Duration::from_millis(20);
 /// How often a connection that is not being read is checked for a close.
 const HANG_UP_POLL: Duration = Duration::from_millis(50);
-/// A client that closes its connection after so long without a reply has given up. One that closes
-/// it sooner may never have wanted any.
+/// A client that closes its connection after so long without a reply has given up.
+pub const PATIENCE_MIN: Duration = Duration::from_millis(20);
+/// One that closes it sooner may never have wanted a reply. Its requests go on unless one takes so long.
 pub const GIVEN_UP_AFTER: Duration = Duration::from_millis(250);
 /// After so long without a reply, a close that is behind unread requests is looked for.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
@@ -134,8 +136,12 @@ pub async fn serve(
     if *client.may_have_left.borrow() || client.is_suspected.is_set() {
         pipeline.give_up();
     }
+    pipeline.is_client_gone.set();
     client.kill();
     pipeline.output.discard();
+    if !pipeline.output.is_all_answered() {
+        spawn_local(give_up_if_held_up(pipeline));
+    }
     let _ = timeout(CLOSE_TIMEOUT, writer.shutdown()).await;
     // A closed socket answers further requests with a reset, and drops the replies that it has not
     // yet sent.
@@ -155,15 +161,52 @@ pub async fn serve(
 /// A client that has only shut down its sending side is owed every reply. A close looks the same
 /// until something is sent to it.
 async fn give_up_once_gone<T>(pipeline: &Pipeline, socket: RawFd, is_tcp: bool) -> T {
-    pipeline.output.client().is_suspected.wait().await;
+    await_suspicion(pipeline, Pipeline::is_behind).await;
     if is_tcp && unacknowledged_bytes(socket) == 0 {
         provoke_reset(socket);
     }
     while !has_gone(socket) {
         sleep(RESET_POLL).await;
     }
+    pipeline.is_client_gone.set();
+    await_suspicion(pipeline, |_| false).await;
     pipeline.give_up();
     std::future::pending().await
+}
+
+/// It also returns if the client has hung up and `is_enough` holds.
+async fn await_suspicion(pipeline: &Pipeline, is_enough: fn(&Pipeline) -> bool) {
+    let is_suspected = &pipeline.output.client().is_suspected;
+    let watch = async {
+        pipeline.has_client_left.wait().await;
+        loop {
+            sleep(HANG_UP_POLL).await;
+            if is_held_up(&pipeline.output) {
+                is_suspected.set();
+            } else if is_enough(pipeline) {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = is_suspected.wait() => {}
+        () = watch => {}
+    }
+}
+
+/// For the requests that outlive their connection.
+async fn give_up_if_held_up(pipeline: Rc<Pipeline>) {
+    let output = &pipeline.output;
+    while (timeout(HANG_UP_POLL, output.await_earlier(output.next_place())).await).is_err() {
+        if is_held_up(output) {
+            return pipeline.give_up();
+        }
+    }
+}
+
+fn is_held_up(output: &Output) -> bool {
+    output.silence() >= GIVEN_UP_AFTER && output.is_awaited()
 }
 
 impl Session {
@@ -239,13 +282,14 @@ impl Session {
             }
         }
         if !self.client.ending.is_set() {
-            self.note_hang_up();
+            self.note_hang_up(self.pipeline.output.silence());
         }
     }
 
-    fn note_hang_up(&self) {
+    /// `waited` is for how long it is known to have waited for a reply before that.
+    fn note_hang_up(&self, waited: Duration) {
         self.pipeline.leave_behind();
-        if !self.has_hung_up.replace(true) && self.pipeline.output.silence() >= GIVEN_UP_AFTER {
+        if !self.has_hung_up.replace(true) && waited >= PATIENCE_MIN {
             self.pipeline.suspect();
         }
     }
@@ -255,6 +299,7 @@ impl Session {
     async fn await_output(&self, holds: fn(&Output) -> bool) {
         let (output, mut answered_before_doubt) = (&self.pipeline.output, None);
         loop {
+            let waited = output.silence();
             let is_over = timeout(HANG_UP_POLL, output.until(holds)).await.is_ok();
             if answered_before_doubt.is_some_and(|it| is_over || it < output.answered()) {
                 sleep(RESET_WAIT).await;
@@ -268,7 +313,7 @@ impl Session {
                 return;
             }
             if has_hung_up(self.socket) {
-                self.note_hang_up();
+                self.note_hang_up(waited.min(output.silence()));
             } else if self.tcp.is_some() && output.silence() >= SILENCE_MAX && !output.has_room() {
                 self.client.may_have_left.send_replace(true);
                 answered_before_doubt = Some(output.answered());
@@ -467,27 +512,39 @@ impl Session {
                         .run(&cluster, origin)
                         .await
                 };
-                self.pipeline.submit_job(vec![slot], bytes, false, run);
+                self.pipeline
+                    .submit_job(vec![(slot, kind == Kind::Write)], bytes, false, run);
             }
             Slots::Several if entry.split == Some(Split::Rename) => {
                 splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
                 let (from, to) = (args[1].to_vec(), args[2].to_vec());
-                let (slots, bytes) = (vec![Slot::of(&from), Slot::of(&to)], from.len() + to.len());
+                let slots = vec![(Slot::of(&from), true), (Slot::of(&to), true)];
+                let bytes = from.len() + to.len();
                 let rename = Rename {
                     from,
                     to,
                     replaces: name == "rename",
                 };
                 self.pipeline
-                    .submit_job(slots, bytes, true, rename.run(cluster, origin));
+                    .submit_job(slots, bytes, false, rename.run(cluster, origin));
             }
             Slots::Several
                 if entry.split == Some(Split::PopFirst)
                     && entry.keys_in(args).count() <= queues::LISTS_MAX =>
             {
                 self.await_turn().await?;
-                let cancelled = self.input.await_end(&self.client);
-                return queues::pop_first(entry, args, &cluster, origin, cancelled).await;
+                let mut popped = pin!(queues::pop_first(
+                    entry,
+                    args,
+                    &cluster,
+                    &self.client,
+                    origin
+                ));
+                return tokio::select! {
+                    biased;
+                    popped = &mut popped => popped,
+                    () = self.input.await_end(&self.client) => popped.await,
+                };
             }
             Slots::Several if entry.split == Some(Split::Move) => {
                 splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
@@ -498,6 +555,7 @@ impl Session {
                     biased;
                     moved = &mut moved => moved,
                     () = self.input.await_end(&self.client), if entry.timeout.is_some() => moved.await,
+                    never = suspect_late_hang_up(&self.pipeline, self.socket), if entry.timeout.is_none() => never,
                 };
             }
             Slots::Several => {
@@ -745,7 +803,7 @@ impl Session {
         let is_indivisible = plan.is_indivisible();
         let run = plan.run(
             self.proxy.cluster.clone(),
-            self.client.clone(),
+            self.pipeline.clone(),
             origin,
             watch,
         );
@@ -780,20 +838,17 @@ impl Session {
     }
 }
 
-/// For a command that runs alone, while nothing is read. Rounds are counted, so that a pause of the
-/// proxy does not pass for the client's patience.
+/// For a command that runs alone, while nothing is read. A client that has hung up by the first look
+/// may not have waited at all.
 async fn suspect_late_hang_up<T>(pipeline: &Pipeline, socket: RawFd) -> T {
-    let mut open_for = Duration::ZERO;
-    loop {
+    sleep(HANG_UP_POLL).await;
+    if has_hung_up(socket) {
+        sleep(GIVEN_UP_AFTER - HANG_UP_POLL).await;
+    }
+    while !has_hung_up(socket) {
         sleep(HANG_UP_POLL).await;
-        if has_hung_up(socket) {
-            break;
-        }
-        open_for += HANG_UP_POLL;
     }
-    if open_for + HANG_UP_POLL >= GIVEN_UP_AFTER {
-        pipeline.suspect();
-    }
+    pipeline.suspect();
     std::future::pending().await
 }
 

@@ -91,8 +91,19 @@ impl Blocking {
     ) -> Result<Option<Vec<u8>>, Error> {
         let kind = self.kind;
         let mut attempts = kind.attempts(cluster, self.slot, origin);
+        let mut failure = None;
         loop {
-            let node = attempts.next_node().await?;
+            let next_node = async {
+                if let Some((error, node)) = failure.take() {
+                    attempts.pause_after(error, node).await?;
+                }
+                attempts.next_node().await
+            };
+            let node = tokio::select! {
+                biased;
+                node = next_node => node?,
+                () = cancelled.as_mut() => break,
+            };
             let (private, began) = (cluster.take_private(node, origin.caller), Instant::now());
             let wait = end.saturating_duration_since(began).max(SLICE_MIN);
             private.link.allow_silence(wait);
@@ -103,13 +114,7 @@ impl Blocking {
                 outcome = request.send(&private.link, attempts.retries.ticket.as_ref()) => Some(outcome),
                 () = cancelled.as_mut() => None,
             };
-            let Some(outcome) = outcome else {
-                drop(private);
-                return match kind {
-                    Kind::Write => Ok(attempts.settle().await?.filter(|it| !frames::is_nil(it))),
-                    _ => Ok(None),
-                };
-            };
+            let Some(outcome) = outcome else { break };
             // The time that it was blocked does not count toward the proxy's timeout.
             if private.link.was_connected() {
                 attempts.retries.deadline += wait.min(began.elapsed());
@@ -122,9 +127,13 @@ impl Blocking {
                     if wait.min(began.elapsed()) >= INNOCENT_AFTER {
                         attempts.losses = Losses::default();
                     }
-                    attempts.pause_after(kind.weigh(error), node).await?
+                    failure = Some((kind.weigh(error), node));
                 }
             }
+        }
+        match kind {
+            Kind::Write => Ok(attempts.settle().await?.filter(|it| !frames::is_nil(it))),
+            _ => Ok(None),
         }
     }
 

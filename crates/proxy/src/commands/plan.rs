@@ -149,9 +149,16 @@ impl Plan {
         self.bytes
     }
 
-    /// The slots that it touches. Empty if none of its commands has a key.
-    pub fn slots(&self) -> Vec<Slot> {
-        self.parts.iter().filter_map(|part| part.slot).collect()
+    /// The slots that it touches, each with whether it writes there. Empty if none of its commands has
+    /// a key.
+    pub fn slots(&self) -> Vec<(Slot, bool)> {
+        let mut slots = BTreeMap::new();
+        for part in &self.parts {
+            if let Some(slot) = part.slot {
+                *slots.entry(slot).or_default() |= part.has_effect;
+            }
+        }
+        slots.into_iter().collect()
     }
 
     /// Whether stopping it could leave a transaction half applied, or a script's messages unsent. A
@@ -369,10 +376,11 @@ impl Plan {
     pub async fn run(
         mut self,
         cluster: Rc<Cluster>,
-        client: Rc<Client>,
+        pipeline: Rc<Pipeline>,
         mut origin: Origin,
         watch: Option<Watch>,
     ) -> Result<Vec<u8>, Error> {
+        let client = pipeline.output.client();
         if self.parts.iter().any(|part| part.slot.is_none()) {
             self.any_slot = match self.messages.first() {
                 Some(&(_, channel_slot, _)) => channel_slot,
@@ -380,7 +388,8 @@ impl Plan {
             };
         }
         if self.withholds && self.parts.len() > 1 {
-            self.check_nodes_withhold(&cluster, origin).await?;
+            let checked = self.check_nodes_withhold(&cluster, origin);
+            client.unless_given_up(checked).await?;
         }
         let (mut withheld, is_split) = (Withheld::new(), self.parts.len() > 1);
         let mut results: Vec<Option<Result<Vec<u8>, Error>>> = vec![None; self.parts.len()];
@@ -388,17 +397,18 @@ impl Plan {
             let part = self.by_slot[&watch.slot];
             let request = self.request(part);
             let commit = watch.commit(&cluster, origin, &request);
-            let Some(reply) = unless_stopped(&client, !is_split, commit).await? else {
+            let Some(reply) = unless_stopped(client, !is_split, commit).await? else {
                 return Ok(replies::build(origin.caller.resp3, |reply| {
                     reply.null_array()
                 }));
             };
             let reply = replies::unless_error(reply)?;
+            self.note_written(part, &pipeline);
             results[part] = Some(Ok(self.take_withheld(part, reply, &mut withheld)));
         }
         // A refusal means "no effect", which is true of the whole only while no part has had one.
         // After that, refused parts are tried until the deadline.
-        let mut charge = Charge::new(&client, 0);
+        let mut charge = Charge::new(client, 0);
         let mut must_persist = self.may_have_effect(&results);
         loop {
             let has_run = |part: usize| matches!(results[part], Some(Ok(_)));
@@ -418,11 +428,14 @@ impl Plan {
             }
             let run = |part| {
                 let run = self.run_part(part, &cluster, origin, must_persist);
-                let run = unless_stopped(&client, !is_split && part == 0, run);
+                let run = unless_stopped(client, !is_split && part == 0, run);
                 run.map(move |result| (part, result))
             };
             let mut runs = stream::iter(open).map(run).buffer_unordered(PARTS_AT_ONCE);
             while let Some((part, mut result)) = runs.next().await {
+                if result.is_ok() {
+                    self.note_written(part, &pipeline);
+                }
                 charge.add(result.as_ref().map_or(0, Vec::len));
                 result = result.map(|reply| self.take_withheld(part, reply, &mut withheld));
                 if client.killed.is_set() {
@@ -450,6 +463,14 @@ impl Plan {
                 Err(Error::Unknown(format!("in one slot: {why}")))
             }
             Err(error) => Err(error),
+        }
+    }
+
+    /// The parts of messages have no keys, and may be in slots that the plan does not hold.
+    fn note_written(&self, part: usize, pipeline: &Pipeline) {
+        let has_keys = |slot: &Slot| self.by_slot.get(slot) == Some(&part);
+        if let Some(slot) = self.parts[part].slot.filter(has_keys) {
+            pipeline.note_written(slot);
         }
     }
 

@@ -7,7 +7,7 @@ use crate::clients::Client;
 use crate::cluster::Cluster;
 use crate::replies::{self, mistake, unexpected, unless_error};
 use crate::request::{Kind, Origin, Request};
-use crate::session::GIVEN_UP_AFTER;
+use crate::session::{GIVEN_UP_AFTER, PATIENCE_MIN};
 use foldhash::HashMap;
 use futures_util::future::{select_all, try_join_all};
 use scatterback_client::{Command, Error};
@@ -16,7 +16,6 @@ use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
 use std::cell::RefCell;
-use std::pin::pin;
 use std::rc::{Rc, Weak};
 use tokio::sync::Mutex;
 use tokio::task::spawn_local;
@@ -33,22 +32,28 @@ pub async fn pop_first(
     entry: &'static Entry,
     args: Args<'_>,
     cluster: &Cluster,
+    client: &Client,
     mut origin: Origin,
-    cancelled: impl Future<Output = ()>,
 ) -> Popped {
     let (keys, timeout) = (&args[1..args.len() - 1], args[args.len() - 1]);
     let first = Blocking::new(entry, Slot::of(keys[0]), &[args[0], keys[0], timeout]);
     let first = first.ok_or_else(unexpected)?;
     let Some(wait) = first.wait() else {
         // The node says what is wrong with the timeout.
-        return first.run(cluster, origin, cancelled).await;
+        return first.run(cluster, origin, client.ending.wait()).await;
     };
-    let (end, mut cancelled) = (Instant::now() + wait, pin!(cancelled));
+    let end = Instant::now() + wait;
     let is_left = Keyword::new(args[0]).as_str() == "blpop";
     loop {
-        if let Some(key) = first_filled(keys, cluster, origin).await? {
+        let mut has_left = std::pin::pin!(await_departure(client, origin));
+        let filled = tokio::select! {
+            biased;
+            () = has_left.as_mut() => return Ok(None),
+            filled = first_filled(keys, cluster, origin) => filled?,
+        };
+        if let Some(key) = filled {
             let pop = Command::write(if is_left { "LPOP" } else { "RPOP" }, key);
-            let element = write(key, &pop, cluster, origin).await?;
+            let element = write(key, &pop, cluster, origin, has_left).await?;
             if let Some(element) = frames::string(&element) {
                 return Ok(Some(replies::build(false, |it| it.bulks(&[key, element]))));
             }
@@ -58,13 +63,22 @@ pub async fn pop_first(
             .map(|key| Box::pin(await_element(key, cluster, origin)));
         tokio::select! {
             biased;
-            () = cancelled.as_mut() => return Ok(None),
+            () = client.ending.wait() => return Ok(None),
             () = sleep_until(end) => {
                 return Ok(Some(replies::build(origin.caller.resp3, |it| it.null_array())));
             }
             (found, ..) = select_all(waits) => found?,
         }
         origin.arrived = Instant::now();
+    }
+}
+
+/// After this, an element may be one that has come since the client left, and nobody would get it. A
+/// client that has hung up at once may still be reading, and so gets some time.
+async fn await_departure(client: &Client, origin: Origin) {
+    client.ending.wait().await;
+    if origin.arrived.elapsed() < PATIENCE_MIN {
+        sleep_until(origin.arrived + GIVEN_UP_AFTER).await;
     }
 }
 
@@ -121,7 +135,7 @@ impl Lines {
 
 /// `LMOVE` and its kin, with `--split-writes`. Its steps are in [`transit`](super::transit).
 ///
-/// A task of its own makes them, so that the move is finished even if the client has gone.
+/// A task of its own makes them, so that the element ends in a list even if the client has gone.
 pub fn move_element(
     entry: &'static Entry,
     args: Args<'_>,
@@ -211,12 +225,11 @@ impl Move {
         }
     }
 
-    /// None if the source is empty, or if the element may have come after a blocked client had left.
+    /// None if the source is empty, or if the element may have come after the client had left.
     async fn run(&self, origin: Origin) -> Result<Option<Vec<u8>>, Error> {
         let (cluster, source) = (&*self.cluster, [&self.source.0[..]]);
         while first_filled(&source, cluster, origin).await?.is_some() {
-            let has_stalled = origin.arrived.elapsed() >= GIVEN_UP_AFTER;
-            if self.blocks && has_stalled && self.client.ending.is_set() {
+            if self.is_abandoned(origin) {
                 break;
             }
             match self.try_once(origin).await? {
@@ -227,6 +240,12 @@ impl Move {
             }
         }
         Ok(None)
+    }
+
+    fn is_abandoned(&self, origin: Origin) -> bool {
+        let has_stalled = origin.arrived.elapsed() >= GIVEN_UP_AFTER;
+        self.client.has_given_up.is_set()
+            || self.blocks && has_stalled && self.client.ending.is_set()
     }
 
     async fn try_once(&self, origin: Origin) -> Result<Moved, Error> {
@@ -250,6 +269,7 @@ impl Move {
         let taken = steps.take(&self.source.0, self.source.1).await;
         let is_taken = (taken.as_ref()).is_ok_and(|reply| !frames::is_nil(reply));
         let moved = match taken {
+            Ok(_) if self.is_abandoned(origin) => Ok(Moved::Nothing),
             Ok(reply) => self.deliver(steps, reply).await,
             Err(error) => Err(error),
         };
@@ -296,15 +316,20 @@ impl Move {
     }
 }
 
+/// Once `cancelled`, it is not sent again. The reply is then empty unless it has run.
 async fn write(
     key: &[u8],
     command: &Command,
     cluster: &Cluster,
     origin: Origin,
+    cancelled: impl Future<Output = ()>,
 ) -> Result<Vec<u8>, Error> {
-    unless_error(
-        Request::new(Slot::of(key), Kind::Write, command)
-            .run(cluster, origin)
-            .await?,
-    )
+    let request = Request::new(Slot::of(key), Kind::Write, command);
+    let mut attempts = request.attempts(cluster, origin);
+    tokio::select! {
+        biased;
+        () = cancelled => {}
+        reply = attempts.run(&request) => return unless_error(reply?),
+    }
+    unless_error(attempts.settle().await?.unwrap_or_default())
 }

@@ -496,3 +496,42 @@ fn a_worker_that_has_hung_up_during_an_outage_takes_no_later_job() {
     assert_eq!(worker.0.read(&mut [0]).unwrap_or(0), 0);
     assert_eq!(rig.settled(), UNMOVED);
 }
+
+/// The worker closes while the node refuses each request with `stalled` in it, and has no job. A job is
+/// pushed, and then that ends.
+fn assert_no_later_job_is_taken(command: &str, stalled: &'static str) {
+    let gate = Gate::default();
+    let at_node = gate.clone();
+    let rig = Rig::new(LONG_TIMEOUT, move |request, _| match request {
+        _ if at_node.is_open() => RUN.into(),
+        _ if request.contains(stalled) => "-TRYAGAIN".into(),
+        // Another worker then takes that job.
+        "LLEN jobs" => ":1".into(),
+        _ => RUN.into(),
+    });
+    let mut worker = rig.connect();
+    worker.ask(command, 0);
+    eventually(|| count(&rig.seen(), stalled) > 0);
+    sleep(Duration::from_millis(300));
+    drop(worker);
+    sleep(Duration::from_secs(1));
+    let rig = rig.with_jobs();
+    gate.open();
+    eventually(|| rig.connect().ask("CLIENT LIST", 1).matches("id=").count() == 1);
+    assert_eq!(rig.settled(), UNMOVED, "{command}, at {stalled}");
+}
+
+#[test]
+fn nor_does_one_that_pops_from_several_lists() {
+    for_each(["LLEN", "LPOP"], |stalled| {
+        assert_no_later_job_is_taken("BLPOP jobs taken 60", stalled)
+    });
+}
+
+#[test]
+fn nor_one_whose_move_is_held_up_at_a_later_step_or_does_not_block() {
+    let cases = [MOVE, BLOCKING_MOVE].map(|it| ["LLEN", EXPECT, TAKE].map(|step| (it, step)));
+    for_each(cases.concat(), |(command, stalled)| {
+        assert_no_later_job_is_taken(command, stalled)
+    });
+}

@@ -1,10 +1,10 @@
 //! Clients that hang up, and then write newer values over another connection.
 
-use crate::rig::Rig;
+use crate::rig::{Connection, Rig};
 use scatterback_proxy::Config;
 use std::net::Shutdown;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Barrier};
+use std::sync::{Arc, Barrier, Mutex};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -63,7 +63,10 @@ fn a_client_can_give_up_during_a_command_that_runs_alone() {
 
 #[test]
 fn no_write_overtakes_those_of_a_client_that_hung_up_too_soon_to_have_given_up() {
-    for newer in ["SET k new", "MULTI;SET k new;EXEC"] {
+    // The writes of a client that wants no replies are never stopped.
+    let cases = ["SET k new", "MULTI;SET k new;EXEC"]
+        .map(|newer| ["GET k;SET k old", "CLIENT REPLY OFF;GET k;SET k old"].map(|it| (it, newer)));
+    for (older, newer) in cases.concat() {
         let barrier = Arc::new(Barrier::new(2));
         let passed = barrier.clone();
         let rig = Rig::new(1, move |it| {
@@ -73,7 +76,7 @@ fn no_write_overtakes_those_of_a_client_that_hung_up_too_soon_to_have_given_up()
             })
         });
         let mut last = rig.connect();
-        for commands in ["GET k;SET k old", "SET k retried"] {
+        for commands in [older, "SET k retried"] {
             let mut client = rig.connect();
             client.ask("PING", 1);
             client.ask(commands, 0);
@@ -90,7 +93,8 @@ fn no_write_overtakes_those_of_a_client_that_hung_up_too_soon_to_have_given_up()
         assert!(await_clients(&rig, 1, 60));
         let last = rig.seen("SET k").pop().unwrap().command;
         assert!(last.contains("new"), "{last}");
-        assert!(rig.seen("retried").is_empty(), "no chain is formed");
+        let is_chain = !rig.seen("old").is_empty() && !rig.seen("retried").is_empty();
+        assert!(!is_chain, "no chain is formed");
     }
 }
 
@@ -106,10 +110,183 @@ fn a_split_mset_stops_when_its_client_has_given_up() {
 }
 
 #[test]
-#[should_panic(expected = "a part was sent again")]
-fn known_bug_a_split_transaction_goes_on_after_its_client_has_given_up() {
-    let count = requests_after_giving_up("MULTI;SET slow old;SET a 1;EXEC", "old");
-    assert!(count == 0, "a part was sent again");
+fn a_renaming_stops_when_its_client_has_given_up() {
+    assert_eq!(requests_after_giving_up("RENAME slow a", "slow"), 0);
+}
+
+#[test]
+fn the_writes_of_a_client_that_has_closed_at_once_do_not_outlast_an_outage() {
+    for commands in [
+        "SET slow old",
+        "WATCH slow;MULTI;SET slow old;EXEC",
+        "GET slow;PUBLISH news 1;SET k old",
+        // The proxy fails to write one of the first replies, and so ends the connection itself.
+        "PING;SET a 1;SET a 2;SET slow old",
+    ] {
+        let (rig, is_over) = with_outage();
+        rig.connect().ask(commands, 0);
+        rig.await_request("slow", 0);
+        await_clients(&rig, 0, 4);
+        sleep(PATIENCE / 2);
+        let before = rig.seen("old").len();
+        is_over.store(true, SeqCst);
+        assert!(await_clients(&rig, 0, 60));
+        assert_eq!(rig.seen("old").len(), before, "{commands}");
+    }
+}
+
+/// A node that holds back the requests with `old` in them, and notes each write of `k` that it runs.
+struct Overwriting {
+    rig: Rig,
+    is_over: Arc<AtomicBool>,
+    writes: Arc<Mutex<Vec<String>>>,
+}
+
+impl Overwriting {
+    /// It refuses them, unless they are `delayed` on their way, as withdrawals then are too.
+    fn new(are_delayed: bool) -> Overwriting {
+        let (is_over, writes) = (Arc::new(AtomicBool::new(false)), Arc::<Mutex<_>>::default());
+        let (is_ready, noted): (_, Arc<Mutex<Vec<_>>>) = (is_over.clone(), writes.clone());
+        let patient = |it: &mut Config| it.timeout *= 10;
+        let rig = Rig::with(1, patient, move |it| {
+            let is_held = it.command.contains("old") || it.command.contains("WITHDRAW");
+            while is_held && !is_ready.load(SeqCst) {
+                if !are_delayed {
+                    return Some("-TRYAGAIN later".into());
+                }
+                sleep(Duration::from_millis(1));
+            }
+            if it.command.contains("SET k ") {
+                noted.lock().unwrap().push(it.command.clone());
+            }
+            None
+        });
+        Overwriting {
+            rig,
+            is_over,
+            writes,
+        }
+    }
+
+    /// Returns when the proxy has seen the close.
+    fn send_and_close(&self, commands: &str, patience: Duration) {
+        let (mut client, mut other) = (self.rig.connect(), self.rig.connect());
+        client.ask("PING", 1);
+        client.ask(commands, 0);
+        if !patience.is_zero() {
+            self.rig.await_request("old", 0);
+            sleep(patience);
+        }
+        drop(client);
+        other.ask("GET other", 1);
+        other.ask("GET other", 1);
+    }
+
+    /// `newer` has sent its write. If that does not wait, it is answered before the fault ends.
+    fn assert_newer_value_stays(&self, mut newer: Connection, wait: Duration) {
+        newer.0.set_read_timeout(Some(wait)).unwrap();
+        let _ = newer.0.peek(&mut [0]);
+        newer.0.set_read_timeout(Some(PATIENCE * 20)).unwrap();
+        self.is_over.store(true, SeqCst);
+        assert_eq!(newer.read(1), "+OK");
+        drop(newer);
+        assert!(await_clients(&self.rig, 0, 60));
+        let last = self.writes.lock().unwrap().pop().unwrap();
+        assert!(last.contains("new"), "an older value has come back");
+    }
+}
+
+fn write_newer_value(rig: &Rig) -> Connection {
+    let mut newer = rig.connect();
+    newer.ask("SET k new", 0);
+    newer
+}
+
+#[test]
+fn no_write_overtakes_those_of_a_client_that_has_closed_at_once() {
+    for older in ["SET k old", "MSET k old a 1", "GET old;MSET k old old 1"] {
+        let node = Overwriting::new(false);
+        node.send_and_close(older, Duration::ZERO);
+        node.assert_newer_value_stays(write_newer_value(&node.rig), PATIENCE / 20);
+    }
+}
+
+#[test]
+fn a_client_with_a_short_timeout_can_go_on_at_another_proxy() {
+    let node = Overwriting::new(false);
+    let other = node.rig.other_proxy();
+    node.send_and_close("SET k old", PATIENCE / 20);
+    // An attempt may still be on its way to the node.
+    await_clients(&node.rig, 0, 4);
+    sleep(PATIENCE / 2);
+    node.assert_newer_value_stays(write_newer_value(&other), PATIENCE * 20);
+}
+
+#[test]
+fn a_write_waits_for_a_split_transactions_part_in_its_own_slot_and_for_no_other() {
+    let node = Overwriting::new(false);
+    let commands = "MULTI;SET k old;SET a 1;GET b;EXEC;SET a queued;MSET c 1 k old";
+    node.send_and_close(commands, PATIENCE);
+    let replies = node.rig.connect().ask("SET a 2;SET b 2;SET c 2;GET k", 4);
+    assert_eq!(replies, "+OK +OK +OK +OK");
+    node.assert_newer_value_stays(write_newer_value(&node.rig), PATIENCE);
+    assert_eq!(node.writes.lock().unwrap().len(), 1, "it is finished");
+}
+
+#[test]
+fn a_client_that_has_closed_at_once_loses_no_write_by_waiting_for_another() {
+    let node = Overwriting::new(false);
+    node.send_and_close("CLIENT REPLY OFF;SET k old", PATIENCE / 10);
+    // On a busy machine, some may take so long that they are given up.
+    for _ in 0..5 {
+        node.rig.connect().ask("SET k unanswered", 0);
+        await_clients(&node.rig, 1, 1);
+    }
+    assert!(!node.rig.seen("unanswered").is_empty());
+}
+
+#[test]
+fn a_pipeline_that_waits_for_a_departed_client_still_goes_in_batches() {
+    let node = Overwriting::new(false);
+    node.send_and_close("CLIENT REPLY OFF;SET k old", PATIENCE / 10);
+    let mut client = node.rig.connect();
+    client.ask(&["SET k new"; 100].join(";"), 0);
+    sleep(PATIENCE / 2);
+    node.is_over.store(true, SeqCst);
+    client.read(100);
+    assert!(node.rig.seen("new").len() < 10);
+}
+
+#[test]
+#[should_panic(expected = "an older value has come back")]
+fn known_bug_a_split_transaction_replaces_what_its_client_has_since_written_at_another_proxy() {
+    let node = Overwriting::new(false);
+    let other = node.rig.other_proxy();
+    node.send_and_close("MULTI;SET k old;SET a 1;EXEC", PATIENCE);
+    node.assert_newer_value_stays(write_newer_value(&other), PATIENCE * 20);
+}
+
+#[test]
+#[should_panic(expected = "an older value has come back")]
+fn known_bug_a_write_that_is_on_its_way_replaces_one_through_another_proxy() {
+    let node = Overwriting::new(true);
+    let other = node.rig.other_proxy();
+    // The link is then open.
+    node.rig.connect().ask("SET k first", 1);
+    node.send_and_close("SET k old", PATIENCE / 20);
+    node.assert_newer_value_stays(write_newer_value(&other), PATIENCE * 20);
+}
+
+#[test]
+#[should_panic(expected = "an older value has come back")]
+fn known_bug_a_client_that_has_half_closed_overtakes_a_crowd_that_has_left() {
+    let node = Overwriting::new(false);
+    for _ in 0..4 {
+        node.send_and_close("CLIENT REPLY OFF;SET k old", PATIENCE / 20);
+    }
+    let newer = write_newer_value(&node.rig);
+    newer.0.shutdown(Shutdown::Write).unwrap();
+    node.assert_newer_value_stays(newer, PATIENCE * 20);
 }
 
 #[test]
@@ -187,4 +364,23 @@ fn a_script_that_has_run_publishes_although_its_client_has_given_up() {
     barrier.wait();
     assert!(await_clients(&rig, 0, 60));
     assert_eq!(rig.seen("PUBLISH news").len(), 1);
+}
+
+#[test]
+fn a_blocking_pop_is_not_sent_again_once_its_client_has_left() {
+    // On a busy machine, the proxy may see a close only after its next attempt.
+    let is_stopped = |_| {
+        let (rig, _) = with_outage();
+        let mut client = rig.connect();
+        client.ask("BLPOP slow 60", 0);
+        // By then the pauses between attempts are at their longest.
+        rig.await_request("BLPOP", 40);
+        sleep(Duration::from_millis(3));
+        let before = rig.seen("BLPOP").len();
+        drop(client);
+        await_clients(&rig, 0, 1);
+        sleep(PATIENCE / 5);
+        rig.seen("BLPOP").len() == before
+    };
+    assert!((0..10).any(is_stopped));
 }

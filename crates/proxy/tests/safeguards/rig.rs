@@ -59,8 +59,7 @@ impl Rig {
         adjust: fn(&mut Config),
         script: impl Fn(&Request) -> Option<String> + Send + Sync + 'static,
     ) -> Rig {
-        let bind = || TcpListener::bind("127.0.0.1:0").unwrap();
-        let (listeners, proxy) = (Vec::from_iter((0..nodes).map(|_| bind())), bind());
+        let listeners = Vec::from_iter((0..nodes).map(|_| bind()));
         let nodes = Arc::new(Nodes {
             addrs: Vec::from_iter(listeners.iter().map(|it| it.local_addr().unwrap())),
             script: Box::new(script),
@@ -76,6 +75,16 @@ impl Rig {
                 }
             });
         }
+        Rig::before(nodes, adjust)
+    }
+
+    /// Another proxy in front of the same nodes.
+    pub fn other_proxy(&self) -> Rig {
+        Rig::before(self.nodes.clone(), |_| {})
+    }
+
+    fn before(nodes: Arc<Nodes>, adjust: fn(&mut Config)) -> Rig {
+        let proxy = bind();
         let mut config = Config {
             seeds: nodes.addrs.clone(),
             splits_writes: true,
@@ -277,6 +286,10 @@ impl Nodes {
         }
         map
     }
+}
+
+fn bind() -> TcpListener {
+    TcpListener::bind("127.0.0.1:0").unwrap()
 }
 
 fn run_proxy(
