@@ -14,3 +14,6 @@ A restore into the live cluster kept the list as it should, but seven elements a
 **Cost.** `restore` keeps the elements in transit in memory, and `--dry-run` does not count a list that moves had emptied. As before, a snapshot shows the two lists of a move at different instants, so it may have an element in both or in neither.
 
 **What would not do.** Leaving those keys out would lose an element that a dead proxy had left in transit before the snapshot began.
+
+**Attacked.** Two faults showed in a cluster with a lower limit on values than the snapshot's. An element in transit that was too large was dropped without a word. And a list that was skipped as too large came back with only its element in transit.
+Such an element is now reported by the check, and its list is skipped as a whole (`a_list_with_an_element_in_transit_is_restored_whole_or_reported`). Expired sources, `--match`, `--replace` and the transit lists of older proxies were only read.

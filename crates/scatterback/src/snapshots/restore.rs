@@ -228,14 +228,18 @@ async fn load(
     loop {
         let slot = if !is_read && lanes.has_room() {
             let start = reader.offset();
-            let choice = reader.next_record()?.map(|record| selector.choose(record));
+            let choice = reader.next_record()?.map(|mut record| {
+                if let Record::Key(record) = &mut record {
+                    moves.mend(record);
+                }
+                selector.choose(record)
+            });
             let bytes = reader.offset() - start;
             is_read = choice.is_none();
-            let Some(Choice::Load(mut record)) = choice else {
+            let Some(Choice::Load(record)) = choice else {
                 progress.inc(bytes as u64);
                 continue;
             };
-            moves.mend(&mut record);
             let slot = Slot::of(&record.key);
             lanes.add(slot, bytes, (record, bytes));
             slot
@@ -267,7 +271,9 @@ impl Selector<'_> {
         let is_left_out = self
             .pattern
             .is_some_and(|it| !glob::matches(it, &record.key));
-        if is_left_out || UnfinishedMoves::owns(&record.key) {
+        // An element in transit is checked here, and loaded with its source.
+        let is_of_a_move = UnfinishedMoves::owns(&record.key);
+        if is_left_out && !is_of_a_move {
             return Choice::Unwanted;
         }
         let has_room = |value| has_room_for_key(&record.key, value, self.value_bytes_max);
@@ -279,6 +285,7 @@ impl Selector<'_> {
                 let most = ByteSize(self.value_bytes_max as u64);
                 format!("it has a string or an element of {bytes} bytes, and the limit is {most}")
             }
+            Ok(_) if is_of_a_move => return Choice::Unwanted,
             Ok(_) if !record.value.as_ref().is_ok_and(has_room) => {
                 "the key is too long for the cluster's segments".into()
             }

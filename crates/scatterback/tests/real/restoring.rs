@@ -323,3 +323,33 @@ fn stream(fields: Vec<(Blob<'static>, Blob<'static>)>) -> Value<'static> {
         entries_added: 1,
     })
 }
+
+#[test]
+fn a_list_with_an_element_in_transit_is_restored_whole_or_reported() {
+    let (small, large) = ("v".to_string(), "v".repeat(20_000));
+    let [from, to] = [b"q", b"t"].map(|tag| Slot::of(tag));
+    let (ledger, name) = (
+        from.some_key() + "-moving-",
+        format!("{:032x}-{from}-{to}", 1),
+    );
+    for (moving, staying) in [(&small, Some(&large)), (&large, None)] {
+        let list = |element: &String| Value::List(vec![blob(element.clone())]);
+        let note = (blob(name.clone()), blob("LEFT -1 {q}jobs".into()));
+        let mut keys = vec![
+            (ledger.clone(), None, Value::Hash(vec![note])),
+            (format!("{ledger}{name}"), None, list(moving)),
+        ];
+        keys.extend(staying.map(|it| ("{q}jobs".into(), None, list(it))));
+        let settings = Settings {
+            segment_bytes: 32 << 10,
+            ..Settings::default()
+        };
+        let target = Target::start(keys, settings);
+        let (code, said) = run(&mut target.restore(&["--skip-unsupported"]));
+        assert!(
+            code == 0 && said.contains("1 records were skipped"),
+            "{said}"
+        );
+        assert_eq!(target.total("keys="), 0);
+    }
+}
