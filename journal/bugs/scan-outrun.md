@@ -24,11 +24,18 @@ A node's report has three new fields, and the map's message and the ping have on
 and that connection to B is from Y, of the same machine, which had finished A before the move. Every node sees the same requests from the same addresses. B must answer in the first history, or no scan could ever end, and so Y misses keys in the second.
 `known_bug_a_scan_from_the_same_address_as_one_that_was_told_misses_a_drained_masters_keys` shows it.
 
+No other rule for errors helps. Whatever the rule, X's retries end with a visit that B answers. Give that visit and X's first one at A to Y, and the nodes see the same. So B could only return the keys that it has lost.
+But the same visit may come from an operator who asks B alone whether it is empty, and for whom those keys are a wrong answer. `KEYS` would show them twice to X, and `FLUSHALL` would delete what was written at A after its flush.
+
 Nor can a node tell a client that leaves it out, because it has read the map anew or has passed over a dead node. A client that pauses for over 30 s looks like one that has ended and another that begins.
-A move that is decided in the milliseconds before the coordinator hears of the first step is not marked. The proxy's `SCAN` follows the slots, and has no such limits.
+A move that is decided in the milliseconds before the coordinator hears of the first step is not marked, and the master that is visited first may not know of it yet. The three other `known_bug_a_scan_…` tests show these. The proxy's `SCAN` follows the slots, and has no such limits.
 
 A process begins its cursors' numbers at random, so a cursor of an earlier process passes with a chance of one in 260 million for each slot in which the new one has given out a cursor. The third part covers that too, unless the client has paused.
 
 **Attacked.** The first stamp counted changes in seven bits. It took a cursor after exactly 127 changes, one in 127 from before a restart, and any that an earlier release had given out.
 `a_scan_ends_with_an_error_after_many_changes_of_slots` and `a_cursor_of_an_earlier_process_or_release_is_refused` failed with it. The second, the lowest 14 bits of the map's version, came round as well (`a_cursor_does_not_pass_again_after_16384_changes_of_the_map`).
 The index stops a scan only at multiples of 256, which frees the bits for the numbers without repeating a key. The cost is that a cursor which the client has made up gets the error too, unless it falls in a slot for which one was given out.
+
+A second attack, in the simulator, found two holes in the third part. A new owner that was slow to get the map left out its new slots on the client's next try too, which passed at the old owner. The old owner now gives the error every time until the map shows that the slots have arrived
+(`the_next_try_misses_no_keys_at_a_new_owner_that_has_an_old_map`). So such a node cannot be scanned directly while any recovery is stuck. And a master that came back never gave the error if its first map was lost, since a map that is sent again says nothing of walks.
+Pings now say from which version on the cluster has been walked (`nor_does_one_that_has_lost_the_first_map_after_its_return`). Both tests missed keys before.

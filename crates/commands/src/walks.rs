@@ -3,7 +3,8 @@
 //! Such a client misses a slot that moves from a master that it has yet to visit to one that it has
 //! visited. So the node has the balancer put off its moves. If its slots change all the same, it
 //! ends the walks that have begun here with an error. If it loses slots while the coordinator knows
-//! of walks on any node, each client that comes afterwards gets that error once too.
+//! of walks on any node, each client that comes afterwards gets that error once too. That counts only
+//! when the slots have arrived, since their new owner may not know of them before.
 
 use crate::connection::Session;
 use crate::host::Host;
@@ -34,6 +35,8 @@ pub struct Walks {
     pub changes: u64,
     cursors: Cursors,
     loss: Option<Loss>,
+    /// Slots of this node's log, or of a dead one, are on their way to another master.
+    is_handing_over: bool,
     /// The coordinator has known of walks from this version of the map on. That lapses at the time.
     in_cluster: Option<(u64, Time)>,
 }
@@ -66,6 +69,12 @@ impl Walks {
         if before == self.of {
             return;
         }
+        let others = map.up().map(|it| it.log).filter(|&log| log != myself.log);
+        let others = BTreeSet::from_iter(others);
+        self.is_handing_over = map.assignments().any(|it| {
+            map.owner(it).is_none()
+                || it.log != myself.log && it.sources.iter().any(|it| !others.contains(&it.log))
+        });
         let mut slots: Vec<(SlotRange, AssignmentId)> = Vec::new();
         for it in map.assignments().filter(|it| it.log == myself.log) {
             match slots.last_mut() {
@@ -117,6 +126,9 @@ impl Walks {
         };
         if loss.version < since || now >= until {
             return false;
+        }
+        if self.is_handing_over {
+            return true;
         }
         let address = session.origin.addr.map(|it| it.ip());
         let is_new_address = !loss.told_addresses.contains(&address);

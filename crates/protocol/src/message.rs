@@ -89,9 +89,9 @@ pub enum ToNode {
         /// How far writes may take this log's [`Health::grown_bytes`] (rule: room-for-failures).
         #[n(5)]
         grown_bytes_max: Option<(LogId, i64)>,
-        /// Some node has lately been scanned or flushed.
-        #[cbor(n(6), default)]
-        is_walked: bool,
+        /// Some node has lately been scanned or flushed, from before this version of the map on.
+        #[n(6)]
+        walked_since: Option<u64>,
     },
     /// The coordinator cannot reach this peer, and wants this node to probe it.
     #[n(2)]

@@ -39,6 +39,8 @@ pub struct Detector {
     can_record: bool,
     /// A node's report that it has been scanned or flushed stands until the next is overdue.
     walked_until: Ticks,
+    /// The first version of the map that was made while such reports stood.
+    walked_since: Option<u64>,
 }
 
 #[derive(Default)]
@@ -78,6 +80,7 @@ impl Detector {
             reserve: None,
             can_record: true,
             walked_until: 0,
+            walked_since: None,
         }
     }
 
@@ -95,9 +98,12 @@ impl Detector {
         contacts.all(|contact| contact.health.is_some() || contact.is_overdue)
     }
 
-    /// Whether a client may be scanning or flushing the masters one by one.
-    pub fn is_walked(&self, turn: &Turn) -> bool {
-        turn.ticks < self.walked_until
+    /// From which version of the map on a client may have been scanning or flushing the masters one
+    /// by one. `next_version` is the first that no node has been sent yet.
+    pub fn walked_since(&mut self, next_version: u64, turn: &Turn) -> Option<u64> {
+        let is_walked = turn.ticks < self.walked_until;
+        self.walked_since = is_walked.then(|| self.walked_since.unwrap_or(next_version));
+        self.walked_since
     }
 
     /// Whether some node is being probed, and so may be declared dead at any moment.
@@ -415,7 +421,7 @@ impl Detector {
             growth_limit: limit.map(|it| it.live_bytes_max),
             can_record,
             grown_bytes_max: limit.map(|it| (contact.log, it.grown_bytes_max)),
-            is_walked: turn.ticks < self.walked_until,
+            walked_since: self.walked_since(map_version + 1, turn),
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);
@@ -454,7 +460,7 @@ fn ping_the_dead(state: &State, turn: &mut Turn) {
             growth_limit: None,
             can_record: false,
             grown_bytes_max: None,
-            is_walked: false,
+            walked_since: None,
         };
         turn.out.send(dead.profile.peer_addr, ping);
     }

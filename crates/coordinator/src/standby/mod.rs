@@ -357,7 +357,7 @@ fn ping(member: &Member, state: &State, turn: &mut Turn) {
         map_version: 0,
         growth_limit: None,
         grown_bytes_max: None,
-        is_walked: false,
+        walked_since: None,
         can_record: false,
     };
     turn.out.send(member.profile.peer_addr, ping);

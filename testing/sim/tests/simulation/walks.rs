@@ -3,8 +3,10 @@
 
 use crate::failback;
 use crate::stage::{SECOND, Stage, play_with};
+use scatterback_protocol::message::{Message, ToNode};
 use scatterback_sim::clients::{KeyKind, Reply};
 use scatterback_sim::world::Id;
+use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
 use std::collections::BTreeSet;
 
@@ -65,12 +67,16 @@ fn try_each_master(world: &mut World, between: impl Fn(&mut World, Id, &[Vec<u8>
         between(world, node, &keys);
         met.extend(keys);
     }
+    demand_cold_keys(world, &met);
+    Some(())
+}
+
+fn demand_cold_keys(world: &World, met: &BTreeSet<Vec<u8>>) {
     let keys = world.workload.keys.iter();
     let mut cold = keys.filter(|it| it.kind == KeyKind::Cold);
     if !cold.all(|it| met.contains(it.name.as_bytes())) {
         Promise::RightAnswers.fail("a scan of each master has missed keys");
     }
-    Some(())
 }
 
 /// Scans this node now and then, for so many seconds.
@@ -183,6 +189,98 @@ fn nor_does_a_master_that_has_crashed_and_returned() {
             world.start(node);
             world.run_for(SECOND * 10);
         })
+    });
+}
+
+#[test]
+fn nor_does_one_that_has_lost_the_first_map_after_its_return() {
+    play_with(setup, |world| {
+        scan_again_after(world, |world, node| {
+            world.run_for(SECOND / 10);
+            world.kill(node);
+            world.run_for(SECOND * 3);
+            world.obstruct(Fate::Lost, SECOND * 10, move |it| {
+                it.to == node
+                    && matches!(
+                        it.message,
+                        Message::Node(ToNode::Map {
+                            is_walked: true,
+                            ..
+                        })
+                    )
+            });
+            world.start(node);
+            world.run_for(SECOND * 10);
+        })
+    });
+}
+
+/// The first master is slow to hear that it has got slots of the last.
+#[test]
+fn the_next_try_misses_no_keys_at_a_new_owner_that_has_an_old_map() {
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        let last = world.nodes().end - 1;
+        keep_scanning(world, 0, 2);
+        world.obstruct(Fate::Lost, SECOND * 10, |it| {
+            it.to == 0 && matches!(it.message, Message::Node(ToNode::Map { .. }))
+        });
+        world.operator().drain(last, false);
+        for _ in 0..100 {
+            world.run_for(SECOND / 5);
+            for _ in 0..2 {
+                let is_ready =
+                    |node| ask(world, node, "DBSIZE").is_some_and(|it| !it.is_error("TRYAGAIN"));
+                if (0..=last).all(is_ready) {
+                    try_each_master(world, |_, _, _| {});
+                }
+            }
+        }
+    });
+}
+
+/// The client has read the map anew.
+#[test]
+#[should_panic(expected = "a scan of each master has missed keys")]
+fn known_bug_a_scan_that_leaves_out_a_drained_master_misses_its_keys() {
+    play_with(setup, |world| {
+        let (last, mut met) = (world.nodes().end - 1, BTreeSet::new());
+        for node in 0..last {
+            met.extend(scan(world, node).expect("no slot has moved yet"));
+        }
+        drain(world, last);
+        assert_eq!(slots_of(world, last), 0);
+        demand_cold_keys(world, &met);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a scan of each master has missed keys")]
+fn known_bug_a_scan_that_pauses_for_long_misses_a_drained_masters_keys() {
+    play_with(setup, |world| {
+        try_each_master(world, |world, node, _| {
+            if node + 2 == world.nodes().end {
+                world.run_for(SECOND * 70);
+                drain(world, node + 1);
+            }
+        });
+    });
+}
+
+/// The move is made just before the scan, but the first master hears of it only afterwards.
+#[test]
+#[should_panic(expected = "a scan of each master has missed keys")]
+fn known_bug_a_scan_that_begins_just_as_slots_move_misses_their_keys() {
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        let (last, before) = (world.nodes().end - 1, slots_of(world, 0));
+        world.obstruct(Fate::Lost, SECOND * 10, |it| {
+            it.to == 0 && matches!(it.message, Message::Node(ToNode::Map { .. }))
+        });
+        world.operator().drain(last, false);
+        assert!(world.run_until(SECOND * 5, |world| slots_of(world, 0) > before));
+        world.run_for(SECOND);
+        try_each_master(world, |_, _, _| {});
     });
 }
 
