@@ -207,10 +207,14 @@ Reviewed by reading, by someone who did not write it: as strict. It forges only 
 
 ## Scans across a drain, and overtaken messages
 
-Not yet reviewed. Three expected failures became ordinary tests in another form.
+Reviewed. I compared the scan's old and new tests, and read the other two. Each keeps its fault, and still fails on the old wrong answer. The scan's is stricter, since it also demands that the retry succeed. A closed subscriber is what the documents promise for a missed message. Three expected failures became ordinary tests in another form.
 The scan across a drain now demands the error at the drained node, and then that a second scan finds every key. Its helper `scan` returns None for that error, on which the other tests in `walks.rs` still fail. It first waits 20 s, as they do.
 The message that is delayed for 2 s was to arrive in order. Now the subscriber must get only the later one, and be closed.
 The close behind 64 kB has the same steps and assertion, in a function that the new expected failure shares.
+
+## A dead node's last message
+
+Not yet reviewed. The expected failure has a new name, and the same steps and assertion. Its second publisher says nothing of the death, which is now true only of a proxy that has not heard of it. A new test has the same faults, with a publisher that names the map as the proxy does.
 
 ## A client that gives up at the proxy closes its connection
 

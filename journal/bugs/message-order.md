@@ -19,9 +19,16 @@ The tests are `a_subscriber_is_closed_rather_than_given_a_message_that_was_overt
 
 That costs three more fields, and one more round trip for the first message to a node after 4 s without any. If a subscriber's node stalls for over 600 ms while several nodes publish in one slot, its subscribers can be closed although no order was at stake.
 
-**What remains.** The proxy goes on as soon as it hears that a node is dead. If neither the next publisher's node nor the subscriber's has heard that, they see just what they would see if the node lived and its message were concurrent, which must be delivered.
-The same holds if the node has already returned in the map of the first, and the second still has the map from before its death. Only the proxy knows better. It would have to pass that on with each message, which we have not built.
-`known_bug_a_dead_nodes_last_message_is_overtaken_between_nodes_that_have_no_new_map` shows it.
+**A dead node's last message.** The proxy goes on as soon as it hears that a node is dead, which the next publisher's node and the subscriber's may not have heard. So it now tells each of its links the version of the last map that showed a death,
+and a node with an older map refuses to publish. A version can only hold up the connection that gives it, whereas a client that named dead nodes itself could silence living ones.
+Confirmations carry the receiver's version. While that is older, each batch names every node's last dead incarnation, so it no longer matters if the node has returned meanwhile.
+The tests are `so_it_is_if_the_dead_node_has_returned_meanwhile` and the one after it, and the proxy's `a_node_is_told_of_the_map_that_shows_a_death_before_it_gets_the_next_message`.
+
+That costs one command on each link after each death, and a few bytes for each node in the first batches after any change of the map. A node that is slow to get such a map holds up the proxy's messages, and the scripts and transactions that publish them, until it has it. A watched one is aborted.
+
+**What remains.** The next message may go through a proxy that has not heard of the death either, as when an application uses two. That proxy and both nodes then see just what they would see if the node lived and its message were concurrent, which must be delivered.
+So only the answer to the first publisher could wait. But the proxy that gives it cannot know the subscribers' nodes, and would have to wait for every node to have the map, which one broken link prevents. No timer will do either: a node that is cut off may get the request, and send the message, at any later time.
+`known_bug_a_dead_nodes_last_message_is_overtaken_through_a_proxy_that_has_no_new_map_either` shows it.
 Below feature level 4, nodes confirm nothing, since those of the last release cannot. Such a node neither waits before it answers nor tells when its message has arrived, so no proxy can know when the next may go.
 Refusing messages for the whole upgrade would be worse. `known_bug_below_feature_level_4_a_message_through_another_node_overtakes` shows it.
 

@@ -65,6 +65,8 @@ pub struct Session {
     pub no_hold: bool,
     /// It has sent `CLIENT ORDERED ON`.
     pub is_ordered: bool,
+    /// The version that it gave with that. A node with an older map does not publish for it.
+    pub map_version_min: u64,
     /// What it last gave to `CLIENT FENCE`.
     pub fence: Option<Box<Fence>>,
     pub transaction: Option<Box<Transaction>>,

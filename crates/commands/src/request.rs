@@ -77,6 +77,8 @@ pub struct Call<'a: 'log, 'log> {
     pub publications: Vec<Publication>,
     /// It was answered from its receipt.
     pub is_repeated: bool,
+    /// The client knows of a death that this node's map may not show.
+    pub is_map_behind: bool,
 }
 
 impl<'a> Request<'a> {
@@ -201,6 +203,8 @@ impl<'a> Request<'a> {
 
     fn call(&mut self, slot: Option<Slot>, final_above: Option<Seq>) -> Call<'a, '_> {
         let (seed, wall_ms) = (self.seed(), self.clock.wall_ms);
+        let needed = self.session.map_version_min;
+        let is_map_behind = needed > 0 && self.host.map().is_none_or(|it| it.version < needed);
         let (log, in_slot) = (self.host.log(), slot.unwrap_or_default());
         let mut keys = View::new(log, in_slot, final_above, wall_ms, seed, self.arena);
         keys.may_tie = self.shared.feature_level >= Some(FeatureLevel::SAFEGUARDS);
@@ -222,6 +226,7 @@ impl<'a> Request<'a> {
             is_scripted: false,
             publications: Vec::new(),
             is_repeated: false,
+            is_map_behind,
         }
     }
 

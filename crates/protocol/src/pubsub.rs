@@ -84,8 +84,8 @@ pub enum PubSubMessage {
         /// at least until the monotonic clock of this incarnation of the receiver shows so much.
         #[n(6)]
         awaited_until: Option<(LogId, u64)>,
-        /// Likewise, the incarnations that are dead in the sender's map. Their last batches may be
-        /// on their way still, and nobody waits for those.
+        /// Likewise, and if the receiver's map may be older, each node's incarnations up to this one
+        /// are dead. Their last batches may be on their way still, and nobody waits for those.
         #[cbor(n(7), default)]
         dead: Vec<(NodeId, LogId)>,
     },
@@ -101,5 +101,7 @@ pub enum PubSubMessage {
         /// That node's incarnation, and its monotonic clock.
         #[n(3)]
         clock: Option<(LogId, u64)>,
+        #[cbor(n(4), default)]
+        map_version: u64,
     },
 }

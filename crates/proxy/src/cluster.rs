@@ -46,6 +46,7 @@ pub struct Cluster {
     roaming_senders: Arc<Senders>,
     map: RefCell<Rc<Map>>,
     maps: watch::Sender<Rc<Map>>,
+    last_loss: Rc<Cell<i64>>,
     shared: RefCell<HashMap<(Node, Caller, Lane), Rc<Link>>>,
     spares: RefCell<HashMap<(Node, Caller), Vec<Link>>>,
 }
@@ -109,6 +110,7 @@ impl Cluster {
             roaming_senders: Arc::new(Senders::new()?),
             map: RefCell::new(map.clone()),
             maps: watch::Sender::new(map),
+            last_loss: Rc::default(),
             shared: RefCell::default(),
             spares: RefCell::default(),
         })
@@ -134,7 +136,10 @@ impl Cluster {
         }
         for &node in old.nodes().iter().filter(|&&node| map.has_lost(node)) {
             self.departures.borrow_mut().note(node);
+            self.last_loss.set(map.version);
         }
+        // A cluster that is made anew begins its versions again.
+        self.last_loss.update(|it| it.min(map.version));
         tracing::info!(version = map.version, nodes = map.nodes().len(), "new map");
         self.counters.maps.add(1);
         let mut shared = self.shared.borrow_mut();
@@ -249,6 +254,7 @@ impl Cluster {
             login: caller.user.map(login),
             resp3: caller.resp3,
             maps: self.maps.subscribe(),
+            last_loss: self.last_loss.clone(),
             silence_max: SILENCE_MAX.min(self.timeout),
             clients: self.clients.clone(),
             take_unasked: None,

@@ -45,6 +45,8 @@ pub struct Dial {
     pub login: Option<Login>,
     pub resp3: bool,
     pub maps: watch::Receiver<Rc<Map>>,
+    /// The version of the last map that a node had left.
+    pub last_loss: Rc<Cell<i64>>,
     pub silence_max: Duration,
     /// They are told how much the link has yet to send.
     pub clients: Rc<Clients>,
@@ -68,6 +70,9 @@ struct Shared {
     /// How much longer than usual the node may be silent.
     grace: Cell<Duration>,
     has_joined: Cell<Option<bool>>,
+    /// As in [`Dial`], unless the link has subscriptions, and what the node has been told of it.
+    last_loss: Rc<Cell<i64>>,
+    told_loss: Cell<i64>,
     /// The node took long over the reply that is being handed out, while many others waited.
     is_reply_slow: Cell<bool>,
 }
@@ -81,11 +86,18 @@ impl Link {
     pub fn open(dial: Dial) -> Link {
         let link = Link(Rc::new(Shared {
             clients: Some(dial.clients.clone()),
+            last_loss: match dial.take_unasked {
+                Some(_) => Rc::default(),
+                None => dial.last_loss.clone(),
+            },
             ..Shared::default()
         }));
+        // The greetings come first.
+        link.0.told_loss.set(link.0.last_loss.get());
         for greeting in dial.greetings() {
             drop(link.ask(&[greeting]));
         }
+        link.0.told_loss.set(0);
         spawn_local(link.0.clone().run(dial));
         link
     }
@@ -139,6 +151,11 @@ impl Link {
             });
             return;
         }
+        // The node then publishes only once it can tell the subscribers' nodes who has died.
+        let last_loss = self.0.last_loss.get();
+        if self.0.told_loss.replace(last_loss) != last_loss {
+            drop(self.ask(&[ordered().number(last_loss)]));
+        }
         let (mut unsent, mut owed) = (self.0.unsent.borrow_mut(), self.0.owed.borrow_mut());
         if unsent.is_empty() {
             self.0.has_unsent.notify_one();
@@ -191,6 +208,10 @@ impl Drop for Link {
     }
 }
 
+fn ordered() -> Command {
+    Command::keyless("CLIENT").arg("ORDERED").arg("ON")
+}
+
 impl Dial {
     fn greetings(&self) -> Vec<Command> {
         let mut greetings = vec![
@@ -199,7 +220,7 @@ impl Dial {
             Command::keyless("CLIENT").arg("NO-HOLD").arg("ON"),
             // Messages then keep their order, whichever nodes they are published through. An older
             // node refuses this.
-            Command::keyless("CLIENT").arg("ORDERED").arg("ON"),
+            ordered(),
         ];
         greetings.extend(self.resp3.then(|| Command::keyless("HELLO").arg("3")));
         greetings

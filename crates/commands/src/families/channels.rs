@@ -156,6 +156,10 @@ fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
             "TRYAGAIN too many messages are waiting to be delivered",
         ));
     }
+    // The dead node's last message could arrive after this one, at a node that has not heard either.
+    if call.is_map_behind && !is_sharded {
+        return Err(refused("TRYAGAIN this node does not have that map yet"));
+    }
     let publication = Publication::new(channel, payload, is_sharded);
     let (receivers, work) = call.shared.pubsub.subscriptions().count(&publication);
     call.keys.charge(work + 4 * publication.footprint())?;

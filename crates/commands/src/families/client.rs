@@ -79,8 +79,10 @@ pub fn client(request: &mut Request) -> Outcome {
             session.no_hold = is_on(switch)?;
             reply.ok();
         }
-        ("ordered", [switch]) => {
+        ("ordered", [switch, version @ ..]) if version.len() < 2 => {
+            let version = version.first().map_or(Ok(0), |it| integer(it))?;
             session.is_ordered = is_on(switch)?;
+            session.map_version_min = version.max(0) as u64;
             reply.ok();
         }
         ("fence", [name, generation, log]) => {

@@ -64,6 +64,8 @@ struct Receiver {
     /// It has left a batch unconfirmed, and those that are sent until then are not waited for.
     excused_until: Time,
     clock: Option<Reading>,
+    /// Its map is at least so new.
+    map_version: u64,
 }
 
 #[derive(Default)]
@@ -99,10 +101,17 @@ impl Forwarder {
             .map_or(self.forwarded, |it| it.first)
     }
 
-    pub fn confirm(&mut self, by: NodeId, batch: u64, clock: Option<(LogId, u64)>) {
+    pub fn confirm(
+        &mut self,
+        by: NodeId,
+        batch: u64,
+        clock: Option<(LogId, u64)>,
+        map_version: u64,
+    ) {
         if let Some(receiver) = self.receivers.get_mut(&by) {
             receiver.confirmed = receiver.confirmed.max(batch);
             receiver.excused_until = Time(0);
+            receiver.map_version = receiver.map_version.max(map_version);
             (self.clocks).extend(clock.map(|(log, at)| (by, log, Time(at))));
         }
     }
@@ -150,10 +159,11 @@ impl Forwarder {
     fn send_due(&mut self, peers: &mut Peers) -> Time {
         let (now, mut wake) = (peers.now, Time::NEVER);
         self.unsent.retain(|node, batches| {
-            let clock = self.receivers.get(node).and_then(|it| it.clock);
+            let receiver = self.receivers.entry(*node).or_default();
+            let clock = receiver.clock;
             while let Some(batch) = batches.pop_front_if(|it| !it.awaits_clock(clock, now)) {
                 self.unsent_bytes -= batch.messages.len();
-                batch.send(clock, peers);
+                batch.send(receiver, peers);
             }
             wake = wake.min(batches.front().map_or(Time::NEVER, |it| it.until));
             !batches.is_empty()
@@ -289,9 +299,9 @@ impl Forwarder {
                 numbers: Vec::new(),
                 ..batch
             };
-            question.send(None, peers);
+            question.send(receiver, peers);
         } else if !self.unsent.contains_key(&to.id) {
-            return batch.send(receiver.clock, peers);
+            return batch.send(receiver, peers);
         }
         self.unsent_bytes += batch.messages.len();
         self.unsent.entry(to.id).or_default().push_back(batch);
@@ -310,9 +320,10 @@ impl Unsent {
         self.is_ordered && !is_known && now < self.until
     }
 
-    fn send(self, clock: Option<Reading>, peers: &mut Peers) {
+    fn send(self, receiver: &Receiver, peers: &mut Peers) {
+        let clock = receiver.clock;
         let awaited_until = clock.map_or((self.to.0, 0), |it| (it.of, it.at(self.until).0));
-        let dead = peers.map.members.values().filter(|it| !it.up);
+        let last_dead = |it: &Member| (it.id, LogId(it.log.0.saturating_sub(it.up.into())));
         let message = PubSubMessage::Deliver {
             node: peers.myself.id,
             publisher: peers.myself.log,
@@ -321,8 +332,8 @@ impl Unsent {
             numbers: self.numbers,
             wants_confirmation: peers.map.feature_level >= FeatureLevel::SAFEGUARDS,
             awaited_until: self.is_ordered.then_some(awaited_until),
-            dead: match self.is_ordered {
-                true => dead.map(|it| (it.id, it.log)).collect(),
+            dead: match self.is_ordered && receiver.map_version < peers.map.version {
+                true => peers.map.members.values().map(last_dead).collect(),
                 false => Vec::new(),
             },
         };

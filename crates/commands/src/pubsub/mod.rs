@@ -360,6 +360,7 @@ impl PubSub {
                         publisher,
                         number,
                         clock: Some((peers.myself.log, peers.now.0)),
+                        map_version: peers.map.version,
                     };
                     peers.out.send(from, confirmation);
                 }
@@ -384,7 +385,10 @@ impl PubSub {
                 publisher,
                 number,
                 clock,
-            } if publisher == peers.myself.log => self.forwarder.confirm(by, number, clock),
+                map_version,
+            } if publisher == peers.myself.log => {
+                self.forwarder.confirm(by, number, clock, map_version)
+            }
             PubSubMessage::Delivered { .. } => {}
         }
     }

@@ -64,6 +64,36 @@ fn a_lost_attempt_needs_no_fence_once_its_node_has_left_the_map() {
 }
 
 #[test]
+fn a_node_is_told_of_the_map_that_shows_a_death_before_it_gets_the_next_message() {
+    for next in [
+        "PUBLISH KEY 2",
+        "MULTI;SET KEY 1;PUBLISH KEY 2;EXEC",
+        "WATCH KEY;MULTI;SET KEY 1;PUBLISH KEY 2;EXEC",
+        "EVAL concealed 1 KEY 2",
+    ] {
+        for is_link_open in [false, true] {
+            let rig = Rig::new(2, |it| it.command.contains("lost").then(|| stay_silent()));
+            let (mut client, next) = (rig.connect(), next.replace("KEY", &rig.name_at(1)));
+            let replies = next.split(';').count();
+            if is_link_open {
+                client.ask(&next, replies);
+            }
+            client.ask(&format!("PUBLISH {} lost", rig.name_at(0)), 0);
+            rig.await_request("lost", 0);
+            rig.declare_dead(0);
+            assert_eq!(client.read(1), ":0");
+            client.ask(&next, replies);
+            let mut seen = rig.seen("");
+            let at = (seen.iter()).rposition(|it| it.command.contains(&(rig.name_at(1) + " 2")));
+            let message = seen.split_off(at.unwrap()).remove(0);
+            seen.retain(|it| it.shares_connection_with(&message));
+            let told = seen.iter().rfind(|it| it.command.contains("ORDERED"));
+            assert_eq!(told.unwrap().command, "CLIENT ORDERED ON 1", "{next}");
+        }
+    }
+}
+
+#[test]
 fn a_subscriber_is_closed_if_its_subscription_lapses_at_a_living_node() {
     let rig = Rig::new(1, |_| None);
     let mut subscriber = rig.connect();

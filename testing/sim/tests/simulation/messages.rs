@@ -174,8 +174,18 @@ fn no_subscriber_is_closed_for_messages_side_by_side_or_for_a_late_one_that_noth
     });
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Informed {
+    Home,
+    /// It has also heard that the dead node is back.
+    HomeOfReturn,
+    Publisher,
+    Nobody,
+}
+
 /// A node dies while its last message is delayed, and the next is published at the channel's home.
-fn publish_after_a_death(world: &mut World, is_home_told: bool) {
+fn publish_after_a_death(world: &mut World, informed: Informed) {
+    let is_home_told = matches!(informed, Informed::Home | Informed::HomeOfReturn);
     world.run_for(world.setup.timing.resubscription());
     let [home, subscriber, other] = cast(world);
     let listener = subscribe(world, subscriber, "SUBSCRIBE news");
@@ -200,20 +210,59 @@ fn publish_after_a_death(world: &mut World, is_home_told: bool) {
             < world.setup.nodes)
     );
     world.run_for(SECOND / 50);
+    if informed == Informed::HomeOfReturn {
+        world.start(other);
+        assert!(world.run_until(SECOND / 2, |world| world.observer.log_of(other).is_some()));
+        world.run_for(SECOND / 50);
+    }
+    if informed == Informed::Publisher {
+        let version = world.observer.map.version;
+        world.say(second, &format!("{ORDERED} {version}"));
+        assert!(world.run_until(SECOND, |world| world.heard(second).len() == 2));
+    }
     publish(world, second, "news 2");
+    for _ in 0..100 {
+        if world.heard(second).last().unwrap().is_error("TRYAGAIN") {
+            world.run_for(SECOND / 20);
+            publish(world, second, "news 2");
+        }
+    }
     world.run_for(SECOND);
-    expect_messages(world, listener, [0, 2]);
+    match informed {
+        // The publisher has had to wait for longer than the message was delayed.
+        Informed::Publisher => expect_messages(world, listener, 0..=2),
+        _ => expect_messages(world, listener, [0, 2]),
+    }
 }
 
 #[test]
 fn a_dead_nodes_last_message_is_dropped_by_a_node_that_has_no_new_map() {
-    play_with(watched, |world| publish_after_a_death(world, true));
+    play_with(watched, |world| {
+        publish_after_a_death(world, Informed::Home)
+    });
+}
+
+#[test]
+fn so_it_is_if_the_dead_node_has_returned_meanwhile() {
+    play_with(watched, |world| {
+        publish_after_a_death(world, Informed::HomeOfReturn)
+    });
+}
+
+/// As a proxy does, it names the map, and tries again.
+#[test]
+fn a_publisher_that_knows_of_the_death_does_not_overtake_it_between_nodes_that_have_no_new_map() {
+    play_with(watched, |world| {
+        publish_after_a_death(world, Informed::Publisher)
+    });
 }
 
 #[test]
 #[should_panic(expected = "a subscriber heard [\"0\", \"2\", \"1\"]")]
-fn known_bug_a_dead_nodes_last_message_is_overtaken_between_nodes_that_have_no_new_map() {
-    play_with(watched, |world| publish_after_a_death(world, false));
+fn known_bug_a_dead_nodes_last_message_is_overtaken_through_a_proxy_that_has_no_new_map_either() {
+    play_with(watched, |world| {
+        publish_after_a_death(world, Informed::Nobody)
+    });
 }
 
 #[test]
