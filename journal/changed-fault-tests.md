@@ -220,6 +220,7 @@ Not yet reviewed. The expected failure has a new name, and the same steps and as
 
 Not yet reviewed. Three tests in the proxy's `stopping.rs` played a client that gives up by shutting down only its sending side. Such a client is still reading, and [refusing its writes was a bug](bugs/half-closed-client.md).
 They now close the connection after the same wait, and check the same requests at the nodes. The test of the flush no longer reads `-INDOUBT`, since it has no connection to read it from.
+It now waits 4 s for the reset and not 20 s, within which it came even if the flush was not stopped.
 
 ## Slots that every survivor has handed on
 

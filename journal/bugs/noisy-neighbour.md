@@ -15,3 +15,6 @@
 **What remains.** Deep pipelines share their connections, so one of slow writes or scripts still delays the others, and slow readers delay each other and readers of large values. A connection for each such client would end that, but could take thousands at each node.
 A bounded pool of connections would only raise the number of clients that it takes. The remedy for reads does not carry over: the slow writes are already sent when the first reply shows them to be slow, and closing their connection would put every other client's writes on it in doubt.
 `known_bug_a_pipeline_of_slow_writes_holds_up_other_deep_pipelines` shows it.
+
+**Attacked.** Without the connections for deep pipelines, `a_pipeline_of_slow_writes_holds_up_no_other_client` fails. The script now shows a wait of 0.18 s, against 0.09 s without the proxy.
+To see whether the second connection can reorder a client's commands, eight clients sent pipelines of 10 to 3,000 reads, writes and scripts on real processes, while masters were paused for 2 s. Half of them shut down their sending sides. All 266,337 replies were right. The moving of slow readers was not taken out.

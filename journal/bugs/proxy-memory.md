@@ -20,3 +20,5 @@
   So a client can have fewer commands under way if they span thousands of slots.
 
 The highest peak is now 136 MiB, of which the idle proxy takes 13. The limit counts each request once, and the proxy holds copies.
+
+In a second attack, `what_evicted_clients_have_left_on_a_link_counts_against_the_limit_on_memory` failed with the links' bytes left out. By reading only, we found that every way for a link to end gives its bytes back.

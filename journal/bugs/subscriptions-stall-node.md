@@ -13,3 +13,5 @@ The longest turns of the same run are now 13 and 29 ms.
 **Tests.** `a_message_is_addressed_to_no_more_subscriptions_than_one_turn_can_serve` and `a_message_that_finds_no_room_costs_no_work_for_each_subscription` count allocations, and fail without the fix.
 
 **Cost.** None.
+
+**Attacked.** Without the charge for each subscriber, the first test fails. By reading only, we found no way for a subscriber to get a message after one that it has missed. Closing the subscribers still visits each of their subscriptions in one turn.

@@ -233,7 +233,8 @@ fn messages_that_arrived_in_time_are_not_taken_for_overtaken_after_a_long_queue(
     (2..=3).for_each(|node| hear_from(&mut rig, node, until, 2, "news", 1));
     rig.clients.serve(rig.clock, &mut rig.host);
     assert!(!rig.read(101).contains("message"));
-    rig.wait_ms(1000);
+    rig.clock.now = rig.clock.now + Duration::from_secs(1);
+    rig.serve();
     assert_eq!(rig.read(101).matches("message").count(), 2);
 }
 

@@ -101,9 +101,10 @@ fn a_flush_is_stopped_once_its_client_has_given_up() {
     let flush = rig.await_request("FLUSHALL", 0);
     sleep(Duration::from_millis(500));
     drop(client);
+    // After 5 s, the proxy would reset a silent link anyway.
     flush
         .socket
-        .set_read_timeout(Some(Duration::from_secs(20)))
+        .set_read_timeout(Some(Duration::from_secs(4)))
         .unwrap();
     let end = (&*flush.socket)
         .read(&mut [0])
