@@ -49,7 +49,8 @@ A node of the last release does not know `CLIENT WITHDRAW`, and may still run th
 - After a stall, a node waited to send a reply before it wrote again. A client that reads nothing until it has written all then hung for good. A socket with unread replies closes with a reset, so such a client is now spared
   (`a_client_that_has_left_its_replies_unread_is_not_waited_for`, and `a_client_that_writes_all_before_it_reads_gets_through_a_stall` on real processes).
 
-We also took out the withdrawal, the wait for a reset at the proxy, and the refusal behind a message's delivery, and each one's test failed. The test of the stopped flush passed without its fix, and now allows less time.
+We also took out the withdrawal, the wait for a reset at the proxy, and the refusal behind a message's delivery, and each one's test failed. The test of the stopped flush passed without its fix, because a silent link is reset after 5 s anyway.
+With less time allowed, it failed with the fix too. Closing a link took effect only with its next reply, so the flush went on, and could delete the client's next writes. A link that is closed is now reset at once.
 
 **What remains, and why.** Take a client that has filled both sockets while its first write waits. In one history it goes on waiting, and in the other it closes. The close is queued behind its data, so the server's machine gets the same packets in both.
 They part only if the server reads all that was sent, for which no amount of memory is enough, or sends data, which can only be a reply. A reply to the first write either follows its effect, or refuses it.

@@ -106,7 +106,7 @@ impl Link {
         self.0.closed.is_set()
     }
 
-    /// All that it owes fails. It is for a callback, so no further reply is handed out.
+    /// All that it owes fails. No further reply is handed out, even if a callback calls this.
     pub fn close(&self) {
         self.0.closed.set();
     }
@@ -253,6 +253,7 @@ impl Shared {
             Err(error) = self.serve(&dial) => error,
             () = dial.outlive() => io::Error::other("it has left the cluster"),
             () = self.await_silence(dial.silence_max) => io::Error::other("it is silent"),
+            () = self.closed.wait() => io::Error::other("we have closed the connection"),
             () = self.dropped.notified() => io::Error::other("we have closed the connection"),
         };
         let why = format!("{}: {error}", dial.node.addr);
