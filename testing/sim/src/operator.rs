@@ -9,9 +9,12 @@ use crate::world::network::{OPERATOR, id_of};
 use crate::world::store::Store;
 use crate::world::{Id, World};
 use scatterback_coordinator::ConfirmDisks;
+use scatterback_format::replica::{Block, IDENTITY_FILE, Identity};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog, Status};
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::message::ToCoordinator;
+use scatterback_protocol::{COPIES, ClusterId, Time};
+use std::collections::BTreeSet;
 
 /// In failure timeouts: how long a log must have been incomplete before it counts as lost.
 const LOST_AFTER: u32 = 16;
@@ -169,17 +172,41 @@ impl<'a> Operator<'a> {
         }
     }
 
-    /// Waits for the answers of all nodes that are not gone for good, as `confirm_disks` does.
+    /// Waits for the answers of all nodes that are not gone for good, and gives no needless word.
     pub fn confirm_store(&mut self) {
         let Some(AdminReply::Store(store)) = self.ask(&AdminRequest::Store) else {
             return;
         };
         let places = &self.world.processes;
         let is_gone = |name: &String| places.iter().any(|it| it.name == *name && it.is_gone());
-        if store.awaits_confirmation() && store.unheard.iter().all(is_gone) {
+        let is_named = |id: &Id| {
+            let name = &places[*id].name;
+            store.unheard.contains(name)
+                || store.doubtful.contains(name) && self.may_have_forgotten(*id)
+        };
+        let machines = self
+            .world
+            .nodes()
+            .filter(is_named)
+            .map(|id| places[id].machine);
+        let has_reason =
+            BTreeSet::from_iter(machines).len() >= COPIES || !store.newcomers.is_empty();
+        if store.awaits_confirmation() && has_reason && store.unheard.iter().all(is_gone) {
             self.world.observer.confirmations += 1;
             self.ask(&AdminRequest::ConfirmDisks(Vec::new()));
         }
+    }
+
+    /// Whether the node has met any fault that excuses a doubt about the store's counter.
+    fn may_have_forgotten(&self, node: Id) -> bool {
+        let (world, never) = (&*self.world, Time(0));
+        let mut files = world.processes[node].disk.files();
+        let identity = files
+            .find(|it| **it.0 == *IDENTITY_FILE)
+            .map(|it| Identity::read_from(it.1));
+        let is_blank = !matches!(identity, Some(Ok(it)) if it.cluster != ClusterId::UNKNOWN);
+        world.observer.lost_power[node].max(world.observer.damaged[node]) > never
+            || world.observer.ended[node] > never && (is_blank || !world.setup.notes)
     }
 
     /// Two disks may be old, so this waits for the answers of all nodes that are not gone for good.
