@@ -238,12 +238,20 @@ that there can be, and a simulator script crashes all nodes 68 times and shows t
 Reviewed by reading and running, by someone who did not write it: as strict at feature level 4, since the two tests together give the old one's claim. The old one also stood for the levels below, where the bug remains. An expected failure now does.
 ## A power cut now needs a word on the store first
 
-Not yet reviewed. After a power cut, [no coordinator takes over until an operator has vouched for the store](bugs/store-loses-a-commit.md). That changed these checks in the simulator.
+After a power cut, [no coordinator takes over until an operator has vouched for the store](bugs/store-loses-a-commit.md). That changed these checks in the simulator.
 
 - `after_a_power_cut_a_confirmation_stands_in_for_one_absent_backup`, `one_confirmation_brings_all_back_after_a_power_cut` and the helper `is_whole_or_unavailable` now give that word, and then check the logs as before.
 - The simulated operator gives it whenever a coordinator asks and all silent nodes are gone for good. It used to give it only for wiped disks. It counts as a confirmation, which `a_kill_of_everything_needs_no_confirmation` forbids.
 - `a_node_that_has_lost_its_disk_does_not_vouch_for_the_store` and `a_store_is_not_trusted_while_three_machines_are_silent` kill all processes where they cut the power, and `one_sound_disk_that_knows_better_is_enough_to_refuse_an_old_store` has `confirm-disks` off. They could not have failed otherwise.
 - The mutant `SaveBeforeCounterIsHeld` has that last script, because in its old one the new owner's renewals now bring the counter to the disks anyway.
+
+**Reviewed.** The three scripts that give the word keep their faults and their later checks, and the word names no log. The two that now kill all processes fail if doubts, or silent machines, are ignored. The mutant is caught by its new script.
+The simulated operator had become less strict: it also answered a coordinator that had no reason to ask, so no random seed could show a needless wait. [The next entry](#the-simulated-operator-gives-no-needless-word) corrects that.
+
+## The simulated operator gives no needless word
+
+Not yet reviewed. It now vouches for the store only if three of the machines that the coordinator names are gone for good, or have a reason to have forgotten. Those reasons are a loss of power, a harmed disk, and a restart without notes or with a blank disk.
+It still vouches whenever newcomers wait for machines that are gone. This only takes cases away from those in which it helped, and no fault, seed or limit has changed.
 ## The return of slots after an overload
 
 `an_overloaded_cluster_puts_off_rebalancing_and_reads_on` demanded that a restarted node own a certain key within 20 s of the burst's end. After [a change to slow disks](bugs/slow-syncs-long-freeze.md), in seed 6 all its slots came back 2.5 s before that end.

@@ -41,3 +41,5 @@ unless an earlier attempt is in doubt, and a watched transaction fails once. Its
 **What remains.** `known_bug_once_with_the_right_time_is_refused_after_clocks_were_fast` shows the refusal of an application that does not follow the new rule.
 It cannot be removed while receipts are dropped at all. When the wrong time really comes, a new request with that time and a forgotten one's retry look the same to the node, and the retry must not run.
 A slot could remember the stretches of time that it has forgotten, and not only their end. That would put the refusals off until those times come, and shorten them to the length of the error. It needs a new format for every receipt, and we have not tried it.
+
+**Attacked again.** The proxy's test fails with its fix taken out. By reading only, the write keeps its number when it goes back to the present, and never goes back while an attempt is in doubt, so it cannot run twice.

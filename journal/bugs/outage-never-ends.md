@@ -19,3 +19,5 @@ anew.
 - A crashing node that took a new name at each start made a first join each time. All nodes that are new since the outage now count as one (`a_node_that_takes_a_new_name_at_each_start_prolongs_the_wait_only_once`). The keys were then back after 5 s.
 - An outage could be noticed before the assigner had seen all of its deaths, and the cluster then seemed smaller. A few crashing nodes passed for most of it, so all joins counted anew. Three crashing nodes kept the keys away in 4 runs of 21, and the one whose log we read had this cause. The size is now taken from the map
   (`one_crashing_node_is_no_second_outage_although_the_first_was_noticed_early`).
+
+**Attacked again.** Both of those tests fail with their fixes taken out. Reading found no other way to prolong the wait.

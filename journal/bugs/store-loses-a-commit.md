@@ -54,7 +54,9 @@ The cost is one write to the store each heartbeat while a node is silent and not
 Two older tests had never been seen to fail. `a_rack_that_fails_during_a_short_outage_of_the_store_needs_no_operator` fails without the exception for 4.5 s, and `a_disk_that_has_gone_back_to_an_earlier_clean_stop_does_not_vouch_for_the_store` fails if any clean stop counts.
 
 On real processes with five members of etcd, a power cut was imitated by killing everything, removing the notes and changing the boot id. `status`, the error reply and `local up` named `confirm-disks`, and one run of it brought all keys back.
-A clean stop with or without a reboot, a kill of all processes, and a power cut with `confirm-disks` off needed nobody.
+A clean stop with or without a reboot, a kill of all processes, and a power cut with `confirm-disks` off needed nobody. A start on what `8b5a952` had left after a stop of everything asked for `confirm-disks`, since that release leaves no proof.
+The audit's `upgrade`, which rolls from that release and back under load, broke no promise.
+The tests of harmed disks, of silent machines and of a forming cluster each failed with its part of the fix taken out. The witnesses' records and the early manifests were checked only by their mutants.
 
 **What was rejected.** A time limit on the wait for three machines would have left the hole open in just the partitions that lead to it. Counting every dead member as silent would have made a large cluster need an operator at each restart, and would still miss new nodes.
 
