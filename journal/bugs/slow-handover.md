@@ -7,8 +7,10 @@
 
 **Cause.** A stopping node gave up when the number of its slots had not changed for 32 s. A slot counts until its new owner has replayed and copied all of it, and up to eight move at once.
 
-**Fix.** While slots are moving, the node waits a further 32 s for each 32 MiB of its data. It does so only while it has three backups with room, since the new owners can otherwise make no copies.
+**Fix.** While slots are moving, the node waits a further 32 s for each 32 MiB of its data. It still gives up after [32 s in which no move could end](stop-waits-in-vain.md).
 
 **Test.** `a_node_waits_for_slots_that_take_minutes_to_move`, in [leaving.rs](../../crates/node/src/leaving.rs).
 
 **Cost.** If a large node's move is stuck for another reason, its stop lasts until a second SIGTERM, or the unit's 30 minutes.
+
+**Attacked,** on real nodes. The fix made a node [wait in vain without a coordinator](stop-waits-in-vain.md), which is mended. The test fails without the fix.

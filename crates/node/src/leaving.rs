@@ -24,6 +24,8 @@ enum Stage {
     HandingOver {
         slots_kept: usize,
         progressed: Time,
+        /// When its moves last had all that they need to end.
+        could_move: Time,
         ask: Retry,
     },
     /// The node has stopped serving, and its backup is syncing what it has confirmed.
@@ -42,8 +44,10 @@ pub struct Handover {
     pub slots_kept: usize,
     /// Slots are on their way, or their last writes are being saved for that.
     pub is_migrating: bool,
-    /// The master's data, or 0 if it has too few backups. New owners then have too few as well.
-    pub movable_bytes: u64,
+    /// A coordinator is there to record the end of a move, and the master has enough backups. If it
+    /// has too few, so have the new owners.
+    pub can_move: bool,
+    pub live_bytes: u64,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -76,6 +80,7 @@ impl Leaving {
                 self.stage = Stage::HandingOver {
                     slots_kept,
                     progressed: now,
+                    could_move: now,
                     ask: Retry::default(),
                 };
                 Next::WaitUntil(now)
@@ -98,6 +103,7 @@ impl Leaving {
             Stage::HandingOver {
                 slots_kept,
                 progressed,
+                could_move,
                 ask,
             } => {
                 let Some(handover) = handover else {
@@ -106,7 +112,11 @@ impl Leaving {
                 if *slots_kept != handover.slots_kept {
                     (*slots_kept, *progressed) = (handover.slots_kept, now);
                 }
-                let deadline = *progressed + timeout(handover, self.timing);
+                if handover.can_move {
+                    *could_move = now;
+                }
+                let deadline = (*progressed + timeout(handover, self.timing))
+                    .min((*could_move).max(*progressed) + self.timing.leaving_busy());
                 if now >= deadline {
                     return self.stop_serving(now);
                 }
@@ -143,7 +153,7 @@ fn timeout(handover: Handover, timing: Timing) -> Duration {
     } else if handover.slots_kept == 0 {
         timing.leaving_empty()
     } else if handover.is_migrating {
-        timing.leaving_busy() * (1 + handover.movable_bytes / BYTES_PER_WAIT) as u32
+        timing.leaving_busy() * (1 + handover.live_bytes / BYTES_PER_WAIT) as u32
     } else {
         timing.leaving_idle()
     }
@@ -161,7 +171,8 @@ mod tests {
             is_heard,
             slots_kept,
             is_migrating,
-            movable_bytes: 0,
+            can_move: true,
+            live_bytes: 0,
         }
     }
 
@@ -183,7 +194,7 @@ mod tests {
     fn a_node_waits_for_slots_that_take_minutes_to_move() {
         let (mut leaving, out) = (Leaving::new(Timing::default()), &mut Outbox::default());
         let handover = Handover {
-            movable_bytes: 12_000_000_000,
+            live_bytes: 12_000_000_000,
             ..handover(true, 8, true)
         };
         leaving.begin(Time(0), Some(8));
@@ -194,6 +205,29 @@ mod tests {
             out,
         );
         assert_ne!(next, Next::StopServing);
+    }
+
+    #[test]
+    fn a_long_move_outlasts_a_short_fault_but_not_a_lasting_one() {
+        let (mut leaving, out) = (Leaving::new(Timing::default()), &mut Outbox::default());
+        leaving.begin(Time(0), Some(8));
+        let stops_at = |(seconds, can_move)| {
+            let handover = Handover {
+                can_move,
+                live_bytes: 12_000_000_000,
+                ..handover(true, 8, true)
+            };
+            let now = Time(0) + Duration::from_secs(seconds);
+            leaving.poll(now, Some(handover), false, out) == Next::StopServing
+        };
+        let moments = [
+            (100, true),
+            (101, false),
+            (102, true),
+            (133, false),
+            (134, false),
+        ];
+        assert_eq!(moments.map(stops_at), [false, false, false, false, true]);
     }
 
     #[test]

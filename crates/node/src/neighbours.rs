@@ -34,6 +34,10 @@ impl Neighbours {
         self.supervised_until = until;
     }
 
+    pub fn is_supervised(&self, now: Time) -> bool {
+        now < self.supervised_until
+    }
+
     /// To be called again and again while the master has no lease. A neighbour that has a newer
     /// map sends it, besides answering the probe.
     pub fn ask(&mut self, now: Time, map: &ClusterMap, me: &str, out: &mut Outbox) {
