@@ -278,7 +278,7 @@ The proxy's `writes_that_are_refused_together_are_tried_one_by_one` now expects 
 
 ## The time of a single machine
 
-Not yet reviewed. In the unit test `a_majority_decides_and_without_one_the_cluster_keeps_its_time`, one row expected the coordinator's own clock to set the time against that of the only machine that was up. That was [the bug](bugs/first-clock-decides.md), and the row now expects no time.
+In the unit test `a_majority_decides_and_without_one_the_cluster_keeps_its_time`, one row expected the coordinator's own clock to set the time against that of the only machine that was up. That was [the bug](bugs/first-clock-decides.md), and the row now expects no time.
 The other rows are unchanged, and there are five new ones. The wide seeds changed no existing seed: six seeds of the two older ranges had the same fingerprints before and after `82c94cd`, and what was added later applies only to wide ones.
 
 ## A script whose slot goes to an old node
@@ -293,3 +293,13 @@ With one proxy the test passes, and also demands that the transaction is finishe
 
 `no_write_overtakes_those_of_a_client_that_hung_up_too_soon_to_have_given_up` demanded that the second client's write never runs, since it waits for the first's. The first client's write is now stopped, so the second need not wait.
 The test now demands that they do not both run. It also has a case in which the first client has turned its replies off, so that its write runs as before.
+Reviewed by someone who did not write it. The eight other rows are unchanged. The old row demanded a time that one clock had decided, and the test now fails with the old code. The new row gives up no service, since a machine that is alone gets no lease.
+The fingerprints were not compared again.
+
+## A journal that was damaged before a head was opened
+
+Not yet reviewed. Seed 2000009000299 of [a trial](seeds-after-the-fixes.md) failed because a log's end could not be proven. We ran it again. Two bits of one backup's journal were flipped 42 and 11 ms before the head was opened, and stayed on the disk.
+A second backup's replica was damaged afterwards, and all power was lost. Two of the head's three disks were thus harmed, which is [the stated limit](../docs/guarantees.md#end-cannot-be-proven). A backup cannot tell what a damaged record held, so it is right to doubt its heads.
+
+`is_known_limit` dated that harm by the flips. It now also counts a disk as harmed when its process ends, if its journal was harmed during that process and still has more than one flipped bit. One bit can be mended, and is not excused.
+This applies only to an end that cannot be proven, and two harmed disks are still needed. No fault, limit or seed has changed. With that change alone, the seed passes with one known limit met.

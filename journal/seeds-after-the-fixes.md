@@ -39,7 +39,7 @@ On a busy machine, a second of one core ran about 2.3 storms, wide or not, 7 qui
   In the others, the coordinator had failed while the cluster was forming, so that most nodes had never heard of it. A new cluster could thus need `confirm-disks`, since its nodes looked like ones that had lost their disks. [That is fixed](bugs/store-loses-a-commit.md), unless the nodes restart too.
   Since `69ef5b0` the simulated operator asks the coordinators what they wait for, and no later seed has failed in this way.
 - **2000009000299,** in the trial with two sources below: a log's end could not be proven after two of its head's three disks had been harmed and all power was lost. That is [a stated limit](../docs/guarantees.md#end-cannot-be-proven), but the simulator did not excuse it.
-  One of the two disks had its journal damaged just before the head was opened, and `is_known_limit` counts only harm from the opening on. We have not changed that check, so a rare seed may fail in the same way.
+  One of the two disks had its journal damaged just before the head was opened, and `is_known_limit` counted only harm from the opening on. [That check is corrected](changed-fault-tests.md#a-journal-that-was-damaged-before-a-head-was-opened).
 
 ## What else was tried
 

@@ -36,6 +36,8 @@ pub struct Observer {
     /// When each process last lost power, and when a bit of its journal was last flipped.
     pub lost_power: Vec<Time>,
     pub journal_rotted: Vec<Time>,
+    /// When a process last ended whose journal had rotted under it, beyond mending.
+    pub journal_lost: Vec<Time>,
     /// The heads whose close each backup has confirmed.
     closes: BTreeMap<(Id, LogId, SegmentId), Close>,
     pub admin_replies: Vec<AdminReply>,
@@ -81,6 +83,7 @@ impl Observer {
             recorded: BTreeSet::new(),
             lost_power: vec![Time(0); processes],
             journal_rotted: vec![Time(0); processes],
+            journal_lost: vec![Time(0); processes],
             closes: BTreeMap::new(),
             admin_replies: Vec::new(),
             confirmations: 0,
@@ -153,7 +156,7 @@ impl Observer {
                 let backups = self.backups(head);
                 let damaged = backups
                     .iter()
-                    .filter(|&&id| self.damaged[id] >= head.opened_at)
+                    .filter(|&&id| self.damaged[id].max(self.journal_lost[id]) >= head.opened_at)
                     .count();
                 damaged >= 2
                     && backups

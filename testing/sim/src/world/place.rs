@@ -135,6 +135,12 @@ impl Place {
         if cx.setup.notes {
             self.notes = process.notes;
         }
+        // One flipped bit is mended. More may cost any head that this process has opened.
+        if cx.observer.journal_rotted[self.id] > cx.observer.ended[self.id]
+            && self.disk.flipped(&"journal".into()).len() > 1
+        {
+            cx.observer.journal_lost[self.id] = cx.now;
+        }
         cx.observer.ended[self.id] = cx.now;
         for job in std::mem::take(&mut self.jobs) {
             let done = cx.rng.usize(..=job.ops.len());
