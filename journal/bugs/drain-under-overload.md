@@ -1,6 +1,6 @@
 # A drain during an overload made reads of the moving slots wait for seconds
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** In the simulator, with disks of 200 kB/s and a burst of large writes, a read of a key that nobody wrote took 7.9 s.
 
@@ -11,6 +11,7 @@ A clean stop counts that wait as part of a move, and so does not give up after 2
 
 **Tests.** `a_drain_during_an_overload_makes_no_read_wait_for_seconds`. `a_drain_or_a_clean_stop_moves_all_slots_while_the_overload_lasts` shows that the wait ends.
 
-**Cost.** During an overload, writes to all of that node's slots wait before each round of moves, and not only those to the slots that move. If the store takes over 350 ms to record the move, new writes can still make its reads wait.
+**Cost.** During an overload, writes to all of that node's slots wait before each round of moves, and not only those to the slots that move. If the store takes over 350 ms to record the move, new writes can still make its reads wait
+(`known_bug_with_a_slow_store_a_drain_during_an_overload_makes_reads_wait_for_seconds`).
 
-**Attacked,** by reading only: a stop whose held writes are never saved, a drained node that nobody can take slots from, and holds that follow each other. A stop still gives up, and reads go on. Nothing was found.
+**Attacked.** The first test fails without the fix, and with a slow store. The rest was by reading only: a stop whose held writes are never saved, a drained node that nobody can take slots from, and holds that follow each other. A stop still gives up, and reads go on. Nothing was found.

@@ -13,3 +13,6 @@ If it shared a machine with a node, that machine counted twice, and won against 
 **The tests.** `the_first_few_clocks_after_a_restart_do_not_let_one_wrong_machine_set_the_time` fails without the fix. `a_majority_decides_and_without_one_the_cluster_keeps_its_time` has five more rows, and its row for a single machine now expects no time at all.
 
 **The cost.** After a restart of everything, nothing is served while the coordinator has read the clock of only one machine, or of only two that disagree. Another machine, or a mended clock, ends the wait.
+
+**Attacked,** in the simulator. A wrong machine that returned up to 20 s before each of the others did not set the time, and nor did the only node that knew the time when its clock jumped
+(`a_wrong_machine_that_returns_long_before_the_others_does_not_set_the_time`, `the_only_node_that_knows_the_time_does_not_pass_on_a_jump_of_its_clock`). The fix's own tests fail without it. Nothing ran on real processes.

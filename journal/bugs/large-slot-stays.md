@@ -12,3 +12,6 @@ does the same with 38 MiB. By calculation, the roll of a rack in [the sizing exa
 **Test.** `a_leaver_gives_away_any_slot_that_fits_on_another_node`, in [the balancer](../../crates/coordinator/src/balance/mod.rs).
 
 **Cost.** Such a move can fill its new owner, as a recovery of that slot would. Rebalancing and the return of slots keep the old limit.
+
+**Attacked,** on five or six real nodes of 64 MiB, in ten runs. They had two such drains at once, the largest slot that a node takes, values of 8 bytes, and other nodes that were filled until they refused writes, with and without small slots that left first.
+Every drain ended, although a new owner became up to 97% full. A sample of the keys was right, and no read waited for over 0.1 s. The test fails without the fix. A slot that grows during its move was not tried.

@@ -1,6 +1,6 @@
 # The state outgrew etcd's limit on a request, and no coordinator could become active again
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** In `control/state_outgrows_etcd`, each slot was an assignment of its own, and all nodes crashed about
 ten times before any copying ended. The next snapshot was over 1.5 MiB, and so was every later claim, which failed
@@ -28,7 +28,7 @@ Raising etcd's limit instead of writing parts would only have moved the limit, a
 **The map's own limit.** The whole map is one message of at most 17 MiB, and nothing bounded the sources of an assignment. From feature level 4 on, an assignment with 64 sources is marked in the map. Its owner answers
 nothing for it until the sources are dropped, and so is left out of the next owner's sources ([`sources-are-bounded`](../../docs/rules.md#sources-are-bounded)). The tests are
 `a_loop_of_crashes_adds_no_sources_beyond_the_bound_and_loses_no_write` and `a_map_with_the_most_sources_fits_in_a_message`. The cost is one more field in each assignment, and that such slots wait for the whole replay and
-its copies, which need four machines with disk space. If a segment is missing, all their keys wait, and not only those that it may hold.
+its copies, which need four machines with disk space. If a segment is missing, all their keys wait, and not only those that it may hold (`known_bug_slots_with_the_most_sources_are_frozen_until_they_are_copied`).
 
 Below level 4 there is no bound, because a node of the last release would serve such slots all the same (`known_bug_below_feature_level_4_a_loop_of_crashes_adds_sources_without_a_bound`).
 

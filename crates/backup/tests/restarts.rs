@@ -262,6 +262,34 @@ fn a_bit_that_flipped_in_a_spare_file_does_not_make_its_head_seem_closed() {
     assert_eq!(Rig::start(rig.files, SOUND).custody(), Custody::Restarted);
 }
 
+/// The process that keeps the old journal goes on, and the next ones find the disk sound or not.
+#[test]
+fn heads_are_believed_after_any_two_start_ups_that_cannot_write_some_files() {
+    let faults: [Fault; 5] = [
+        SOUND,
+        |op| is_watermark(op).then_some(ErrorKind::StorageFull),
+        |op| is_journal(op).then_some(ErrorKind::StorageFull),
+        |op| (is_watermark(op) || is_journal(op)).then_some(ErrorKind::StorageFull),
+        |op| matches!(op, DiskOp::Write { .. }).then_some(ErrorKind::StorageFull),
+    ];
+    for (one, &first) in faults.iter().enumerate() {
+        for (other, &second) in faults.iter().enumerate() {
+            let files = Rig::start(after_a_crash(), first).files;
+            let files = Rig::start(files, second).files;
+            let custody = Rig::start(files, SOUND).custody();
+            assert_eq!(custody, Custody::Restarted, "faults {one} and {other}");
+        }
+    }
+}
+
+fn is_watermark(op: &DiskOp) -> bool {
+    matches!(op, DiskOp::Write { offset, .. } if *offset == Watermark::PLACE.start as u64)
+}
+
+fn is_journal(op: &DiskOp) -> bool {
+    matches!(op, DiskOp::Write { file, .. } if **file == *"journal")
+}
+
 /// The disk fills up during start-up, after the journal's writes have been done again.
 #[test]
 fn a_journal_is_not_replaced_while_a_head_lacks_the_mark_that_it_is_complete() {

@@ -29,6 +29,9 @@ listed_enum! {
         /// An owner serves slots although it will not become a source of theirs
         /// (rule: sources-are-bounded).
         ServeBeforeCopies,
+        /// A log's end is recorded without its highest number, as by the first releases
+        /// (rule: writes-outrank-sources).
+        EndWithoutHighestNumber,
         /// A dead node's slots wait until that node is back.
         AwaitTheDead,
         /// A key that expired without a write is left to its next owner's own clock

@@ -190,7 +190,7 @@ impl Recovery {
 
     /// The highest number in the log, if it has this end and that end's digest is at hand.
     pub fn highest_seq(&self, end: &End) -> Option<Seq> {
-        let head = end.head?;
+        let head = (end.head).filter(|_| !Mutant::EndWithoutHighestNumber.is_on())?;
         let known = self.digests.latest().filter(|it| it.head == head.id)?;
         let segments = known.digest.segments.iter().chain([&head]);
         segments.map(|it| it.highest_seq).max()

@@ -161,6 +161,62 @@ fn the_first_few_clocks_after_a_restart_do_not_let_one_wrong_machine_set_the_tim
     }
 }
 
+/// One node stays up, and is the only one that knows the time. Its clock jumps while it is alone.
+#[test]
+fn the_only_node_that_knows_the_time_does_not_pass_on_a_jump_of_its_clock() {
+    for error_ms in [2 * HOUR_MS, -2 * HOUR_MS] {
+        play_with(
+            |seed| Setup::plain(seed, 7),
+            |world| {
+                let Subject { key, master, .. } = expiring_subject(world);
+                set_expiring(world, key, SECOND * 600);
+                let others = Vec::from_iter(world.everyone().filter(|&id| id != master));
+                others.iter().for_each(|&id| world.kill(id));
+                for id in world.coordinators().chain([master]) {
+                    stray(world, id, error_ms);
+                }
+                world.run_for(SECOND * 3);
+                world.obstruct(Fate::Lost, SECOND * 8, move |packet| {
+                    matches!(packet.message, Coordinator(ToCoordinator::Clock(_)))
+                        && packet.from != master
+                });
+                others.iter().for_each(|&id| world.start(id));
+                world.run_for(SECOND * 9);
+                assert!(exists(world, key), "it has expired early");
+                set_expiring(world, key, SECOND * 20);
+                expect_its_whole_life_and_no_more(world, key);
+            },
+        );
+    }
+}
+
+/// The machines come back one by one, in any order, and the first shares the coordinators' error.
+#[test]
+fn a_wrong_machine_that_returns_long_before_the_others_does_not_set_the_time() {
+    for pause in [SECOND / 5, SECOND * 3, SECOND * 20] {
+        play_with(
+            |seed| Setup::plain(seed, 5),
+            |world| {
+                let key = expiring_subject(world).key;
+                set_expiring(world, key, SECOND * 600);
+                world.everyone().for_each(|id| world.kill(id));
+                let mut nodes = Vec::from_iter(world.nodes());
+                world.rng.shuffle(&mut nodes);
+                for id in world.coordinators().chain([nodes[0]]) {
+                    stray(world, id, 2 * HOUR_MS);
+                }
+                world.coordinators().for_each(|id| world.start(id));
+                for node in nodes {
+                    world.start(node);
+                    world.run_for(pause);
+                    world.try_get_at(node, key);
+                }
+                assert!(exists(world, key), "it has expired early");
+            },
+        );
+    }
+}
+
 #[test]
 fn without_a_majority_the_cluster_keeps_its_time_through_failures() {
     play_with(setup, |world| {

@@ -264,6 +264,28 @@ pub fn crash_loop(world: &mut World) {
     world.set(key);
 }
 
+/// A master that dies with fewer sources has its keys served while the copies are made.
+#[test]
+#[should_panic(expected = "the slots with the most sources are frozen")]
+fn known_bug_slots_with_the_most_sources_are_frozen_until_they_are_copied() {
+    play_with(few_keys, |world| {
+        let key = world.subject().key;
+        keep_sources(world);
+        for _ in 0..=64 {
+            world.nodes().for_each(|node| world.kill(node));
+            world.nodes().for_each(|node| world.start(node));
+            let reader = world.begin_patiently(&[world.workload.read(key)]);
+            let is_read = world.run_until(SECOND * 10, |world| world.is_done(reader));
+            let slot = world.workload.keys[key].slot;
+            let assignment = world.observer.map.assignment_of(slot).expect("it has one");
+            assert!(
+                is_read || !assignment.awaits_copies,
+                "the slots with the most sources are frozen"
+            );
+        }
+    });
+}
+
 /// A node of the last release would serve such slots all the same, so they cannot be marked.
 #[test]
 #[should_panic(expected = "the map grows without a bound")]

@@ -4,7 +4,7 @@ use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
 use crate::{
     clocks, ends, exits, handovers, limits, losses, messages, old_stores, on_demand, racks, room,
-    stranded, torn,
+    second_ends, stranded, torn,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -66,6 +66,11 @@ fn script(mutant: Mutant) -> Option<Script> {
         RestoreWithoutLease => on_demand::recovery_master_is_deposed_while_it_answers_on_demand,
         ExpireDuringReplay => on_demand::expired_version_is_replayed_long_before_its_successor,
         ServeBeforeCopies => return Some((handovers::few_keys, handovers::crash_loop)),
+        EndWithoutHighestNumber => {
+            return Some((second_ends::setup, |world| {
+                second_ends::write_around_a_later_head(world, true)
+            }));
+        }
         KeepTornCollections => torn::collection_is_torn,
         ServeTornTransactions => torn::transactions_are_scattered_and_torn,
         ChangeDropsTies => torn::half_of_a_transfer_is_changed_and_the_other_is_lost,

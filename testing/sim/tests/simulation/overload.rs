@@ -193,6 +193,17 @@ fn the_rival_of_a_slow_copy_of_an_end_reads_from_another_disk() {
 /// The keys that are read are never written, but they share their slots' wait for the others.
 #[test]
 fn a_drain_during_an_overload_makes_no_read_wait_for_seconds() {
+    read_during_a_drain(MS * 2);
+}
+
+/// The node takes writes again before it hears that its slots move.
+#[test]
+#[should_panic(expected = "a read of a moving slot took")]
+fn known_bug_with_a_slow_store_a_drain_during_an_overload_makes_reads_wait_for_seconds() {
+    read_during_a_drain(MS * 600);
+}
+
+fn read_during_a_drain(store_latency: Duration) {
     let setup = |seed| Setup {
         rebalance: false,
         ..rebalancing(seed)
@@ -201,7 +212,7 @@ fn a_drain_during_an_overload_makes_no_read_wait_for_seconds() {
         let master = world.subject().master;
         let mut keys = world.keys(|key| key.kind == KeyKind::Cold);
         keys.retain(|&key| world.observer.owner(world.workload.keys[key].slot) == Some(master));
-        world.costs = slow_disks();
+        (world.costs, world.setup.store_latency) = (slow_disks(), store_latency);
         let (began, writers) = (world.now, burst(world, 10));
         world.run_for(SECOND * 2);
         world.operator().drain(master, false);

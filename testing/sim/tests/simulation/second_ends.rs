@@ -4,6 +4,7 @@
 use crate::on_demand::{ask, expect, show};
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use scatterback_format::replica::Key;
+use scatterback_probes::Mutant;
 use scatterback_protocol::admin::AdminRequest;
 use scatterback_protocol::disk::FileName;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator};
@@ -11,7 +12,7 @@ use scatterback_protocol::{LogId, SegmentId};
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
 
-fn setup(seed: u64) -> Setup {
+pub fn setup(seed: u64) -> Setup {
     Setup {
         slots_used: 1,
         masters: 1,
@@ -23,25 +24,27 @@ fn setup(seed: u64) -> Setup {
 fn unsaved_writes_in_a_later_head_replace_nothing_that_a_new_owner_wrote() {
     for writes_first in [true, false] {
         play_with(setup, |world| {
-            let (subject, end) = die_with_a_later_head(world);
-            let write = |world: &mut World| expect_at_owner(world, "SET @key new", "OK");
-            if writes_first {
-                write(world);
-            }
-            give_up(world, subject.log, end);
-            if !writes_first {
-                write(world);
-            }
-            let owner = world.observer.owner(world.workload.keys[0].slot);
-            world.kill(owner.expect("it has just written"));
-            world.run_for(SECOND * 2);
-            expect_at_owner(world, "GET @key", "new");
-            world.heal_network();
-            world.run_for(SECOND * 5);
-            expect_at_owner(world, "GET @key", "new");
-            expect_at_owner(world, "GET @earlier", "kept");
+            write_around_a_later_head(world, writes_first)
         });
     }
+}
+
+pub fn write_around_a_later_head(world: &mut World, writes_first: bool) {
+    let (subject, end) = die_with_a_later_head(world);
+    let write = |world: &mut World| expect_at_owner(world, "SET @key new", "OK");
+    if writes_first {
+        write(world);
+    }
+    give_up(world, subject.log, end);
+    if !writes_first {
+        write(world);
+    }
+    kill_owner(world);
+    expect_at_owner(world, "GET @key", "new");
+    world.heal_network();
+    world.run_for(SECOND * 5);
+    expect_at_owner(world, "GET @key", "new");
+    expect_at_owner(world, "GET @earlier", "kept");
 }
 
 /// Every replica of the earlier head has writes that are not in the first end.
@@ -68,6 +71,70 @@ fn an_earlier_head_with_higher_numbers_keeps_its_saved_writes_and_loses_the_othe
             expect_at_owner(world, "GET @earlier", "kept");
         });
     }
+}
+
+/// The first new owner overwrites or deletes the key, and further faults follow the second end.
+#[test]
+fn a_second_end_undoes_no_write_whatever_fails_next() {
+    let scenes = [die_with_a_later_head, die_with_an_emptier_head];
+    let faults: [fn(&mut World); 4] = [
+        |world| (0..2).for_each(|_| kill_owner(world)),
+        |world| {
+            world.kill(world.active_coordinator());
+            kill_owner(world);
+        },
+        |world| {
+            world.nodes().for_each(|node| world.kill(node));
+            world.nodes().for_each(|node| world.start(node));
+        },
+        |world| {
+            let owner = world.observer.owner(world.workload.keys[0].slot);
+            world.stop(owner.expect("it has one"));
+        },
+    ];
+    for (die, fault) in scenes.into_iter().flat_map(|it| faults.map(|f| (it, f))) {
+        play_with(setup, |world| {
+            let (subject, end) = die(world);
+            expect_at_owner(world, "SET @key new", "OK");
+            let deletes = world.setup.seed % 2 == 1;
+            if deletes {
+                expect_at_owner(world, "DEL @key", "1");
+            }
+            give_up(world, subject.log, end);
+            fault(world);
+            world.run_for(SECOND * 5);
+            world.heal_network();
+            world.run_for(SECOND * 10);
+            expect_at_owner(world, "GET @key", if deletes { "nil" } else { "new" });
+            expect_at_owner(world, "GET @earlier", "kept");
+        });
+    }
+}
+
+/// The mutant stands for a coordinator of the last release, and is on only until the first end is
+/// recorded.
+#[test]
+#[should_panic(expected = "the new owner's write was undone")]
+fn known_bug_a_second_end_undoes_a_write_if_the_last_release_recorded_the_first() {
+    play_with(setup, |world| {
+        Mutant::activate(Some(Mutant::EndWithoutHighestNumber));
+        let (subject, end) = die_with_a_later_head(world);
+        Mutant::activate(None);
+        expect_at_owner(world, "SET @key new", "OK");
+        give_up(world, subject.log, end);
+        kill_owner(world);
+        world.heal_network();
+        world.run_for(SECOND * 5);
+        let owner = world.observer.owner(world.workload.keys[0].slot).unwrap();
+        let found = show(ask(world, owner, "GET @key").as_ref());
+        assert_ne!(found, "unsaved", "the new owner's write was undone");
+    });
+}
+
+fn kill_owner(world: &mut World) {
+    let owner = world.observer.owner(world.workload.keys[0].slot);
+    world.kill(owner.expect("it has one"));
+    world.run_for(SECOND * 2);
 }
 
 fn expect_at_owner(world: &mut World, command: &str, expected: &str) {
