@@ -20,10 +20,11 @@ A member also shows its log whenever it asks or answers, and the others remember
 The model finds the old shortcut as its flaw `TrustOthersWait`. It takes the wait for silent members to be long enough, and so does not have the remembered logs.
 
 **Cost.** A member that returns late, while others are still away, waits its own 5 s. If a member answers and then dies for good before there is a quorum, the others wait 20 s for it.
-If two do so, and both have shown a write that the other three lack, those wait until an operator restarts them. No rule can avoid that: the three see the same whether that write was never committed and the two are gone,
-or one of their own disks has forgotten it and the two are slow.
+If two do so, and both have shown a write that the other three lack, [those wait until an operator restarts them](store-waits-for-two.md).
 
 Timers alone would not do. With only the 20 s, the bug remained for an etcd that took longer. Waiting for ever for any member that has been heard would let one failure stop the store.
 
 **Attacked,** by reading the waits for members that are silent or becoming etcd. They held, but
 [another fix](store-damaged-database.md) had opened a second way to the same loss.
+
+**Attacked again,** on real processes. Members [waited for two logs that a running member had too](store-waits-for-two.md), and an old member [could vote too soon](old-member-votes-at-once.md). The count of failed starts, and members of mixed releases, were only read.

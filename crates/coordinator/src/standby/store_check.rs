@@ -14,7 +14,7 @@ use scatterback_protocol::{Addr, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// The store's members wait for longer than this before they form a quorum without a silent one.
+/// A member of the store that may lack a commit waits for longer than this before it votes again.
 pub const RESTART_MIN: Duration = Duration::from_millis(4500);
 
 /// The nodes that have answered a standby.

@@ -39,6 +39,9 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 /// A member that has been heard and is silent again may be starting etcd. It gets so many times
 /// `wait_for_members` for that.
 const WAITS_PER_START: u32 = 4;
+/// A member that may be behind votes no sooner than this after its start, or `wait_for_members` if
+/// that is less. Coordinators believe a store that was out of sight for a shorter time.
+const WAIT_IF_BEHIND: Duration = Duration::from_secs(5);
 /// etcd keeps all that it has in this part of the data folder.
 const LOG_FOLDER: &str = "member";
 const PREVIOUS_LOG_FOLDER: &str = "member.previous";
@@ -124,6 +127,7 @@ impl Launcher {
         // Since when the rule has let this member start, without a break.
         let mut chosen_since = None;
         let (mut last_decision, mut seen) = (None, Vec::new());
+        let behind_until = Instant::now() + self.wait_for_members.min(WAIT_IF_BEHIND);
         loop {
             // The attempt to join may take long, so the decision rests on a fresh look.
             if let Some(via) = self.find_quorum(gateway, &seen) {
@@ -137,6 +141,8 @@ impl Launcher {
             // decide at once, at least one therefore counts the other.
             let is_due = |decision, seen: &[_]| {
                 chosen_since.is_some_and(|since| self.is_due(decision, since, seen, announcer))
+                    && (Instant::now() >= behind_until
+                        || !rule::may_be_behind(log, &self.shown(announcer)))
             };
             let is_last_look = last_decision.is_some_and(|decision| is_due(decision, &seen));
             announcer.announce(if is_last_look {
@@ -145,7 +151,7 @@ impl Launcher {
                 Seen::Waiting(log)
             });
             seen = self.look_around(gateway, Some(log));
-            let decision = self.decide(log, &seen, announcer);
+            let decision = self.decide(log, &seen, gateway, announcer);
             if last_decision.replace(decision) != Some(decision) {
                 tracing::info!(?seen, ?decision, "this member has not joined a quorum yet");
             } else if is_last_look
@@ -164,13 +170,25 @@ impl Launcher {
     }
 
     /// Decides by what has just been `seen`, and by the logs that the others have shown before.
-    fn decide(&self, log: Log, seen: &[(&str, Seen)], announcer: &Announcer) -> Decision {
-        let mut shown = Vec::new();
+    fn decide(
+        &self,
+        log: Log,
+        seen: &[(&str, Seen)],
+        gateway: &Gateway,
+        announcer: &Announcer,
+    ) -> Decision {
         for (other, &(_, seen)) in self.others.iter().zip(seen) {
             if seen != Seen::Silent {
                 announcer.hear(other.peer_addr, seen.log());
             }
-            shown.push(announcer.last_heard(other.peer_addr).log);
+        }
+        let mut shown = self.shown(announcer);
+        if rule::may_pass_over_a_commit(log, seen, &shown) {
+            // A log that ends within what a running member has committed holds no other commit.
+            let committed = self.highest_commit(gateway, seen);
+            for log in &mut shown {
+                log.take_if(|it| it.end().is_some_and(|(_, index)| index <= committed));
+            }
         }
         if rule::may_pass_over_a_commit(log, seen, &shown) {
             return Decision::Wait(
@@ -178,6 +196,24 @@ impl Launcher {
             );
         }
         rule::decide(&self.myself.name, log, seen)
+    }
+
+    /// The log that each of the others has last shown.
+    fn shown(&self, announcer: &Announcer) -> Vec<Option<Log>> {
+        let heard = |other: &Member| announcer.last_heard(other.peer_addr).log;
+        self.others.iter().map(heard).collect()
+    }
+
+    /// The highest index that a running member knows to be committed. etcd tells that only once it
+    /// has been part of a quorum, and never tells where its log ends.
+    fn highest_commit(&self, gateway: &Gateway, seen: &[(&str, Seen)]) -> u64 {
+        let running = self.others.iter().zip(seen);
+        let running = running.filter_map(|(other, (_, seen))| seen.runs_etcd().then_some(other));
+        let indexes = gateway::at_once(running, |other| {
+            let status = gateway.post(other.client_addr, "/v3/maintenance/status", &json!({}));
+            status.map_or(0, |it| gateway::number(&it["raftIndex"]))
+        });
+        indexes.into_iter().max().unwrap_or(0)
     }
 
     /// An attempt to join may have set aside the log that was on the disk at first.

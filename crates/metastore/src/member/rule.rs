@@ -27,7 +27,7 @@ pub enum Log {
 
 impl Log {
     /// The term and the index of its last entry, whether or not it is withheld.
-    fn end(self) -> Option<(u64, u64)> {
+    pub fn end(self) -> Option<(u64, u64)> {
         match self {
             Log::Withheld { term, index } | Log::Ends { term, index } => Some((term, index)),
             Log::Empty | Log::Damaged | Log::LossAccepted => None,
@@ -148,6 +148,12 @@ pub fn may_pass_over_a_commit(log: Log, others: &[(&str, Seen)], shown: &[Option
     let best = best.fold(log, Log::max);
     let better = shown.iter().flatten().filter(|it| it.end() > best.end());
     matches!(log, Log::Ends { .. }) && better.count() >= 2
+}
+
+/// Whether another member may have a better log than this one, by what each has last `shown`.
+pub fn may_be_behind(log: Log, shown: &[Option<Log>]) -> bool {
+    let may_be_better = |theirs: &Option<Log>| theirs.is_none_or(|it| it.end() > log.end());
+    matches!(log, Log::Ends { .. }) && shown.iter().any(may_be_better)
 }
 
 /// Whether a member that starts now has enough others with logs to make a quorum with.

@@ -1,6 +1,6 @@
 //! Five members of etcd, each started by our wrapper.
 
-use crate::harness::{PROGRAM, Ports, eventually};
+use crate::harness::{PROGRAM, Ports, await_log, eventually};
 use crate::stores::load;
 use bytes::Bytes;
 use rustix::process::{Pid, Signal, kill_process};
@@ -24,6 +24,8 @@ pub struct Members {
     pub wait_for_members: &'static str,
     /// The members whose etcd takes 8 s to start.
     pub slow: &'static [usize],
+    /// The wrappers on one side of this do not reach those on the other.
+    pub apart: [&'static [usize]; 2],
     ports: Ports,
     pub dir: TempDir,
 }
@@ -34,6 +36,7 @@ impl Members {
             children: Default::default(),
             wait_for_members: "1s",
             slow: &[],
+            apart: [&[], &[]],
             ports: Ports::claim(),
             dir: TempDir::new().unwrap(),
         };
@@ -80,7 +83,13 @@ impl Members {
                 command.arg(format!("--replaces={}", self.peer_addr(4)));
             }
             command.args([0, 1, 2, 3, member.max(4)].map(|other| {
-                let (peer, client) = (self.peer_addr(other), self.client_addr(other));
+                let (mut peer, mut client) = (self.peer_addr(other), self.client_addr(other));
+                let [left, right] = self.apart;
+                if left.contains(&member) && right.contains(&other)
+                    || left.contains(&other) && right.contains(&member)
+                {
+                    [peer, client] = [peer, client].map(|it| ([127, 0, 0, 2], it.port()).into());
+                }
                 format!("--member=m{other}={peer},{client}")
             }));
             self.children[member] = Some(command.stderr(log.unwrap()).spawn().unwrap());
@@ -139,6 +148,26 @@ impl Members {
             eventually("the member listens", || {
                 TcpStream::connect(self.client_addr(member))
             });
+        }
+    }
+
+    pub fn await_becoming_etcd(&self, members: &[usize]) {
+        for &member in members {
+            let child = self.children[member].as_ref().unwrap().id();
+            eventually("the member is becoming etcd", || {
+                let name = fs::read_to_string(format!("/proc/{child}/comm")).unwrap();
+                (name.trim() == "etcd").then_some(()).ok_or(name)
+            });
+        }
+    }
+
+    /// Starts these members, and returns once each has had a look at the others.
+    pub fn spawn_and_let_look(&mut self, members: &[usize]) {
+        for &member in members {
+            let log = self.data_dir(member).with_extension("log");
+            fs::write(&log, "").unwrap();
+            self.spawn(&[member]);
+            await_log(&log, "has not joined a quorum yet");
         }
     }
 

@@ -16,7 +16,7 @@ use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 #[test]
@@ -232,6 +232,84 @@ fn an_old_member_cannot_outvote_members_that_are_killed_again_and_again_while_th
         members.spawn(&[0, 1]);
     }
     members.expect_everywhere(&written);
+}
+
+/// Members 0 and 1 show better logs than member 4 has, and then fail for good. But members 2 and 3,
+/// whose logs it has never seen, have kept running and have every commit.
+#[test]
+fn better_logs_are_not_waited_for_if_a_running_member_has_all_that_they_have() {
+    let (mut members, mut written) = (Members::start(), Vec::new());
+    members.kill(&[4]);
+    write_more(&mut *members.store(&ALL), &mut written);
+    members.expect_at(&[0, 1, 2, 3], &written);
+    members.kill(&[0, 1]);
+    show_logs_and_fail(&mut members, &[4]);
+    members.expect_at(&[2, 3, 4], &written);
+}
+
+/// The disks are as they would be if the last writes had reached only members 0 and 1, and so had
+/// never been committed. Nothing tells that from an old disk, so this cannot pass together with
+/// `an_old_member_cannot_outvote_members_however_slow_their_etcd_is_to_start`.
+#[test]
+#[should_panic(expected = "three sound members formed no quorum")]
+fn known_bug_three_members_wait_for_two_that_showed_a_last_write_and_failed() {
+    let (members, _) = lose_the_only_two_with_the_last_writes();
+    let began = Instant::now();
+    while let StoreReply::Failed(_) = members.store(&ALL).answer(StoreRequest::Load) {
+        assert!(
+            began.elapsed() < Duration::from_secs(15),
+            "three sound members formed no quorum"
+        );
+    }
+}
+
+/// This is the remedy that docs/operations.md gives.
+#[test]
+fn members_that_wait_for_two_better_logs_go_on_once_they_are_restarted() {
+    let (mut members, written) = lose_the_only_two_with_the_last_writes();
+    members.expect_no_quorum();
+    members.kill(&[2, 3, 4]);
+    members.spawn(&[2, 3, 4]);
+    members.expect_at(&[2, 3, 4], &written[..5]);
+}
+
+fn lose_the_only_two_with_the_last_writes() -> (Members, Vec<Bytes>) {
+    let (mut members, written) = commit_without_the_last_two();
+    members.kill(&ALL);
+    members.roll_back(2);
+    show_logs_and_fail(&mut members, &[2, 3, 4]);
+    (members, written)
+}
+
+/// Members 0 and 1 return, are seen by these others, and fail before their etcd runs.
+fn show_logs_and_fail(members: &mut Members, others: &[usize]) {
+    (members.slow, members.wait_for_members) = (&[0, 1], "10m");
+    members.spawn_and_let_look(&[0, 1]);
+    members.wait_for_members = "1s";
+    members.spawn_and_let_look(others);
+    members.kill(&[0, 1]);
+}
+
+/// Members 3 and 4 cannot reach the two that have the commits, and have nearly ended their wait for
+/// them. Member 2 returns with an old disk, and reaches everyone. A coordinator that has been without
+/// the store for under 4.5 s believes it, so member 2 must not vote sooner than that.
+#[test]
+fn an_old_member_to_which_nobody_is_silent_does_not_vote_at_once() {
+    let (mut members, _) = commit_without_the_last_two();
+    members.kill(&ALL);
+    members.roll_back(2);
+    members.apart = [&[0, 1], &[3, 4]];
+    members.wait_for_members = "10m";
+    members.spawn_and_let_look(&[0, 1, 3, 4]);
+    members.wait_for_members = "5s";
+    let began = Instant::now();
+    members.spawn(&[2]);
+    members.await_becoming_etcd(&[2]);
+    let took = began.elapsed();
+    assert!(
+        took > Duration::from_millis(4500),
+        "it voted after {took:?}"
+    );
 }
 
 /// Each time that etcd has failed on member 0, its log is a little longer.
