@@ -14,9 +14,9 @@ Two are its backups': the write, and the store's counter. Up to eight more were 
 
 **Fix.**
 
-- A master waits for a late backup for at least 16 times as long as the quickest took, not counting the first 10 ms, and up to 6.4 s. If none has answered and a counter is due, it waits twice as long as before.
+- A master waits for a late backup for at least 16 times as long as the quickest took, not counting the first 10 ms, and up to 6.4 s. It waits over 1 s for that reason only if three trips in a row were slow. If none has answered and a counter is due, it waits twice as long as before.
 - A disk whose syncs take over 25 ms puts off new spare files, and after a seal its next checkpoint, by 16 times the excess, and up to 2.4 s.
-- A probe counts as hung only while no other sync ends. A disk whose jobs have lately been slow gets longer for it, and is probed less often.
+- A probe counts as hung only while no other sync ends. A disk whose jobs have lately been slow gets longer for it, and is probed less often while it is busy. One quick job ends that.
 
 With 400 ms added to each sync of real processes, the slowest of ten writes took 3.7 to 5.3 s before, and 2.8 to 4.1 s afterwards, in nine runs each on a busy machine. The medians were 4.5 and 3.3 s. Of three further runs afterwards, one took 4.9 s.
 In the simulator, 132 seeds keep the limit at 70 ms, and recover at 300 ms with no disk taken for failed.
@@ -28,3 +28,10 @@ In the simulator, 132 seeds keep the limit at 70 ms, and recover at 300 ms with 
 **What is left.** No write can be saved faster than the disks sync, so some delay will always break the limit. One or two of the store's writes could probably be saved by holding back the second until the end is proven, and one of the backups' by putting the counter into the journal.
 We have tried neither. A write that meets the change of head at the end of the replay waits for up to six more. In the simulator a checkpoint is one job of up to 16 syncs, for which a head must wait. The tests of the examples are unchanged, and can still fail if another program makes every sync take over about 150 ms.
 `known_bug_a_crash_freezes_writes_for_over_2_s_when_every_disk_is_slow` shows this at 400 ms.
+
+**Attacked.** Two faults came from taking one passing delay for a slow disk. Each has a test that fails without its fix.
+
+- After one write of 400 ms, a master waited 6.2 s for a backup whose disk hung (`a_passing_delay_does_not_make_writes_wait_long_for_a_hung_disk`). Ignoring single trips altogether broke the limit at 70 ms in 6 of 132 seeds, so they count for up to 1 s.
+- After one stall of 4 s, an idle disk was not probed for 10 s, and so missed the promised 4 s and 9 s when it then failed (`a_stall_that_has_passed_does_not_put_off_the_verdict_on_an_idle_disk`).
+
+The 132 seeds still pass at 70 and at 300 ms. The pauses of checkpoints, spare files and scrubs were only read.

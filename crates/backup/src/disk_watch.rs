@@ -40,7 +40,7 @@ pub struct DiskWatch {
     next_tick: Time,
     ticks_since_sync: u32,
     /// How long jobs that worked have lately taken. A disk that is slow gets more time, and fewer
-    /// probes, which would only make it slower.
+    /// probes while it is busy, which would only make it slower. One quick job ends that.
     slow_ticks: u32,
     /// What each sync of the last such job took.
     sync_time: Duration,
@@ -98,7 +98,10 @@ impl DiskWatch {
             self.sync_time = (now - job.began) / job.syncs;
             self.ticks_since_sync = 0;
             let ticks = if self.has_failed { 0 } else { job.ticks };
-            self.slow_ticks = ticks.max(self.slow_ticks.saturating_sub(1));
+            self.slow_ticks = match self.sync_time <= timing.slow_sync() {
+                true => ticks,
+                false => ticks.max(self.slow_ticks.saturating_sub(1)),
+            };
         }
         if done.lane != DiskLane::Probe {
             return;
@@ -113,15 +116,22 @@ impl DiskWatch {
             }
             return;
         }
-        let is_replica_to_blame = done.results.iter().position(is_fault) == self.replica_read_at;
-        let replica = self.last_read.filter(|_| is_replica_to_blame);
+        let fault_at = done.results.iter().position(is_fault);
+        let replica = self.last_read.filter(|_| fault_at == self.replica_read_at);
+        // The replica may have been freed while the probe was syncing.
+        let is_gone = |at: usize| matches!(done.results[at], Err(ErrorKind::NotFound));
+        let may_be_freed = replica.is_some() && fault_at.is_some_and(is_gone);
         if self.failed == 0
+            && !may_be_freed
             && (replica.is_none() || !self.relapses.contains(&replica))
             && PROBES_IN_A_ROW * (self.relapses.len() as u32) < PROBES_TO_FORGET
         {
             self.relapses.push(replica);
         }
-        (self.failed, self.passed) = (self.failed.saturating_add(1), 0);
+        self.failed = self.failed.saturating_add(1);
+        if !may_be_freed || self.has_failed {
+            self.passed = 0;
+        }
         if self.failed >= PROBES_IN_A_ROW || self.relapses.len() >= RELAPSES_MAX {
             self.conclude(true);
         } else if !self.has_failed {
@@ -160,7 +170,8 @@ impl DiskWatch {
     }
 
     fn wants_probe(&self, catalog: &Catalog) -> bool {
-        let quiet_ticks = QUIET_TICKS + 2 * self.slow_ticks;
+        let is_busy = !self.jobs.is_empty();
+        let quiet_ticks = QUIET_TICKS + if is_busy { 2 * self.slow_ticks } else { 0 };
         let is_quiet = self.ticks_since_sync >= quiet_ticks && catalog.len() > 0;
         let is_waiting = self.jobs.values().any(|job| job.ticks >= quiet_ticks);
         let is_suspect = self.has_failed || self.has_error || !self.relapses.is_empty();
@@ -302,6 +313,22 @@ mod tests {
         }
     }
 
+    /// A probe chooses its replica before its sync, and reads it afterwards.
+    #[test]
+    fn replicas_that_are_freed_during_probes_do_not_condemn_the_disk() {
+        let catalog = catalog_of(&Vec::from_iter((1..=100).map(head)));
+        let reads = std::cell::Cell::new(0);
+        let every_tenth = |op: &DiskOp| {
+            let read = matches!(op, DiskOp::Read { .. }).then(|| reads.replace(reads.get() + 1));
+            (read? % 10 == 0).then_some(ErrorKind::NotFound)
+        };
+        let watch = &mut DiskWatch::default();
+        assert_eq!(run_on(&catalog, watch, 0..120_000, 0, every_tenth), [false]);
+        let all = |op: &DiskOp| matches!(op, DiskOp::Read { .. }).then_some(ErrorKind::NotFound);
+        let verdicts = run_on(&catalog, watch, 120_000..130_000, 0, all);
+        assert_eq!(verdicts, [false, true]);
+    }
+
     /// Masters free the replicas on a failed disk, and the scrubber condemns those that stay.
     #[test]
     fn a_disk_that_cannot_read_does_not_work_again_for_having_no_replica_to_read() {
@@ -332,6 +359,18 @@ mod tests {
         let watch = &mut DiskWatch::default();
         assert_eq!(run(watch, 0..7000, 3500, |_| None), [false]);
         assert_eq!(run(watch, 7000..90_000, 7000, |_| None), [false]);
+    }
+
+    #[test]
+    fn a_stall_that_has_passed_does_not_put_off_the_verdict_on_an_idle_disk() {
+        for (took_ms, error, within_ms) in [(0, Some(ErrorKind::Other), 4000), (60_000, None, 9000)]
+        {
+            let watch = &mut DiskWatch::default();
+            assert_eq!(run(watch, 0..6000, 4200, |_| None), [false]);
+            assert_eq!(run(watch, 6000..10_000, 0, |_| None), [false]);
+            let verdicts = run(watch, 10_000..10_000 + within_ms, took_ms, |_| error);
+            assert_eq!(verdicts, [false, true], "{error:?}");
+        }
     }
 
     #[test]

@@ -114,6 +114,8 @@ impl Timing {
         slow_disk = 4;
         /// The most that either of those grows to, among disks that are all slow.
         slow_disk_max = 64;
+        /// The most that one slow write makes a master wait for its backups.
+        slow_disk_unproven = 20;
         /// How soon the lags that backups have shown count for half as much.
         lag_half_life = 80;
         /// Between the tries of each step of a change of head.

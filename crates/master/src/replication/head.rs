@@ -49,6 +49,10 @@ pub struct Head {
     progressed: Time,
     /// How long the quickest backup took over the newest thing that any has confirmed.
     quickest_trip: Duration,
+    /// The last few such trips that did not overlap, so that a passing delay shows in only one.
+    separate_trips: [Duration; 3],
+    /// When the newest of those trips ended.
+    trip_ended: Time,
     is_broken: bool,
 }
 
@@ -160,6 +164,8 @@ impl Head {
             renewed: now,
             progressed: now,
             quickest_trip: Duration::ZERO,
+            separate_trips: Default::default(),
+            trip_ended: now,
             is_broken: false,
         }
     }
@@ -375,6 +381,10 @@ impl Head {
         for item in news.take_while(|item| item.held <= answer.held) {
             if item.confirmed_at[0].is_none() && !link.missed_open {
                 self.quickest_trip = now - item.sent_at;
+                if item.sent_at >= self.trip_ended {
+                    self.separate_trips.rotate_right(1);
+                    (self.separate_trips[0], self.trip_ended) = (self.quickest_trip, now);
+                }
             }
             first_confirmed = first_confirmed.min(item.confirmed_at[0].unwrap_or(now));
             if let Some(place) = item.confirmed_at.iter_mut().find(|at| at.is_none()) {
@@ -433,7 +443,8 @@ impl Head {
         if now >= silent_at {
             return Ok(Trouble::Silent(self.those(|link| now >= stalls_at(link))));
         }
-        let for_slow_syncs = hedging.wait_for_slow_syncs(self.quickest_trip);
+        let lasting = self.separate_trips.into_iter().min().unwrap_or_default();
+        let for_slow_syncs = hedging.wait_for_slow_syncs(self.quickest_trip, lasting);
         let Some(oldest) = self.unconfirmed.front() else {
             let Some(counter) = self.counter_awaited() else {
                 return Err(silent_at);
@@ -687,14 +698,38 @@ pub(super) mod tests {
         }
     }
 
+    /// Writes take these times in turn, and the third backup hangs in the last, which is sent at
+    /// 50 s. Returns when that backup is late.
+    fn late_after(trips_ms: &[u32]) -> Result<Trouble, Time> {
+        let (mut head, hedging) = (open_head(1), Hedging::new(Timing::default(), at(0)));
+        for (index, trip) in trips_ms.iter().enumerate() {
+            let left = (trips_ms.len() - 1 - index) as u32;
+            let (sent, range) = (50_000 - 1000 * left, index * 10..index * 10 + 10);
+            let held = range.end as u32;
+            let appended = Appended {
+                buffer: BufferId(0),
+                range,
+                last_seq: Seq(1 + index as u64),
+            };
+            head.append((&appended, &[7; 10]), 10, at(sent), &mut Outbox::default());
+            for number in 0..if left == 0 { 2 } else { 3 } {
+                head.acked(backup(number).addr, answer(at(sent), held), at(sent + trip));
+            }
+        }
+        head.trouble(&hedging, true, at(50_000 + trips_ms.last().unwrap()))
+    }
+
     #[test]
     fn a_backup_is_given_many_trips_if_even_the_quickest_is_slow() {
-        let (mut head, hedging) = (open_head(1), Hedging::new(Timing::default(), at(0)));
-        append(&mut head, 10, 10, at(50_000));
-        for number in [0, 1] {
-            head.acked(backup(number).addr, answer(at(50_000), 10), at(50_150));
+        assert_eq!(late_after(&[150, 150, 150]), Err(at(52_390)));
+    }
+
+    #[test]
+    fn a_passing_delay_does_not_make_writes_wait_long_for_a_hung_disk() {
+        for trips in [&[150][..], &[400], &[400, 400], &[400, 400, 1, 400]] {
+            let late_at = late_after(trips).unwrap_err();
+            assert!(late_at < at(51_500), "{trips:?}: {late_at:?}");
         }
-        assert_eq!(head.trouble(&hedging, true, at(51_000)), Err(at(52_390)));
     }
 
     #[test]

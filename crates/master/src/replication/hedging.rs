@@ -61,9 +61,11 @@ impl Hedging {
 
     /// For any backup, if the quickest has needed this long. A change of head costs three disks
     /// several such trips each, most of them afterwards, and so makes slow disks slower still.
-    pub fn wait_for_slow_syncs(&self, quickest_trip: Duration) -> Duration {
-        let excess = quickest_trip.saturating_sub(self.timing.hedge() * 2);
-        (excess * TRIPS_PER_CHANGE).min(self.timing.slow_disk_max() * 2)
+    /// One slow trip may have been a passing delay, so a long wait needs `lasting` slowness.
+    pub fn wait_for_slow_syncs(&self, quickest_trip: Duration, lasting: Duration) -> Duration {
+        let wait = |trip: Duration| trip.saturating_sub(self.timing.hedge() * 2) * TRIPS_PER_CHANGE;
+        let most = wait(lasting).max(self.timing.slow_disk_unproven());
+        (wait(quickest_trip).min(most)).min(self.timing.slow_disk_max() * 2)
     }
 
     /// If all three disks are slow, the next three probably are too.
