@@ -164,7 +164,7 @@ A second reviewer read that mend, and ran the first rule and the present one on 
 If the coordinator's clock is behind, a short stretch at the declaration hides an outage that begins just after it. With waits from 1,000 to 1,060 ms and from 1,100 to 2,290 ms, and a declaration at 1,050 ms, the first rule gives 1,190 ms and the present one 60.
 That takes a declaration that seems to precede the outage. Leaving out such later stretches is the rule's purpose, so it was left. The longest stretch still shows 1,190 ms, and a freeze must be read together with that column.
 
-That case has since been mended: stretches that begin up to 100 ms after the declaration now count in any case. This can only raise the length of the chosen stretch, and no test was changed. It has not yet been reviewed.
+That case has since been mended: stretches that begin up to 100 ms after the declaration now count in any case. This can only raise the length of the chosen stretch, and no test was changed. A third reviewer ran it with every error of the clock up to 100 ms, and found it stricter: the figure was never too low.
 
 ## The proxy's scripted nodes
 
@@ -256,9 +256,16 @@ It still vouches whenever newcomers wait for machines that are gone. This only t
 
 `an_overloaded_cluster_puts_off_rebalancing_and_reads_on` demanded that a restarted node own a certain key within 20 s of the burst's end. After [a change to slow disks](bugs/slow-syncs-long-freeze.md), in seed 6 all its slots came back 2.5 s before that end.
 The burst had made it one of the fullest nodes, so the balancer rightly moved a sixth of them on, with that key, just before the test looked. The test now also accepts a return during the burst, as it did before if the key stayed.
-Its faults, seeds and limits are the same. Not yet reviewed.
+Its faults, seeds and limits are the same.
 
-The expected failure for slow syncs now also fails, for another reason than its expected one, if a disk is taken for failed. Not yet reviewed.
+Reviewed by someone who did not write it: **it was weaker, and has been undone.** It passed every run that the old form passed, and also any in which the key came back for a moment and then left for whatever reason.
+In 76 of 120 seeds it no longer looked at the cluster after the burst at all. The old assertion is back word for word, and [the balancer has been changed](bugs/slots-moved-twice.md) instead.
+
+The expected failure for slow syncs now also fails, for another reason than its expected one, if a disk is taken for failed. The same reviewer compared it with the old one line by line, and found it stricter.
+Its delay, fault, seeds, limit and expected message are the same. The new check panics with another message, which turns the test red.
+
+The unit test `a_backup_is_given_many_trips_if_even_the_quickest_is_slow` now has three slow writes where it had one, and expects the same wait. The long wait after a single one was [a bug](bugs/slow-syncs-long-freeze.md), and its old input is now the first row of `a_passing_delay_does_not_make_writes_wait_long_for_a_hung_disk`. Not yet reviewed.
+
 ## Torn transactions and the owner that has not heard of a loss
 
 Two expected failures in the simulator's `torn.rs` have become ordinary tests, with the same faults and the same assertions, and each checks more afterwards. Like `loss/torn_transactions`, the one of transactions takes a refusal for a right answer.

@@ -11,3 +11,5 @@
 **Test.** `a_node_whose_leaving_is_committed_with_its_moves_keeps_its_claim_on_the_slots`. The 120 seeds pass.
 
 **Cost.** One more walk through the assignments for each offer of a node that is leaving.
+
+**Attacked,** by taking the fix out, which fails its test, and by reading. Claims now follow the draft, so a dead node's could be missed if its slots were given away first. They cannot be: the assigner learns of orphans from the same draft, just afterwards.

@@ -155,6 +155,10 @@ impl ClusterLoad {
         self.nodes().find(|load| load.node == node)
     }
 
+    pub fn has_overload(&self) -> bool {
+        self.nodes().any(|load| load.is_overloaded)
+    }
+
     pub fn mean_requests(&self) -> f64 {
         self.mean_requests
     }

@@ -40,6 +40,7 @@ use scatterback_protocol::map::{Assignment, ClusterMap, Duty, Source};
 use scatterback_protocol::message::{SlotLoad, ToNode};
 use scatterback_protocol::{AssignmentId, LogId, NodeId, Penalties, SlotRange};
 use selection::{Holdings, Quota};
+use std::collections::BTreeSet;
 
 /// Balancing starts no move while this many are under way.
 const MOVES_MAX: usize = 16;
@@ -67,6 +68,8 @@ pub struct Balancer {
     freshness: Freshness,
     /// A donor that was asked, or had nothing to give, is left alone for a while.
     resting: Penalties<NodeId>,
+    /// The nodes that have got slots back since no master was last overloaded.
+    refilled: BTreeSet<NodeId>,
 }
 
 impl Balancer {
@@ -90,6 +93,7 @@ impl Balancer {
         let Some(cluster) = self.survey(store, inputs, |_| true, turn) else {
             return;
         };
+        self.refilled.retain(|_| cluster.has_overload());
         let rested = (cluster.nodes()).filter(|it| !self.resting.is_avoided(&it.node, turn.now));
         let mut donors: Vec<_> = rested.filter(|it| cluster.reason(it).is_some()).collect();
         donors.sort_by(|one, other| other.excess().total_cmp(&one.excess()));
@@ -149,6 +153,7 @@ impl Balancer {
                     return self.fail_back(node, offer, target, store, turn);
                 }
                 Reason::Requests => return,
+                Reason::Memory if self.keeps_slots_for_now(donor, &cluster) => return,
                 Reason::Leaving | Reason::Memory => {
                     if !self.give_to_emptiest(donor, offer, &cluster, store) {
                         return;
@@ -188,6 +193,13 @@ impl Balancer {
         )
     }
 
+    /// Shares keep shifting while a burst of writes is being saved. Slots that have just come back
+    /// are not copied once more meanwhile, unless their node is half full.
+    fn keeps_slots_for_now(&self, donor: &NodeLoad, cluster: &ClusterLoad) -> bool {
+        let has_room = donor.free_bytes as f64 > donor.weight;
+        self.refilled.contains(&donor.node) && cluster.has_overload() && has_room
+    }
+
     /// Returns whether the donor has uncopied slots whose preferred owner has returned.
     fn fail_back_early(
         &mut self,
@@ -204,6 +216,7 @@ impl Balancer {
         let Some(target) = cluster.as_ref().and_then(|cluster| cluster.of(node)) else {
             return false;
         };
+        self.refilled.insert(node);
         // Slots that have no preferred owner any more are copied where they are.
         for too_large in failback::propose(assignments, offer, target, store) {
             self.owners.forget(too_large, node);
@@ -235,6 +248,7 @@ impl Balancer {
             return;
         }
         Mark::SlotsFailedBack.hit();
+        self.refilled.insert(target.node);
         self.resting.forgive(&donor);
         self.freshness.requests_shift([donor, target.node], turn);
         propose_move(offer.log, &ranges, target.node, store);
@@ -383,7 +397,16 @@ mod tests {
     use crate::testing::{self, Driver, healthy};
     use scatterback_protocol::Time;
     use scatterback_protocol::health::Health;
-    use std::collections::{BTreeMap, BTreeSet};
+    use std::collections::BTreeMap;
+
+    /// A node takes no slots until it has been told how far it may grow.
+    fn limit_growth(detector: &mut Detector, store: &Store, driver: &mut Driver) {
+        let view = View::new(store, detector);
+        detector.set_reserve(Reserve::of_cluster(view, &BTreeMap::new(), &driver.config));
+        for node in 1..=5 {
+            detector.ping(NodeId(node), store.committed(), &mut driver.turn());
+        }
+    }
 
     /// The first of five nodes leaves, and reaches only these. Each of its slots needs so much of a
     /// node's 1,000 MB.
@@ -399,11 +422,7 @@ mod tests {
             bytes,
             requests_per_second: 0,
         }));
-        let view = View::new(&store, &detector);
-        detector.set_reserve(Reserve::of_cluster(view, &BTreeMap::new(), &driver.config));
-        for node in 1..=5 {
-            detector.ping(NodeId(node), store.committed(), &mut driver.turn());
-        }
+        limit_growth(&mut detector, &store, &mut driver);
         duty::let_leave(log, &mut store);
         let inputs = Inputs {
             detector: &detector,
@@ -441,6 +460,43 @@ mod tests {
             let claims = Vec::from_iter(balancer.owners.displaced(assignment));
             assert_eq!(claims, [(assignment.slots, NodeId(1))]);
         }
+    }
+
+    #[test]
+    fn slots_that_have_just_come_back_are_not_moved_on_during_an_overload() {
+        let moves = |is_refilled: bool, is_overloaded: bool, live_bytes: u64| {
+            let (mut store, mut driver, log) = (testing::store(5), Driver::new(), LogId(1));
+            let mut detector = driver.detector(&store, |node| Health {
+                live_bytes: if node == NodeId(1) { live_bytes } else { 0 },
+                is_overloaded: is_overloaded && node == NodeId(2),
+                ..healthy(node)
+            });
+            limit_growth(&mut detector, &store, &mut driver);
+            let slots = movable_slots(&store.draft().map, log)[0];
+            let loads = Vec::from_iter(slots.iter().map(|slot| SlotLoad {
+                slot,
+                bytes: live_bytes / slots.count() as u64,
+                requests_per_second: 0,
+            }));
+            let inputs = Inputs {
+                detector: &detector,
+                recoveries: &Recoveries::default(),
+                assigner: &Assigner::default(),
+            };
+            let (loads, reached) = (&loads, &[LogId(3)]);
+            let mut balancer = Balancer::default();
+            balancer.refilled.extend(is_refilled.then_some(NodeId(1)));
+            let offer = Offer {
+                log,
+                loads,
+                reached,
+            };
+            balancer.consider(offer, &mut store, inputs, &driver.turn());
+            (store.draft().map.assignments()).any(|it| !it.sources.is_empty())
+        };
+        assert!(!moves(true, true, 200_000_000));
+        assert!(moves(false, true, 200_000_000) && moves(true, false, 200_000_000));
+        assert!(moves(true, true, 600_000_000));
     }
 
     #[test]

@@ -350,10 +350,7 @@ pub fn slots_are_due_to_move(world: &mut World) {
     world.costs = slow_disks();
     let (began, writers) = (world.now, burst(world, 10));
     let balancer_waits = SECOND * 2 * (world.setup.seed % 2) as u32;
-    // The slots may come back as the burst wanes, and its data may then make the node too full.
-    let mut has_been_back = false;
     for &key in keys.iter().cycle() {
-        has_been_back |= is_back(world, hot);
         if writers.iter().all(|&writer| world.is_done(writer)) {
             break;
         }
@@ -368,6 +365,6 @@ pub fn slots_are_due_to_move(world: &mut World) {
         world.run_for(MS * 5);
     }
     world.costs = Costs::default();
-    assert!(has_been_back || world.run_until(SECOND * 20, |world| is_back(world, hot)));
+    assert!(world.run_until(SECOND * 20, |world| is_back(world, hot)));
     assert_eq!(world.observer.deaths, [victim.log]);
 }
