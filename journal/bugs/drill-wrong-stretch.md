@@ -10,8 +10,11 @@
 
 **Tests.** `a_longer_stretch_just_after_the_outage_is_not_taken_for_it` and `a_short_stretch_at_the_declaration_does_not_hide_the_outage_after_it`.
 
-**Limits.** The run's raw records are not in the repository, so its table is as the old rule printed it, and the README says so. The coordinators' clocks must be within 100 ms of the drill's, as the command's help says.
+**Limits.** The run's raw records are not in the repository, so its table is as the old rule printed it, and the README says so. The coordinators' clocks must be within 50 ms of the drill's, as the command's help says.
 Beyond that, the times alone cannot tell a short outage and then a slow replay from a slow request and then the outage. The column of the longest stretch is right in any case.
 
 **Attacked.** The first fix took the nearest stretch however short it was. With a coordinator's clock a little ahead, one slow request hid the outage before it, and 1,190 ms were reported as 60.
 Earlier stretches now count again, as they did at first. `a_short_stretch_at_the_declaration_does_not_hide_the_outage_before_it` failed before that.
+
+**Attacked again,** with every error of the clock from -100 to 100 ms (`an_error_of_the_clock_within_100_ms_never_makes_the_freeze_shorter`). The figure was never too low.
+With a clock 50 ms or more ahead, the replay's stretch counts again, and the figure can be too high. The help asked for 100 ms, and now asks for 50.

@@ -113,6 +113,22 @@ mod tests {
         assert_eq!(freeze(&waits), Some((1000, [Some(405), Some(900), None])));
     }
 
+    /// The death is declared at 1,350 ms, and the replay's longer stretch begins 150 ms later.
+    #[test]
+    fn an_error_of_the_clock_within_100_ms_never_makes_the_freeze_shorter() {
+        let waits = [(1200, 1260), (1340, 1450), (1500, 1900)].map(|(due, answered)| Wait {
+            due,
+            answered,
+            slot: 0,
+            class: Recent,
+        });
+        for declared in 1250..=1450 {
+            let freeze = measure(&waits, Some(declared)).unwrap();
+            let expected = if declared < 1400 { 110 } else { 400 };
+            assert_eq!(freeze.by_class_ms[Recent as usize], Some(expected));
+        }
+    }
+
     #[test]
     fn slow_requests_before_and_after_the_backlog_do_not_count() {
         let waits = [

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 #[derive(clap::Args)]
 pub struct Report {
     /// The records that `drill load` wrote. Their machines' clocks and the coordinators' must agree
-    /// to within 100 ms
+    /// to within 50 ms
     #[arg(required = true, value_name = "RECORD")]
     records: Vec<PathBuf>,
     /// A line for each fault: a Unix time just before it, a word for its kind, and
