@@ -37,6 +37,10 @@ A write to one large collection could be torn too, if one of its pages went back
 - `restore` without `--replace` stopped at a large key that was withheld (the loader's `a_withheld_key_counts_as_existing_and_does_not_stop_the_restore`).
 - Neither the hashes nor the lists were counted as work. The hashes are now checksums, which cost no more than reading the items does, and the lists shorten the turn. No test shows this.
 
+On real processes, 85,000 random commands and transactions went through the proxy and to Valkey, with two crashes, a drain, `DUMP`, a snapshot and a restore. All replies and values agreed, and none was `-TORN`. The client port's other tests also pass at level 4.
+A segment with only unrelated keys was then lost. No served value was wrong, but 313 of 344 keys were withheld, since the workload mixes many keys in its transactions and their lists were too long. `restore --replace` brought all back. The Rust client was run only as part of `restore` and the proxy.
+The proxy's ledger of moves across slots has ties too. If it is withheld, such moves from or to that slot fail until it is released. That, and the telling of owners before a loss, were only read.
+
 **What remains.**
 - *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value and its tombstone, the deletion has no entry. If the other writes are then lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.
   So no check can find it, short of keeping every tombstone for ever. The test is `known_bug_a_deletion_outlasts_the_rest_of_its_transaction`.
