@@ -57,6 +57,8 @@ impl Slots {
         // dropped.
         let mut unowned: Vec<SlotRange> = takeovers.slots().collect();
         let mut with_sources = Vec::new();
+        // Some slots are on their way home uncopied, and may share buffers with those that are there.
+        let mut some_go_home = false;
         for assignment in turn.map.assignments() {
             let slots = assignment.slots;
             if assignment.log == me {
@@ -86,6 +88,7 @@ impl Slots {
                         }
                     }
                 }
+                some_go_home |= assignment.sources.len() > 1 && source.is_complete;
                 self.migrating_out.insert(assignment.id, slots);
                 if Mutant::ServeWhileMigrating.is_on() {
                     self.open(slots);
@@ -103,7 +106,8 @@ impl Slots {
                 last: slot,
             });
         }
-        if old.kept.without(&self.kept).next().is_some() && !takeovers.will_finish_replay() {
+        let has_dropped = old.kept.without(&self.kept).next().is_some();
+        if has_dropped && !some_go_home && !takeovers.will_finish_replay() {
             // Slots that have gone home uncopied leave their replayed buffers behind.
             log.finish_replay_once_dropped();
         }

@@ -1,0 +1,13 @@
+# Slots that went home in two commits were copied for nothing
+
+**State:** fixed.
+
+**How it showed.** `a_node_that_returns_soon_makes_the_cluster_write_at_most_four_times_its_data` failed on seed 7, with 4.6 times the data.
+
+**Cause.** A recovery master gave two assignments back uncopied, and their sources were dropped in two commits. At the first, it had its replayed buffers copied, although they held only the second one's entries.
+
+**Fix.** It waits with that until no more of its slots are on their way home.
+
+**Test.** The same, unchanged. Seed 7 still drops the sources in two commits.
+
+**Cost.** The buffers of the first assignment can be cleaned only once the last has gone.
