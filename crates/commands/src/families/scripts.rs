@@ -120,9 +120,12 @@ fn run_text(call: &mut Call, may_write: bool) -> Outcome {
 }
 
 fn run_cached(call: &mut Call, may_write: bool) -> Outcome {
-    let lists = split_arguments(call.args)?;
+    // As in Valkey, a digest of the wrong length is the first error.
+    if call.args[1].len() == 40 {
+        split_arguments(call.args)?;
+    }
     match call.shared.scripts.get(call.args[1]) {
-        Some(compiled) => run(call, &compiled, lists, may_write),
+        Some(compiled) => run(call, &compiled, split_arguments(call.args)?, may_write),
         // This answer must not be kept as the request's, which is to be sent again with the text.
         None if call.first_sent_ms.is_some() => Err(refused(NO_SCRIPT)),
         None => Err(error(NO_SCRIPT)),

@@ -267,3 +267,11 @@ fn a_script_without_declared_keys_runs_once_whatever_its_first_key_depends_on() 
         assert_eq!(replies, [&*expected; 2], "{varying}");
     }
 }
+
+#[test]
+fn a_digest_of_the_wrong_length_is_reported_before_a_wrong_number_of_keys() {
+    let mut rig = Rig::new();
+    assert!(rig.ask("EVALSHA none 1").starts_with("-NOSCRIPT"));
+    let reply = rig.ask(&format!("EVALSHA {} 1", "0".repeat(40)));
+    assert!(reply.starts_with("-ERR Number of keys"), "{reply}");
+}
