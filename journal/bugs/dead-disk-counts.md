@@ -14,7 +14,7 @@ replica is checked before it counts again. The node does not exit, and goes on g
 
 **Tests.** The simulator's `failed_disks.rs`, its story "with disks that fail for good", the mutant `DisksNeverFail`, and the unit tests in `disk_watch.rs`.
 
-**Cost.** An idle backup syncs a tiny file every 2.4 s, and has one more thread. The map has a new field, at feature level 4. Below that level the failure is only shown.
+**Cost.** An idle backup syncs a tiny file every 2.4 s, and has one more thread. The map has a new field, at feature level 4. Below that level the failure is only shown (`known_bug_below_feature_level_4_a_hung_disk_counts_as_a_copy`).
 A disk that stalls for over 5 s has its replicas copied, although it may return. When all disks stall for that long, they are found one after another, so even an idle master changes its head
 several times, and may serve no reads until they return.
 

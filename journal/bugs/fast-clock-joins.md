@@ -14,7 +14,7 @@ difference to its own clock. A node sees a jump of its wall clock against its mo
 
 **The tests** are the simulator's scripts in `clocks.rs`, with the mutants `TrustOwnClock` and `ServeWithoutTime`. Random seeds now have one clock that is hours or years from the rest, and monotonic clocks that are 1/64 apart.
 
-**The cost.** There are four new messages, at feature level 4, and below that level the bug remains. Each node exchanges two more small messages with the coordinator in each heartbeat. A node that has just joined serves nothing for
+**The cost.** There are four new messages, at feature level 4, and below that level the bug remains (`known_bug_below_feature_level_4_one_fast_clock_expires_keys`). Each node exchanges two more small messages with the coordinator in each heartbeat. A node that has just joined serves nothing for
 one and a half more round trips to the coordinator, which overlap the opening of its first head.
 
 **What is left.** Clocks within 2 s of the rest are believed. If most machines' clocks are fast together, keys expire early, since nothing tells that from a correction.

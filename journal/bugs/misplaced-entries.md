@@ -10,7 +10,7 @@
 
 **The tests.** `a_longer_replica_with_a_misplaced_record_is_outvoted` loses a write with the mutant `SkipPrefixCheck`. `entries_that_repeat_are_out_of_order` checks the other half.
 
-**The cost.** After a power cut, replicas of different lengths cost one more read of the head. The two messages for it need feature level 4, and below that level only the order of the numbers is checked.
+**The cost.** After a power cut, replicas of different lengths cost one more read of the head. The two messages for it need feature level 4, and below that level only the order of the numbers is checked (`known_bug_below_feature_level_4_a_misplaced_record_wins_after_a_power_cut`).
 
 **What else was tried.** The order of the numbers alone misses a later or foreign entry in the last place. Taking the shorter of two replicas would trust a disk that has gone back.
 

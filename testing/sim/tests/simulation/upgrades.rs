@@ -1,6 +1,7 @@
 //! The feature level: when it can be raised, and what it keeps out afterwards.
 
 use crate::stage::{SECOND, Stage, play, play_with};
+use crate::{clocks, ends, failed_disks, races};
 use scatterback_protocol::admin::{AdminReply, AdminRequest};
 use scatterback_protocol::{FeatureLevel, FeatureLevels};
 use scatterback_sim::upgrade::Builds;
@@ -84,4 +85,44 @@ fn old_builds_stop_with_a_reason_once_the_level_is_raised() {
             assert!(why.contains(&format!("only level {LOWEST}")), "{why}");
         }
     });
+}
+
+/// Every process runs the new build, but nobody has raised the level.
+fn play_before_the_level_is_raised(setup: fn(u64) -> Setup, script: fn(&mut World)) {
+    let setup = |seed| Setup {
+        mixed_builds: true,
+        ..setup(seed)
+    };
+    play_with(setup, |world| {
+        for id in world.everyone() {
+            restart(world, id, Builds::New);
+            world.operator().demand_recovery(false);
+        }
+        assert_eq!(world.observer.map.feature_level, LOWEST);
+        script(world);
+    });
+}
+
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_below_feature_level_4_one_fast_clock_expires_keys() {
+    play_before_the_level_is_raised(races::setup, clocks::master_jumps_either_way);
+}
+
+#[test]
+#[should_panic(expected = "is unanswered after")]
+fn known_bug_below_feature_level_4_a_hung_disk_counts_as_a_copy() {
+    play_before_the_level_is_raised(
+        failed_disks::patient,
+        failed_disks::two_disks_hang_and_later_two_servers_die,
+    );
+}
+
+#[test]
+#[should_panic(expected = "no order explains")]
+fn known_bug_below_feature_level_4_a_misplaced_record_wins_after_a_power_cut() {
+    play_before_the_level_is_raised(
+        |seed| Setup::plain(seed, 9),
+        ends::disk_puts_a_later_record_in_the_last_place,
+    );
 }
