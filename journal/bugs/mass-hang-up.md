@@ -13,7 +13,7 @@ Until then they are passed over. `RESET` is charged for its subscriptions. Block
 
 **The tests.** `leaving.rs` in the tests of `scatterback-commands`.
 
-**The cost.** For some turns after such an exit, `PUBLISH`, `PUBSUB` and `INFO` still count what the closed connections had. All blocked clients of a node together can wait for about 450,000 keys.
+**The cost.** For some turns after such an exit, `PUBLISH`, `PUBSUB` and `INFO` still count what the closed connections had, as [the manual](../../docs/commands.md) says. All blocked clients of a node together can wait for about 450,000 keys.
 
 **Attacked.** Queued transactions were still freed argument by argument. On real processes, 31 connections with 160,000 arguments each stalled a node for 121 ms when they closed. A transaction now keeps its arguments in one buffer.
 `a_queued_transaction_is_freed_in_a_few_steps` failed before. The reuse of a connection's id while its old entries are being removed was only read, and nothing was found.
