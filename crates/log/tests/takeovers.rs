@@ -54,8 +54,12 @@ impl Master {
     }
 
     fn append(&mut self, writes: &[Write]) -> Result<Seq, AppendError> {
+        self.append_to(SLOT, writes)
+    }
+
+    fn append_to(&mut self, slot: Slot, writes: &[Write]) -> Result<Seq, AppendError> {
         for _ in 0..100_000 {
-            match self.log.append(SLOT, writes) {
+            match self.log.append(slot, writes) {
                 Err(AppendError::CleanerBehind) => self.poll(),
                 outcome => return outcome,
             }
@@ -118,6 +122,36 @@ fn a_slot_that_fills_its_master_fits_another_whatever_was_deleted_from_it() {
     let mut heir = Master::new(8 << 20, 16 << 10, SlotState::Replaying);
     assert_eq!(heir.replay(&master), Ok(()));
     assert_eq!(heir.log.key_count(SLOT), keys);
+}
+
+/// The limit on growth lets two masters fill half of their memory, since a third is empty.
+#[test]
+fn two_masters_fit_the_room_that_is_kept_for_them_whatever_was_deleted_from_their_slots() {
+    let mut heir = Master::new(8 << 20, 16 << 10, SlotState::Replaying);
+    let (room, mut keys) = (heir.log.usage().capacity_bytes / 2, 0u64);
+    for first in [0, 64] {
+        let mut master = Master::new(8 << 20, 16 << 10, SlotState::Owned);
+        master.log.set_growth_limit(Some(room));
+        // The tombstones are garbage of just under a fifth, spread evenly among values and slots.
+        for slot in (first..first + 64).cycle().map(Slot::at) {
+            let key = keys.to_le_bytes();
+            if master.append_to(slot, &[string(&key, &[0; 1000])]).is_err() {
+                break;
+            }
+            keys += 1;
+            let mut bytes = 0;
+            while bytes < 170 {
+                let key = (keys as u32 * 170 + bytes).to_le_bytes();
+                bytes += Write::tombstone(&key).encoded_bytes() as u32;
+                master.append_to(slot, &[Write::tombstone(&key)]).unwrap();
+            }
+            (0..10).for_each(|_| master.poll());
+        }
+        master.rest();
+        assert!(master.log.usage().live_bytes > room / 20 * 19);
+        assert_eq!(heir.replay(&master), Ok(()));
+    }
+    assert_eq!(heir.log.usage().keys, keys);
 }
 
 #[test]

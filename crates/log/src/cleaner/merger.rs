@@ -4,7 +4,7 @@ use super::Candidates;
 use super::merge::Merge;
 use crate::disk_log::DiskLog;
 use crate::memory::{Backpressure, Memory};
-use crate::store::{BufferId, Buffers, Handle, Stage, Store};
+use crate::store::{BufferId, Buffers, Handle, SlotGroup, Stage, Store};
 use crate::turn::Turn;
 use scatterback_probes::Mutant;
 use std::collections::BTreeSet;
@@ -14,6 +14,9 @@ use std::collections::BTreeSet;
 const DISK_GARBAGE_PERCENT: usize = 20;
 /// More merges than this would only queue up behind each other on the backups' disks.
 const MERGES_PENDING_MAX: usize = 4;
+/// A replay may go over 2% beyond the capacity. Tombstones can count on one part in this many of the
+/// capacity there, and the rest is for key directories and the index.
+const SPARE_PARTS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Merger {
@@ -39,6 +42,9 @@ pub(crate) struct Backlog {
     /// What the disk may hold of one slot's dead tombstones. A slot can have two dead logs as its
     /// sources, so this is half of what a replay may borrow for them.
     dead_tombstones_allowed: usize,
+    /// The same for all slots together. A survivor may inherit all of those from two dead logs.
+    /// Besides the loan, it has some of the cleaner's room, and about as much room to grow as this log.
+    all_dead_tombstones_allowed: usize,
 }
 
 impl Backlog {
@@ -49,6 +55,19 @@ impl Backlog {
             true => Some(0),
             false => (self.excess() > 0).then_some(self.garbage_allowed / 2),
         }
+    }
+
+    /// The groups of slots whose dead tombstones may be too many, with their bytes and their bounds.
+    fn dead_tombstones(self, buffers: &Buffers) -> impl Iterator<Item = (SlotGroup, usize, usize)> {
+        let counts = buffers.dead_tombstones();
+        let largest = counts.largest();
+        let largest = largest.map(|(group, bytes)| (group, bytes, self.dead_tombstones_allowed));
+        let all = (
+            SlotGroup::ALL,
+            counts.bytes(SlotGroup::ALL),
+            self.all_dead_tombstones_allowed,
+        );
+        largest.into_iter().chain([all])
     }
 
     fn excess(self) -> usize {
@@ -80,7 +99,13 @@ impl Merger {
     /// The disk may have the least garbage of what three things allow: the time that a recovery
     /// takes, the memory for the fingerprints of dead keys, and the memory for tombstones.
     #[inline]
-    pub fn backlog(&self, memory: &Memory, disk_log: &DiskLog, is_last_resort: bool) -> Backlog {
+    pub fn backlog(
+        &self,
+        memory: &Memory,
+        disk_log: &DiskLog,
+        room_to_grow: usize,
+        is_last_resort: bool,
+    ) -> Backlog {
         let garbage = disk_log.garbage_bytes(memory);
         let share = memory.store.entry_bytes / 100 * DISK_GARBAGE_PERCENT;
         let mut allowed = share.max(2 * memory.limits.segment_bytes);
@@ -91,14 +116,17 @@ impl Merger {
         {
             allowed = allowed.min(garbage - garbage / 8);
         }
+        let dead_tombstones_allowed = match Mutant::NoDiskCleaning.is_on() {
+            true => usize::MAX,
+            false => memory.limits.loan_bytes_max() / 2,
+        };
+        let spare_bytes = memory.limits.capacity_bytes / SPARE_PARTS + room_to_grow;
         Backlog {
             is_last_resort,
             garbage,
             garbage_allowed: allowed.min(self.garbage_max_for_tombstones.unwrap_or(usize::MAX)),
-            dead_tombstones_allowed: match Mutant::NoDiskCleaning.is_on() {
-                true => usize::MAX,
-                false => memory.limits.loan_bytes_max() / 2,
-            },
+            dead_tombstones_allowed,
+            all_dead_tombstones_allowed: dead_tombstones_allowed.saturating_add(spare_bytes / 2),
         }
     }
 
@@ -113,7 +141,7 @@ impl Merger {
     }
 
     /// In order of urgency, the victims are buffers whose replicas are lost, small ones if there
-    /// are too many to keep track of, those with dead tombstones if a slot has too many, and those
+    /// are too many to keep track of, those with dead tombstones if there are too many, and those
     /// with the most garbage for their age.
     pub fn choose_victims(
         &mut self,
@@ -127,10 +155,12 @@ impl Merger {
         });
         let segment_bytes = candidates.buffers().segment_bytes();
         let most_dead_tombstones = || {
-            let (group, bytes) = candidates.buffers().dead_tombstones().largest()?;
-            let average_share = bytes as f64 / disk_log.planned_bytes() as f64;
-            (bytes > backlog.dead_tombstones_allowed && !backlog.is_last_resort)
-                .then(|| candidates.most_dead_tombstones(group, average_share))?
+            let mut groups = backlog.dead_tombstones(candidates.buffers());
+            groups.find_map(|(group, bytes, allowed)| {
+                let average_share = bytes as f64 / disk_log.planned_bytes() as f64;
+                (bytes > allowed && !backlog.is_last_resort)
+                    .then(|| candidates.most_dead_tombstones(group, average_share))?
+            })
         };
         let most_garbage = || {
             let average_share = match backlog.is_last_resort {
@@ -183,14 +213,13 @@ impl Merger {
         }
         let grace = store.buffers().segment_bytes();
         let lag = |excess: usize, allowed: usize| (excess.saturating_sub(grace), allowed / 8 + 1);
-        let largest = store.buffers().dead_tombstones().largest();
-        let allowed = backlog.dead_tombstones_allowed;
-        let excess = largest.map_or(0, |(_, bytes)| bytes.saturating_sub(allowed));
-        let (behind, behind_max) = std::cmp::max_by(
-            lag(excess, allowed),
-            lag(backlog.excess(), backlog.garbage_allowed),
-            |one, other| (one.0 as u128 * other.1 as u128).cmp(&(other.0 as u128 * one.1 as u128)),
-        );
+        let (behind, behind_max) = (backlog.dead_tombstones(store.buffers()))
+            .map(|(_, bytes, allowed)| lag(bytes.saturating_sub(allowed), allowed))
+            .chain([lag(backlog.excess(), backlog.garbage_allowed)])
+            .max_by(|one, other| {
+                (one.0 as u128 * other.1 as u128).cmp(&(other.0 as u128 * one.1 as u128))
+            })
+            .expect("the garbage has a lag");
         let mut turn = Turn::new(behind, behind_max);
         if let Some(job) = self.job.take_if(|job| job.advance(store, &mut turn)) {
             job.finish(store.buffers_mut(), disk_log);
@@ -209,8 +238,7 @@ mod tests {
     use super::*;
     use crate::fixture::Fixture;
 
-    /// The bound is the same for a slot of any size, and leaves the usual garbage to a master whose
-    /// deletes are spread over its slots.
+    /// The bound is the same for a slot of any size, and leaves other garbage alone.
     #[test]
     fn a_large_master_bounds_a_slots_dead_tombstones_by_half_the_loan() {
         let it = Fixture::with(crate::Config {
@@ -220,9 +248,12 @@ mod tests {
         });
         let mut memory = it.memory();
         memory.store.entry_bytes = 60 << 30;
-        let backlog = Merger::default().backlog(&memory, &it.disk_log, false);
+        let backlog = Merger::default().backlog(&memory, &it.disk_log, 0, false);
         assert_eq!(backlog.dead_tombstones_allowed, 256 << 20);
         assert!(backlog.garbage_allowed > 11 << 30);
+        let limits = memory.limits;
+        let spare = limits.replay_bytes_max() - limits.capacity_bytes + limits.loan_bytes_max();
+        assert!(2 * backlog.all_dead_tombstones_allowed < spare);
     }
 
     #[test]
@@ -236,7 +267,7 @@ mod tests {
         }
         let (mut merger, memory) = (Merger::default(), it.memory());
         let candidates = Candidates::new(it.store.buffers(), &it.tail, None, memory);
-        let backlog = merger.backlog(&memory, &it.disk_log, false);
+        let backlog = merger.backlog(&memory, &it.disk_log, 0, false);
         for (are_full, expected) in [(false, 0), (true, 1)] {
             merger.set_disks_full(are_full);
             let victims = merger.choose_victims(&candidates, backlog, &it.disk_log);
@@ -258,7 +289,7 @@ mod tests {
             (memory.store.entry_bytes, memory.store.dead_key_bytes) = (live, dead_keys);
             it.disk_log.note_appended(live + 80_000);
             merger.allow_for_tombstones(needed_tombstones, &memory, &it.disk_log);
-            let backlog = merger.backlog(&memory, &it.disk_log, false);
+            let backlog = merger.backlog(&memory, &it.disk_log, 0, false);
             assert_eq!(
                 (backlog.garbage, backlog.garbage_allowed),
                 (80_000, allowed)

@@ -800,7 +800,9 @@ impl Log {
 
     /// Merging `is_last_resort` if a write waits, and compaction cannot help it.
     fn merge_turn(&mut self, wall_ms: u64, is_last_resort: bool) -> bool {
-        let backlog = (self.merger).backlog(&self.memory(), &self.disk_log, is_last_resort);
+        let memory = self.memory();
+        let room_to_grow = self.budget.room_to_grow(&memory);
+        let backlog = (self.merger).backlog(&memory, &self.disk_log, room_to_grow, is_last_resort);
         if self.merger.wants_victims(backlog, &self.disk_log, wall_ms) {
             let (buffers, pinned) = (self.store.buffers(), self.sweeper.visiting());
             let candidates = Candidates::new(buffers, &self.tail, pinned, self.memory());

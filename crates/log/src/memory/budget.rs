@@ -240,6 +240,13 @@ impl Budget {
         memory.store.value_bytes() + bytes <= self.value_bytes_limit(memory, state)
     }
 
+    /// How many more bytes of values clients may add.
+    #[inline]
+    pub fn room_to_grow(&self, memory: &Memory) -> usize {
+        let limit = self.value_bytes_limit(memory, SlotState::Owned);
+        limit.saturating_sub(memory.store.value_bytes())
+    }
+
     pub fn receipt_allowance_covers(&self, growth: usize) -> bool {
         let most = match growth {
             0 => return true,
