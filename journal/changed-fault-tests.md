@@ -138,6 +138,16 @@ Reviewed by reading, by someone who did not write them. The checker, the model a
 - The shorter waits of `upgrade` make its restarts harsher, and every answer is still checked. But it would miss a cluster that fails to heal after one node's restart and is cured by the next.
 - The copy of `proxy/long_pop` repeats only the check of its set-up, and is as strict.
 
+## The audit's bad disks were dead nodes
+
+The audit's shim failed, slowed or hung every write of a process. Since nodes keep notes in `/dev/shm`, that included the notes, which are on no disk. So a node with a failing disk exited at once, which the audit tolerates,
+and one with a hung or slow disk stopped its own thread. The new scenario `monitoring` showed it: the node exited with `Input/output error`, and `DiskFailed` never fired.
+
+The shim now spares files in `/dev/shm`. The node then lives on with its bad disk, as it did at 3f21284, which had no notes. No limit, load, timing or seed has changed.
+This bears on `straggler`, `hung-disk`, `hung-rack`, `failing-disks`, `few-machines` and `chaos`. [Each has run once since](audit.md#the-run-at-954f715), and broke nothing. No scenario now makes the writing of a note fail.
+
+Not yet reviewed.
+
 ## The key that `restore` cannot write
 
 `a_key_that_cannot_be_written_keeps_no_other_out` used a large set with a repeated member, which now loads. It uses a large hash instead, whose marker's name is taken by a key of another type. Its assertions are the same.
