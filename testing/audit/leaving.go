@@ -53,7 +53,7 @@ func (l *leaver) requests() [][]string {
 		"a transaction":    {{"MULTI"}, set, {"EXEC"}},
 		"a watched SET":    {{"WATCH", l.key + "w"}, {"MULTI"}, set, {"EXEC"}},
 		"a script":         {{"EVAL", "return redis.call('SET', KEYS[1], 'old')", "1", l.key}},
-		"a deep pipeline":  slices.Repeat([][]string{set}, 4500),
+		"a deep pipeline":  slices.Repeat([][]string{set}, 6200),
 		"a pipeline of 2k": slices.Repeat([][]string{set}, 2000),
 	}[l.shape]
 }
