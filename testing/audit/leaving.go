@@ -95,6 +95,7 @@ func (s *scene) leaveAndRewrite() {
 		add(proxy, func(string) string { return proxy }, 100, shapes...)
 		add(proxy, func(string) string { return proxy }, 200, shapes...)
 		add(proxy, func(string) string { return proxy }, 320, append(shapes, "a pipeline of 2k")...)
+		add(proxy, func(string) string { return other }, 100, shapes...)
 		add(proxy, func(string) string { return other }, 320, append(shapes, "a pipeline of 2k")...)
 		hit := []*proc{m}
 		if round%3 == 2 { // the master lives, and waits for its backups
