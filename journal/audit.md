@@ -8,13 +8,14 @@ the second version, no acknowledged write was lost and no read was stale, but th
 the memory that is kept free for recoveries, that hard disks caused long stalls, and that an expired value could be seen
 in one case. Those are fixed. Later runs found that a crash under bulk loaders could take over 2 s, and that a published
 message could overtake another. Those are fixed too. That audit kept all its 52 promises at be3bba2, but a review then found about a hundred bugs, and a stricter audit
-found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no lost write and no wrong value. Its last run, at 6737967, found only P5 broken. P37 held in that run, but its two bugs are only partly fixed.**
+found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no illegal history. Its last whole run, at 954f715, broke P5, which is a known issue, and three promises in one scenario that was starved of processor time. One history stayed undecided.
+A new scenario found that a departed client's write could still replace an acknowledged one. It no longer does at 6456aea.**
 
 ## The audit in this repository
 
-[testing/audit](../testing/audit/README.md) has the program and its [80 promises](../testing/audit/PROMISES.md). It checks 76 of them, in 58 scenarios.
-[Some scenarios had to change](changed-fault-tests.md) with the fixes. Every run is listed here. The machine had 32 cores. In all but [the last run](#the-run-after-the-last-fix) it was overloaded with other work, so the audit ran at a
-raised priority, and two timed scenarios ran at once, beside untimed ones. No history in these runs was illegal, apart from the losses that a scenario accepts on purpose.
+[testing/audit](../testing/audit/README.md) has the program and its [81 promises](../testing/audit/PROMISES.md). It checks 79 of them, in 67 scenarios. Up to 954f715, it checked 76 of 80, in 58.
+[Some scenarios had to change](changed-fault-tests.md) with the fixes. Every run is listed here. The machine had 32 cores. In all but [the run at 6737967](#the-run-at-6737967) it was overloaded with other work, so the audit ran at a
+raised priority. Before 6737967, two timed scenarios ran at once, beside untimed ones. No history in these runs was illegal, apart from the losses that a scenario accepts on purpose.
 
 | commit | seed | threads of a node | load | requests | faults | broken |
 |---|---|---|---|---|---|---|
@@ -24,6 +25,7 @@ raised priority, and two timed scenarios ran at once, beside untimed ones. No hi
 | 694d1d5 | 7102 | 2 | 80 to 300 | 20,935,050 | 424 | P5; P21, P28 and P34; P37, twice |
 | f57d741, only 13 untimed scenarios, with `calm`, `snapshot` and `partitions` | 7103 | 1 | 80 to 110 | 3,623,996 | 61 | none |
 | 6737967 | 7104 | 2 | up to 104; mostly 7 to 18 in the timed scenarios | 21,056,791 | 418 | P5 |
+| [954f715](#the-run-at-954f715) | 8301 | 1 | 80 to 180 | 21,863,759 | 427 | P5; P21, P28 and P34. P3 was undecided. |
 
 | finding | cause |
 |---|---|
@@ -35,7 +37,7 @@ raised priority, and two timed scenarios ran at once, beside untimed ones. No hi
 | P72, in `snapshot`: the command had not ended after two minutes. | Probably load, as each job asks for 4,096 slots in turn. At a higher priority it took about 47 s, and 30 s at 3f21284. |
 | `upgrade` ran out of its ten minutes. | The new scenario waited for the balancer after each node. It now goes on after a second or two. |
 
-### The run after the last fix
+### The run at 6737967
 
 Someone who wrote none of the fixes ran all 58 scenarios once, on the release build of 6737967 and at normal priority. Nothing was repeated. The 43 untimed scenarios ran seven at a time, beside the review's scripts, and
 the 15 timed ones then had the machine to themselves. **75 promises were kept, P5 was broken, and none was undecided.** P12, P44, P79 and P80 are not checked. No scenario was in error, and all 1,358 forgeries were caught.
@@ -56,6 +58,66 @@ The review's 98 scripts, which all fail on 3f21284, ran once on the same build. 
 | `control/limit_store_loses_a_commit` | It counts as behaving, because the read gets no answer instead of a wrong one. |
 
 The 13 scripts of the earlier review, of 39f1c40, then ran once, unchanged and five at a time. All behaved.
+
+### The run at 954f715
+
+Someone who wrote none of the fixes ran all 58 scenarios once, on the release build. **71 promises were kept, four were broken, and P3 was undecided.** No scenario was in error, and all 1,360 forgeries were caught.
+The longest timed waits within their limits were 0.64 s for a dead master's keys, and 0.62 s for others. The raised priority had no effect in the first 100 s, because the kernel shared the cores out by session.
+Up to four scenarios of the further runs below ran beside it, also beside its timed ones.
+
+| finding | cause |
+|---|---|
+| P5, twice in `no-coordinator` | The system. It is [the known issue](bugs/limit-backup-fails-without-coordinator.md). |
+| P21, P28 and P34, in `calm` | Load, in those first 100 s. The master was declared dead during an endless script, in which it ran for 28 ms and waited 571 ms for a core. The later checks kept asking it. |
+| P3 was undecided for one list, in `upgrade` | Probably the audit's search, but **that is not proven**. See below. |
+| `power-cut-memory` passed without reading a key | [The audit](changed-fault-tests.md#three-checks-that-did-not-know-of-the-confirmation-of-the-store). |
+| Six scenarios with bad disks tested dead nodes instead | [The audit](changed-fault-tests.md#the-audits-bad-disks-were-dead-nodes). |
+
+The search gave up at an `LRANGE` of 1,391 elements. The saved history has only the start, the length and a randomly seeded hash of such a reply, so it cannot be checked in full. Without the hashes, its 6,090 requests have a legal order, which takes 0.2 s to find.
+An `LSET` had raced an `LPOP` 2.3 s earlier, and either order fits all that was saved. When we made up replies for the less likely order, the search took 4.4 s in place of 0.4 s, and 0.2 s without the writes in doubt. [The audit now tries that](changed-fault-tests.md#the-audits-search), and saves enough.
+
+Of the review's 98 scripts, 93 behaved. `loss/paused_clock` failed, as a known issue. `proxy/long_pop` and `proxy/future_watermark` were in error, as before. `control/store_record_vanishes` and `disk/memory_mode_loses_old_keys` failed
+[through faults of their own](changed-fault-tests.md#three-checks-that-did-not-know-of-the-confirmation-of-the-store), and their corrected copies behave. The first copy of the latter failed too, since it looked for the request to confirm on the wrong output.
+The six other scripts in [testing/reproductions](../testing/reproductions) behaved, and so did the 13 of the earlier review.
+
+### Nine new scenarios
+
+Each has been seen to fail. P81 is a new promise.
+
+| scenario | what it adds | where it failed |
+|---|---|---|
+| `gone-clients` | [Clients that time out, close, and write a newer value](bugs/gone-client.md) (P81) | At 3f21284, 145 of 406 newer values were replaced. It also failed at 954f715. |
+| `dying-proxy` | [Proxies that die during moves](bugs/stranded-job.md), and [a restore of such lists](bugs/restored-move.md) | At 3f21284, 17 of 300 elements were lost, before the restore and after it. |
+| `split-scripts` | [Scripts that publish in a split transaction](bugs/split-script-messages.md) | At 3f21284 it broke P32. |
+| `large-slot` | [The drain of a large slot](bugs/large-slot-stays.md) | At 3f21284 the drain had not ended after 90 s. |
+| `mounted-over` | [Disks that are mounted over](bugs/folder-mounted-over.md) | At 3f21284 all keys stayed unavailable. |
+| `first-clock` | [A wrong clock on the first machine to return](bugs/first-clock-decides.md) | At 3f21284, 42 of 200 keys expired early. That build has no cluster's time, so this was the older bug. |
+| `many-subscriptions` | [920,000 subscriptions](bugs/subscriptions-stall-node.md) | Not at 3f21284. At f41b970, just before the fix, the node was declared dead. |
+| `libraries` | P44, without the Rust client. The longest wait at 954f715 was 1.09 s. | With the libraries' default settings, redis-py waited 5 s. |
+| `monitoring` | P79, without `generate`, `fleet` and the units | At 3f21284 no alert told of a failed disk or a wrong clock. |
+
+**At 954f715, `gone-clients` found acknowledged writes replaced through one and the same proxy**, for 6 of 381 clients. All six had waited under 250 ms. Five had a transaction behind a `WATCH`, which later writes did not wait for.
+The sixth was a race. In a variant with lone writes and scripts, 11 of about 970 clients lost their newer value if they reconnected at once, and none of as many that first waited 30 ms. By reading, a new connection can be accepted and read before the old one's close is noticed.
+Since 6456aea, a client that closes after 20 ms has given up. On that build no value was replaced, in two runs of the scenario and among 1,953 clients of the variant.
+
+These are all the further runs.
+
+| commit | seed | scenarios | broken |
+|---|---|---|---|
+| 954f715 | 8302 | the six new untimed ones | P72, because `dying-proxy` took only a part of a snapshot. P79, which showed the fault in the shim. Both were the audit's. |
+| 954f715 | 8303 | `dying-proxy` and `monitoring` again, the six with bad disks under the corrected shim, `calm`, and the corrected `power-cut-memory` | none |
+| 954f715 | 8303 | the three new timed ones | P81 |
+| 954f715 | 8303 | nine unchanged ones in which keys may stay unavailable, to see how many are read | none. `power-cut-memory` read nothing. Nor did `store-goes-back` and its twin, in which the store has lost writes. |
+| 954f715 and 6456aea | 8304 | the variant of `gone-clients` | P81 at 954f715 only |
+| 3f21284 | 8303 | the nine new ones | as above |
+| 3f21284 | 8305 | `gone-clients`, with a deeper pipeline, since the first form had shown nothing at a node | P81, now at nodes too |
+| 3f21284 | 8307 | the corrected `power-cut-memory` | P47 |
+| f41b970 | 8305 | `many-subscriptions` | P29, P51 |
+| 6456aea | 8306 | `gone-clients`, the six new untimed ones, `upgrade`, `calm`, `chaos`, `failing-disks`, `few-machines`, `power-cut-memory` and `accept-loss` | none |
+| 6456aea | 8307 | the three new timed ones; then `libraries` with the default settings | none; P44, as expected |
+
+P12 and P80 are still not checked, since 1,000 nodes and the figures for speed need an idle machine. One run of `scatterback-bench compare memory` at 6456aea gave 1.34 bytes for each byte of data, which is within the README's range.
+No scenario was added for `flaky-disk-counts`, `journal-replaced-too-soon`, `leaver-loses-its-claim`, `rivals-share-a-disk`, `scrubs-hold-up-writes`, `second-end-outranks` or `slow-handover`.
 
 ## The audit of the second version
 

@@ -148,6 +148,23 @@ This bears on `straggler`, `hung-disk`, `hung-rack`, `failing-disks`, `few-machi
 
 Not yet reviewed.
 
+## Three checks that did not know of the confirmation of the store
+
+| what | why it was wrong | change | on 3f21284 |
+|---|---|---|---|
+| the audit's `power-cut-memory` | It passed with no coordinator active. So no loss was accepted, and none of 19,310 groups was read. | An operator vouches for the store before the old wait. A loss must be accepted, and old keys must then be read. | It breaks P47. |
+| [`disk/memory_mode_loses_old_keys`](../testing/reproductions/disk/memory_mode_loses_old_keys.py) | It failed for the same reason. | The copy runs `confirm-disks` once, if `status` asks for that. | It fails, with 1,281 keys gone. |
+| [`control/store_record_vanishes`](../testing/reproductions/control/store_record_vanishes.py) | Each trial put all disks back, but kept the nodes' notes from the trial before. Those show that the store has gone back, so only the first trial was served. | The copy puts the notes back with the disks. | It fails, with two wrong answers. |
+
+No limit, load or seed has changed. Not yet reviewed.
+
+## The audit's search
+
+A search that gives up is now tried once more without the writes in doubt. Only an order that it finds counts, and such an order is one for the whole history too. A long reply is kept as 64 bits of SHA-256, in place of a hash
+with a random seed, and a saved history has its long commands in full. So [an undecided history](audit.md#the-run-at-954f715) can be checked again afterwards.
+
+Not yet reviewed.
+
 ## The key that `restore` cannot write
 
 `a_key_that_cannot_be_written_keeps_no_other_out` used a large set with a repeated member, which now loads. It uses a large hash instead, whose marker's name is taken by a key of another type. Its assertions are the same.
@@ -286,10 +303,12 @@ The owner's test passes because the loss no longer takes effect. The write is st
 
 ## The audit and `-TORN`
 
-Not yet reviewed. The audit did not know `-TORN`. It took the error for the reply of a request that had run, which made the group's history illegal. It now takes it for a refusal, but only after an operator has accepted a loss, and only for keys that the scenario has given up, whose histories were allowed to be illegal already.
+The audit did not know `-TORN`. It took the error for the reply of a request that had run, which made the group's history illegal. It now takes it for a refusal, but only after an operator has accepted a loss, and only for keys that the scenario has given up, whose histories were allowed to be illegal already.
 For any other key, and at any other time, it is still a wrong answer. `accept-loss` must still find an illegal history, and `-TORN` no longer counts as one. The two scenarios now say which keys are given up before they say that a loss is accepted, since the clients read both.
 
-`a_key_is_withheld_if_the_page_that_was_written_with_it_is_older` now makes its hash below feature level 4. Only such a collection's pages are still partners. The fault and the assertions are the same.
+Reviewed by someone who did not write it, by reading and by running `accept-loss` and `power-cut-memory`: as strict. Only histories that could be illegal before are affected.
+
+Not yet reviewed. `a_key_is_withheld_if_the_page_that_was_written_with_it_is_older` now makes its hash below feature level 4. Only such a collection's pages are still partners. The fault and the assertions are the same.
 With a sum, the collection is withheld and so no half is served, but its partner is served. `whatever_entries_are_lost_a_large_collection_agrees_with_the_keys_that_were_written_with_it` checks that case.
 The proxy's `writes_that_are_refused_together_are_tried_one_by_one` now expects `PING batched-writes` at the end of the batch, and is otherwise the same.
 
