@@ -63,7 +63,7 @@ The 13 scripts of the earlier review, of 39f1c40, then ran once, unchanged and f
 
 Someone who wrote none of the fixes ran all 58 scenarios once, on the release build. **71 promises were kept, four were broken, and P3 was undecided.** No scenario was in error, and all 1,360 forgeries were caught.
 The longest timed waits within their limits were 0.64 s for a dead master's keys, and 0.62 s for others. The raised priority had no effect in the first 100 s, because the kernel shared the cores out by session.
-Up to four scenarios of the further runs below ran beside it, also beside its timed ones.
+Up to five scenarios of the further runs below ran beside it, also beside its timed ones.
 
 | finding | cause |
 |---|---|
