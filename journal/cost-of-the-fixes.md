@@ -1,6 +1,6 @@
 # What the fixes cost a request
 
-**Summary.** With the default settings, we could measure no cost of [the fixes](bugs/README.md) to reads or writes. With `--durability memory`, a lone `SET` takes 50 µs longer,
+**Summary.** With the default settings, we could measure no cost of the first hundred [fixes](bugs/README.md) to reads or writes. [The later ones](#the-later-fixes-and-the-proxy) cost more, above all to writes of several keys. With `--durability memory`, a lone `SET` takes 50 µs longer,
 pipelined `SET`s are 12% slower, and their 99th percentile is 20 ms instead of 8. `--confirm-lease on` takes a lone `GET` to over 100 µs, so it is not the default.
 
 Four nodes ran on one otherwise idle machine with 32 cores, and `redis-benchmark` sent values of 100 bytes to one master. The two commits took turns, three times each.
@@ -21,4 +21,24 @@ The default's figures include the limit on a request's processor time, the notes
 Two fixes bear on `--durability memory`, and we did not tell their shares apart. [Small writes now go through the disk's thread](bugs/hung-disk.md), and
 [a head is synced before its close is confirmed](bugs/memory-mode-loses-old-keys.md).
 
-The proxy, recoveries and the fixes that came after 66d3fe3 were not measured. Each bug's own file gives its cost in availability and formats.
+## The later fixes, and the proxy
+
+The set-up was the same, with the default settings. The machine was less steady, and the first run of 3f21284 was slow throughout. Only the `MSET`s of ten keys and the proxy's pipelined `GET`s have ranges that do not overlap.
+But nearly every median is worse, so there is probably a smaller cost to the others too.
+
+| | 3f21284 | ff96e6d |
+|---|---|---|
+| A lone `GET`, µs | 51 (48–70) | 63 (58–69) |
+| A lone `SET`, µs | 518 (518–873) | 624 (581–754) |
+| Pipelined `GET`s, thousands a second | 1,137 (925–1,354) | 1,093 (915–1,183) |
+| Pipelined `SET`s | 404 (275–424) | 356 (342–370) |
+| Pipelined `MSET`s of two keys | 302 (254–319) | 237 (237–287) |
+| Pipelined `MSET`s of ten keys | 104 (70–108) | 58 (52–62) |
+| Pipelined `ZADD`s to one large set | 56 (52–67) | 54 (54–60) |
+| Pipelined `HSET`s to one large hash | 147 (108–148) | 132 (111–142) |
+| Through the proxy: a lone `GET`, µs | 86 (77–98) | 90 (78–98) |
+| Through the proxy: a lone `SET`, µs | 685 (676–809) | 838 (722–846) |
+| Through the proxy: pipelined `GET`s, thousands a second | 981 (864–1,342) | 826 (722–859) |
+| Through the proxy: pipelined `SET`s | 245 (176–274) | 192 (190–232) |
+
+An `MSET` now [ties its keys together](bugs/torn-transactions.md). Each bug's own file gives its cost in availability and formats.

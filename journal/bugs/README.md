@@ -4,37 +4,29 @@ Each file tells of one bug: how it showed, its cause, the fix, the test, and wha
 A name such as `disk/dead_disk_counts` is that of a script from the review. [The README](../../README.md#known-issues) says what the open bugs mean for a user, worst first.
 [what-our-checks-missed.md](../what-our-checks-missed.md) says why we had not found them, and [cost-of-the-fixes.md](../cost-of-the-fixes.md) has the measurements.
 
-## Open
-
-- [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor has handed on get no owner when their last owner dies
-- [drain-under-overload](drain-under-overload.md): A drain during an overload makes reads of the moving slots wait for seconds
-- [few-backups-keeps-slots](few-backups-keeps-slots.md): A master that reaches too few backups keeps its slots for about 3 s
-- [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes are refused
-- [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
-- [split-strands-move](split-strands-move.md): A clean split during a move strands its slots
-- [torn-transactions](torn-transactions.md): After `accept-loss`, transactions are left half applied
-
 ## Partly fixed
 
-- [drill-wrong-stretch](drill-wrong-stretch.md): The drill reported a later run of slow requests as the freeze
+- [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
+- [doubled-message](doubled-message.md): A subscriber behind the proxy got a message twice
+- [drain-under-overload](drain-under-overload.md): A drain during an overload made reads of the moving slots wait for seconds
 - [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
+- [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
 - [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 - [message-order](message-order.md): One channel's messages changed places through the proxy
-- [needless-refusals](needless-refusals.md): Ordinary requests were refused as too large
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [old-node-cannot-settle](old-node-cannot-settle.md): During an upgrade, a write that was sent again got `-INDOUBT` in place of its error
 - [paused-clock](paused-clock.md): A master whose clocks stand still while it is paused serves a stale read
 - [scan-outrun](scan-outrun.md): A `SCAN` of each master silently missed keys that were there throughout
-- [script-twice](script-twice.md): A script without declared keys could run twice
+- [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
+- [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
-- [store-damaged-database](store-damaged-database.md): One member with a damaged database kept the whole store down after a restart
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
-- [stranded-job](stranded-job.md): An `LMOVE` between slots left its element in neither list
-- [torn-collections](torn-collections.md): After `accept-loss`, large collections contradicted themselves for good
+- [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
+- [torn-transactions](torn-transactions.md): After `accept-loss`, transactions were left half applied
 
 ## Fixed
 
@@ -46,29 +38,37 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [cut-off-master](cut-off-master.md): `accept-loss` gave a slot a second owner, and gave up more than it had shown
 - [dead-disk-counts](dead-disk-counts.md): A disk that had died or hung under a running node went on counting as a copy
 - [deaf-subscriber](deaf-subscriber.md): Subscribers of the proxy went deaf or missed messages, and were not told
-- [doubled-message](doubled-message.md): A subscriber behind the proxy got a message twice
+- [draft-names](draft-names.md): A file or folder whose name ended in `.new` was taken for a draft, and lost
 - [drain-stalls-giver](drain-stalls-giver.md): A drain while the backups were behind stalled the giving node for up to 1.3 s
+- [drill-wrong-stretch](drill-wrong-stretch.md): The drill reported a later run of slow requests as the freeze
 - [end-cannot-be-proven](end-cannot-be-proven.md): After a clean stop, one absent server made other masters' keys unavailable
 - [end-has-few-copies](end-has-few-copies.md): A proven exit was not taken as a fence
+- [failback-copies-twice](failback-copies-twice.md): Slots that went home in two commits were copied for nothing
 - [failback-lost-write](failback-lost-write.md): Two plain crashes lost writes that were acknowledged after both
 - [failback-stalls-heir](failback-stalls-heir.md): A node that gave slots back uncopied stalled in proportion to their size
 - [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
 - [fatal-request-repeated](fatal-request-repeated.md): The proxy and the Rust client repeated a request that killed one master after another
+- [few-backups-keeps-slots](few-backups-keeps-slots.md): A master that reached too few backups kept its slots for about 3 s
+- [first-clock-decides](first-clock-decides.md): After a restart of everything, one wrong clock could set the cluster's time, and keys expired early
+- [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [flip-overwrites-harm](flip-overwrites-harm.md): In the simulator, a bit flip could overwrite the record of a harmed disk
 - [flipped-bit-in-a-spare](flipped-bit-in-a-spare.md): A bit that flipped in a spare file made a later head prove nothing
+- [folder-mounted-over](folder-mounted-over.md): A node went on using its data folder after another disk had been mounted over it
 - [foreign-counter](foreign-counter.md): A new node that had once asked another cluster stopped all coordinators of the right one
 - [full-delete](full-delete.md): At `-OOM`, commands that added nothing failed through the proxy
 - [full-disk-no-start](full-disk-no-start.md): A node whose disk had filled up could not restart
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
 - [head-disks-go-back](head-disks-go-back.md): Disks that went back a moment passed for whole
 - [home-slot](home-slot.md): One node out of reach stopped all logins at some proxies
-- [hung-disk-stops-reads](hung-disk-stops-reads.md): Among five nodes, one hung disk and one crash stopped the reads of most keys
 - [hung-disk](hung-disk.md): Under `--durability memory`, a hung disk silenced its whole node
+- [hung-disk-stops-reads](hung-disk-stops-reads.md): Among five nodes, one hung disk and one crash stopped the reads of most keys
 - [hung-rack-stops-cluster](hung-rack-stops-cluster.md): Hung disks in one of a few racks stopped the masters of all other racks
+- [journal-replaced-too-soon](journal-replaced-too-soon.md): A disk that filled up during start-up made the next process doubt sound heads
 - [large-slot-stays](large-slot-stays.md): A drain never ended if a slot needed over half of another node's free memory
 - [late-digest](late-digest.md): A late digest of another head was stored with the copies of a log's end
 - [late-flush](late-flush.md): A FLUSHALL that the proxy had answered ran again later, and deleted newer writes
 - [leader-without-store](leader-without-store.md): An active coordinator that had lost the store held up the standbys for 2 s
+- [leaver-loses-its-claim](leaver-loses-its-claim.md): A node that was stopped cleanly sometimes did not get its own slots back
 - [linked-journal-ignored](linked-journal-ignored.md): A journal that was a symbolic link was written, but never replayed
 - [local-folders](local-folders.md): `local up` overwrote others' files, and `local down` in a copy of a folder stopped the original cluster
 - [long-pop](long-pop.md): A pop that had been blocked for ten minutes lost its receipt at once
@@ -82,10 +82,12 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [mass-hang-up](mass-hang-up.md): A node was declared dead when clients with many subscriptions, watches or blocked keys hung up
 - [memory-mode-loses-old-keys](memory-mode-loses-old-keys.md): With `--durability memory`, a power cut lost keys that had long been synced
 - [misplaced-entries](misplaced-entries.md): One misplaced write on one disk could win over two sound replicas
+- [needless-refusals](needless-refusals.md): Ordinary requests were refused as too large
 - [never-ready](never-ready.md): A proxy with a short timeout never said that it was ready
 - [new-writes-after-loss](new-writes-after-loss.md): After `accept-loss`, a new item was popped again and again, or never shown
 - [old-head-loses-takeover](old-head-loses-takeover.md): Disks that went back half a second lost all keys of a takeover
 - [old-member-outvotes](old-member-outvotes.md): One old disk outvoted a commit although all five members of etcd returned
+- [old-member-votes-at-once](old-member-votes-at-once.md): A member with an old disk could vote before coordinators had begun to doubt the store
 - [one-address-twice](one-address-twice.md): A node that advertised another's peer address had the sound node declared dead
 - [operator-message](operator-message.md): An operator's certificate was enough to have a node declared dead
 - [outage-never-ends](outage-never-ends.md): After an outage, one node in a crash loop kept an absent node's keys unassigned
@@ -103,31 +105,46 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [rename-overwrites](rename-overwrites.md): `RENAME` between slots overwrote acknowledged writes to the new key
 - [repair-deletes-intact-copy](repair-deletes-intact-copy.md): A repair could delete an intact copy that had failed one read
 - [restore-after-loss](restore-after-loss.md): After `accept-loss`, `restore` repaired no torn collection, and later snapshots could not be restored
+- [restore-fast-clock](restore-fast-clock.md): `restore` loaded nothing from a machine whose clock was over five minutes fast
 - [restore-listpack-boundary](restore-listpack-boundary.md): A stream's value of 16,378 bytes was imported wrongly, and Valkey 9.1 could not load our snapshot of it
 - [restore-own-clock](restore-own-clock.md): `restore` reported success and left out live keys, if its machine's clock was fast
 - [restore-own-values](restore-own-values.md): One value that any client could write stopped every restore of a snapshot
 - [restore-receipts](restore-receipts.md): A cluster that was 40% full could not restore its own snapshot
 - [restore-skip-unsupported](restore-skip-unsupported.md): `--skip-unsupported` could not skip most of what the manual lists
 - [restore-twice](restore-twice.md): `restore` succeeded, although large collections were cut short or had another key's values
+- [restored-move](restored-move.md): A restore could lose a list, or add old elements to it, if the snapshot had caught a move between slots
 - [retired-replica-kept](retired-replica-kept.md): A backup that had just restarted kept the replicas of retired logs for long
 - [revoked-admin](revoked-admin.md): A removed admin could still list and close a proxy's clients
+- [rivals-share-a-disk](rivals-share-a-disk.md): The rivals of a slow copy of a log's end could make it slower
 - [rust-client-script](rust-client-script.md): After a script, the Rust client acknowledged a write that it never applied
 - [script-error](script-error.md): A script's own error passed for a refusal by the cluster
+- [script-twice](script-twice.md): A script without declared keys could run twice
+- [scrubs-hold-up-writes](scrubs-hold-up-writes.md): On a slow disk without a limit, scrubbing held writes up
 - [second-manifest](second-manifest.md): After a change of coordinator, `accept-loss` of a head lost other segments too
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
+- [slots-moved-twice](slots-moved-twice.md): Slots that had just come back were moved on in the midst of an overload
 - [slow-clock-dies](slow-clock-dies.md): Keys that were written by a slow clock vanished at their master's next crash
 - [slow-handover](slow-handover.md): A node with large slots gave up its hand-over after 32 s
 - [snapshot-mode](snapshot-mode.md): Every user of the machine could read a snapshot
+- [split-script-messages](split-script-messages.md): With `--split-writes`, a script's message came before other writes of its transaction
+- [split-strands-move](split-strands-move.md): A clean split during a move stranded its slots
 - [standby-stays-slow](standby-stays-slow.md): A standby that had once been deposed several times stayed slow to take over
+- [stop-waits-in-vain](stop-waits-in-vain.md): A stopping node with much data did not exit once the coordinators were gone
+- [store-damaged-database](store-damaged-database.md): One member with a damaged database kept the whole store down after a restart
 - [store-record-vanishes](store-record-vanishes.md): One flipped bit in one member of etcd made saved keys answer nil
+- [stranded-job](stranded-job.md): An `LMOVE` between slots left its element in neither list
 - [stranger-chain](stranger-chain.md): One connection of a stranger froze a node or a coordinator for 7 s
 - [stranger-waiting-member](stranger-waiting-member.md): A stranger's slow connection made a waiting member of the store look silent
 - [subscriptions-stall-node](subscriptions-stall-node.md): A few hundred subscribers with the same patterns could have a node declared dead
+- [three-silent-nodes](three-silent-nodes.md): A login at the proxy took seconds if three nodes of its map were silent
 - [timeout-used-up](timeout-used-up.md): A command that was pipelined behind a long blocking pop got no retries
 - [tls-evicted-client-crash](tls-evicted-client-crash.md): A read-only client over TLS could make a node abort
 - [tombstones-never-fit](tombstones-never-fit.md): After one crash, a slot with many deleted keys fitted on no other node
+- [tombstones-take-the-room](tombstones-take-the-room.md): After two failures, old tombstones took the room that was kept for the dead masters
+- [torn-collections](torn-collections.md): After `accept-loss`, large collections contradicted themselves for good
 - [trim-deletes-new-items](trim-deletes-new-items.md): After `accept-loss`, a trim deleted new items outside its range
 - [two-silent-machines](two-silent-machines.md): Two machines that fell silent together froze keys for 2.7 s
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount
 - [unreadable-disk-returns](unreadable-disk-returns.md): A disk that could write but not read was taken to work again, and counted as a copy
+- [vacated-log-short-of-copies](vacated-log-short-of-copies.md): A log that was ended to find an heir had only two copies, so two more failures lost saved writes
 - [watch-refused](watch-refused.md): A transaction ran unguarded after a `WATCH` that got `-CROSSSLOT` or was too large
