@@ -722,6 +722,7 @@ pub(super) mod tests {
     #[test]
     fn a_backup_is_given_many_trips_if_even_the_quickest_is_slow() {
         assert_eq!(late_after(&[150, 150, 150]), Err(at(52_390)));
+        assert_eq!(late_after(&[150]), Err(at(51_150)));
     }
 
     #[test]

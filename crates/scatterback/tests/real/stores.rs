@@ -247,6 +247,24 @@ fn better_logs_are_not_waited_for_if_a_running_member_has_all_that_they_have() {
     members.expect_at(&[2, 3, 4], &written);
 }
 
+/// Members 3 and 4 keep running, but were paused for more commits than a leader sends unconfirmed.
+#[test]
+fn better_logs_are_waited_for_if_the_running_members_lack_their_commits() {
+    let (mut members, mut written) = (Members::start(), Vec::new());
+    members.signal(&[3, 4], Signal::STOP);
+    copy(&members.data_dir(2), &members.dir.path().join("copy"));
+    let mut store = members.store(&[0, 1, 2]);
+    (0..120).for_each(|_| write_more(&mut *store, &mut written));
+    members.kill(&[0, 1, 2]);
+    members.signal(&[3, 4], Signal::CONT);
+    members.roll_back(2);
+    show_logs_and_fail(&mut members, &[2]);
+    (0..3).for_each(|_| members.expect_no_quorum());
+    members.slow = &[];
+    members.spawn(&[0, 1]);
+    members.expect_everywhere(&written);
+}
+
 /// The disks are as they would be if the last writes had reached only members 0 and 1, and so had
 /// never been committed. Nothing tells that from an old disk, so this cannot pass together with
 /// `an_old_member_cannot_outvote_members_however_slow_their_etcd_is_to_start`.
