@@ -374,6 +374,24 @@ mod tests {
     }
 
     #[test]
+    fn a_probe_is_not_hung_while_other_syncs_end() {
+        let (mut watch, timing) = (DiskWatch::default(), Timing::default());
+        let catalog = catalog_of(&[head(1)]);
+        let probe = watch.probe(&catalog);
+        watch.started(at(0), &probe);
+        let (lane, ops) = (DiskLane::Head, vec![DiskOp::Sync(head(1).file_name())]);
+        let (job, results) = (DiskJob { lane, ops }, vec![Ok(DiskValue::Done)]);
+        let done = DiskDone { lane, results };
+        for now in (0..20_000).step_by(100).map(at) {
+            watch.started(now, &job);
+            watch.finished(now, &done, timing);
+            watch.poll(now, timing, &catalog);
+        }
+        assert!(!watch.has_failed());
+        assert_eq!(run(&mut watch, 20_000..29_000, 0, |_| None), [false, true]);
+    }
+
+    #[test]
     fn a_pause_of_the_process_is_not_held_against_the_disk() {
         let mut watch = DiskWatch::default();
         run(&mut watch, 0..2000, 9000, |_| None);

@@ -128,4 +128,16 @@ mod tests {
         spares.made();
         assert!(!spares.should_make_more(Time(5), Duration::ZERO) && spares.take().is_some());
     }
+
+    #[test]
+    fn more_are_made_only_after_the_pause() {
+        let (mut spares, pause) = (Spares::new(1), Duration::from_secs(1));
+        for low_since in [Time(5), Time(5) + pause * 9] {
+            assert!(!spares.should_make_more(low_since, pause));
+            assert!(spares.should_make_more(low_since + pause, pause));
+            spares.make();
+            spares.made();
+            while spares.take().is_some() {}
+        }
+    }
 }

@@ -239,4 +239,19 @@ mod tests {
             assert_eq!(checkpoints.due(|_| is_open), at(9) + wait);
         }
     }
+
+    #[test]
+    fn a_checkpoint_is_put_off_only_once_and_only_if_the_journal_covers_it() {
+        let timing = Timing::default();
+        for (durability, due) in [(Disk, at(9000)), (Memory, at(0) + timing.checkpoint())] {
+            let mut checkpoints = Checkpoints::new(durability, timing);
+            checkpoints.begin(at(0), &Catalog::default(), |_| false);
+            checkpoints.request(head(1));
+            checkpoints.put_off_until(at(9000));
+            checkpoints.put_off_until(at(20_000));
+            assert_eq!(checkpoints.due(|_| false), due);
+            checkpoints.hurry();
+            assert_eq!(checkpoints.due(|_| false), Time(0));
+        }
+    }
 }

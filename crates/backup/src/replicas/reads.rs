@@ -397,8 +397,9 @@ fn digest_message(log: LogId, segment: SegmentId, digest: Option<Bytes>) -> ToCo
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{DIGEST, LOG, PEER, at, catalog_of, head};
+    use crate::fixtures::{DIGEST, LOG, PEER, at, catalog_of, head, head_header, segment};
     use scatterback_protocol::message::Message;
+    use scatterback_protocol::segment::{ReplicaState, SegmentInfo};
     use std::time::Duration;
 
     #[test]
@@ -418,5 +419,32 @@ mod tests {
             assert_eq!(out.messages, [(PEER, Message::from(answer))]);
             assert_eq!(reads.is_idle(), is_sound);
         }
+    }
+
+    #[test]
+    fn only_a_routine_scrub_begins_with_a_small_read() {
+        let first_read = |class| {
+            let (mut catalog, mut reads) = (Catalog::default(), Reads::default());
+            catalog.begin(head(1), head_header(head(1), None));
+            let large = SegmentInfo {
+                id: SegmentId(1),
+                ..segment(&[0; 100_000])
+            };
+            catalog.advance(head(1), large, ReplicaState::Closed);
+            reads.scrub(&catalog, head(1), class);
+            let mut out = Outbox::default();
+            reads.poll(
+                at(0),
+                false,
+                &mut Scheduler::new(0, Duration::ZERO),
+                &mut out,
+            );
+            match out.disk[0].ops[..] {
+                [DiskOp::Read { length, .. }] => length,
+                _ => panic!("nothing is read"),
+            }
+        };
+        assert!(first_read(DiskClass::Background) < 50_000);
+        assert!(first_read(DiskClass::Lookup) > 100_000);
     }
 }

@@ -726,6 +726,19 @@ pub(super) mod tests {
     }
 
     #[test]
+    fn silent_backups_get_twice_as_long_if_a_counter_is_due() {
+        let hedging = Hedging::new(Timing::default(), at(0));
+        for (counter, syncs) in [(0, 1), (1, 2)] {
+            let mut head = open_head(1);
+            head.links.iter_mut().for_each(|link| link.counter = 0);
+            head.rely_on(counter);
+            append(&mut head, 10, 10, at(50_000));
+            let late_at = at(50_000) + hedging.wait_for_all(at(50_000)) * syncs;
+            assert_eq!(head.trouble(&hedging, true, at(50_000)), Err(late_at));
+        }
+    }
+
+    #[test]
     fn a_passing_delay_does_not_make_writes_wait_long_for_a_hung_disk() {
         for trips in [&[150][..], &[400], &[400, 400], &[400, 400, 1, 400]] {
             let late_at = late_after(trips).unwrap_err();
