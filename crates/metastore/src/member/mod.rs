@@ -88,7 +88,7 @@ impl Launcher {
         let addr = self.myself.client_addr;
         let gateway = Gateway::new(CALL_TIMEOUT, self.tls.as_ref());
         let others_run = || (self.look_around(&gateway, None).iter()).any(|it| it.1.runs_etcd());
-        let starts = Starts::read(&self.data_dir, log, others_run);
+        let starts = Starts::read(&self.data_dir, log, self.start_timeout(), others_run);
         let mut claim = Claim {
             on_disk: log,
             withheld_until: Instant::now(),

@@ -7,6 +7,7 @@
 use super::rule::Log;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 const FILE: &str = "starts";
 /// After so many starts, a member lets the others go first.
@@ -23,8 +24,14 @@ pub struct Starts {
 
 impl Starts {
     /// Any quorum makes the log longer, but etcd may fail just after that. So a start that has
-    /// lengthened the log counts too, if `others_run` etcd and so have not stopped with this member.
-    pub fn read(data_dir: &Path, log: Log, others_run: impl FnOnce() -> bool) -> Starts {
+    /// lengthened the log counts too, if it was within `start_timeout`, and if `others_run` etcd and
+    /// so have not stopped with this member.
+    pub fn read(
+        data_dir: &Path,
+        log: Log,
+        start_timeout: Duration,
+        others_run: impl FnOnce() -> bool,
+    ) -> Starts {
         let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
         let boot = format!("{} ", boot.trim());
         let (path, line) = (data_dir.join(FILE), format!("{boot}{log:?}\n"));
@@ -33,7 +40,9 @@ impl Starts {
             .split_inclusive('\n')
             .filter(|it| it.starts_with(&boot));
         let mut in_vain = Vec::from_iter(earlier.take(IN_VAIN_MAX).map(String::from));
-        if in_vain.iter().any(|it| *it != line) && !others_run() {
+        let written = path.metadata().and_then(|it| it.modified());
+        let is_long_ago = written.is_ok_and(|at| at.elapsed().is_ok_and(|it| it > start_timeout));
+        if in_vain.iter().any(|it| *it != line) && (is_long_ago || !others_run()) {
             in_vain.retain(|it| *it == line);
         }
         Starts {

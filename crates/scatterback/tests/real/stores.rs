@@ -330,6 +330,21 @@ fn an_old_member_to_which_nobody_is_silent_does_not_vote_at_once() {
     );
 }
 
+/// Member 2 is needed for the quorum each time, and serves for longer than a start may take.
+#[test]
+fn a_member_that_has_served_after_each_start_does_not_hold_back() {
+    let (mut members, mut written) = (Members::start(), Vec::new());
+    members.kill(&[0, 1]);
+    for served in [0, 5, 5].map(Duration::from_secs) {
+        std::thread::sleep(served);
+        members.kill(&[2]);
+        members.spawn(&[2]);
+        write_more(&mut *members.store(&ALL), &mut written);
+    }
+    let log = fs::read_to_string(members.data_dir(2).with_extension("log")).unwrap();
+    assert!(!log.contains("etcd cannot start on this disk"));
+}
+
 /// Each time that etcd has failed on member 0, its log is a little longer.
 #[test]
 fn a_member_whose_etcd_lengthens_its_log_before_it_fails_does_not_keep_the_others_from_a_quorum() {
