@@ -146,7 +146,7 @@ and one with a hung or slow disk stopped its own thread. The new scenario `monit
 The shim now spares files in `/dev/shm`. The node then lives on with its bad disk, as it did at 3f21284, which had no notes. No limit, load, timing or seed has changed.
 This bears on `straggler`, `hung-disk`, `hung-rack`, `failing-disks`, `few-machines` and `chaos`. [Each has run once since](audit.md#the-run-at-954f715), and broke nothing. No scenario now makes the writing of a note fail.
 
-Not yet reviewed.
+Reviewed by someone who did not write it: as strict. The shim tells the notes by their file system, and every scenario mounts another one for its disks. In a run of `failing-disks`, both nodes with failed disks met the errors, lived on and reported the failure.
 
 ## Three checks that did not know of the confirmation of the store
 
@@ -156,14 +156,17 @@ Not yet reviewed.
 | [`disk/memory_mode_loses_old_keys`](../testing/reproductions/disk/memory_mode_loses_old_keys.py) | It failed for the same reason. | The copy runs `confirm-disks` once, if `status` asks for that. | It fails, with 1,281 keys gone. |
 | [`control/store_record_vanishes`](../testing/reproductions/control/store_record_vanishes.py) | Each trial put all disks back, but kept the nodes' notes from the trial before. Those show that the store has gone back, so only the first trial was served. | The copy puts the notes back with the disks. | It fails, with two wrong answers. |
 
-No limit, load or seed has changed. Not yet reviewed.
+No limit, load or seed has changed.
+
+Reviewed by someone who did not write them, by comparing them with the old ones and running each on both builds: as strict. All three pass now, and fail on 3f21284 for the original reasons.
+There, 8 of 10 saved keys answered nil, 1,284 old keys were gone, and the audit read nil for old keys. The audit's word is given only while no coordinator is active and `status` asks for it.
 
 ## The audit's search
 
 A search that gives up is now tried once more without the writes in doubt. Only an order that it finds counts, and such an order is one for the whole history too. A long reply is kept as 64 bits of SHA-256, in place of a hash
 with a random seed, and a saved history has its long commands in full. So [an undecided history](audit.md#the-run-at-954f715) can be checked again afterwards.
 
-Not yet reviewed.
+Reviewed by someone who did not write it: as strict. We made every first search with a write in doubt give up, and compared the second with trying every order, on 43,966 small histories. It called 22,473 legal, all rightly, and left the rest undecided.
 
 ## The key that `restore` cannot write
 
@@ -291,7 +294,8 @@ In 76 of 120 seeds it no longer looked at the cluster after the burst at all. Th
 The expected failure for slow syncs now also fails, for another reason than its expected one, if a disk is taken for failed. The same reviewer compared it with the old one line by line, and found it stricter.
 Its delay, fault, seeds, limit and expected message are the same. The new check panics with another message, which turns the test red.
 
-The unit test `a_backup_is_given_many_trips_if_even_the_quickest_is_slow` now has three slow writes where it had one, and expects the same wait. The long wait after a single one was [a bug](bugs/slow-syncs-long-freeze.md), and its old input is now the first row of `a_passing_delay_does_not_make_writes_wait_long_for_a_hung_disk`. Not yet reviewed.
+The unit test `a_backup_is_given_many_trips_if_even_the_quickest_is_slow` now has three slow writes where it had one, and expects the same wait. The long wait after a single one was [a bug](bugs/slow-syncs-long-freeze.md), and its old input is now the first row of `a_passing_delay_does_not_make_writes_wait_long_for_a_hung_disk`.
+Reviewed by someone who did not write it: **it was weaker, and has been mended.** That row has only an upper limit, so no unit test showed any more that a single slow write counts at all. The test now also demands the exact wait after one, and fails if that is ignored or counts in full.
 
 ## Torn transactions and the owner that has not heard of a loss
 

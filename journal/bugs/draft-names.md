@@ -12,3 +12,5 @@
 **Test.** `a_file_or_folder_whose_name_ends_in_new_is_not_taken_for_a_draft`, on real processes.
 
 **Cost.** A command that is killed while it writes leaves its draft behind, and no later run reuses it. Only its owner can read it.
+
+**Attacked,** on real processes, with `certs` in relative and linked folders, twelve runs at once, and runs that were killed at random. No folder was left half made, and the next run succeeded. `add-user` spared a file with `.new` added. Nothing was found.

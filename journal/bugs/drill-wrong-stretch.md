@@ -18,3 +18,5 @@ Earlier stretches now count again, as they did at first. `a_short_stretch_at_the
 
 **Attacked again,** with every error of the clock from -100 to 100 ms (`an_error_of_the_clock_within_100_ms_never_makes_the_freeze_shorter`). The figure was never too low.
 With a clock 50 ms or more ahead, the replay's stretch counts again, and the figure can be too high. The help asked for 100 ms, and now asks for 50.
+
+Without the 100 ms after the declaration, that test and `a_short_stretch_at_the_declaration_does_not_hide_the_outage_after_it` fail.

@@ -28,3 +28,5 @@ Timers alone would not do. With only the 20 s, the bug remained for an etcd that
 [another fix](store-damaged-database.md) had opened a second way to the same loss.
 
 **Attacked again,** on real processes. Members [waited for two logs that a running member had too](store-waits-for-two.md), and an old member [could vote too soon](old-member-votes-at-once.md). The count of failed starts, and members of mixed releases, were only read.
+
+Without the rule of the shown logs, its unit test and its two tests on real processes fail. So does the test of a lengthened log, if such a start is not counted.

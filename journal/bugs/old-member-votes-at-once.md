@@ -12,3 +12,5 @@ So one old disk and a partition could do what was meant to take three harmed dis
 **Test.** `an_old_member_to_which_nobody_is_silent_does_not_vote_at_once`.
 
 **Cost.** If all members restart with unequal logs, or some have kept running without a quorum, the store can take 5 s to return although all five are there. It already did while one was away.
+
+**Attacked,** with [random restarts of real members](store-waits-for-two.md), and by taking the fix out, which fails its test. Nothing was found. A member that dies during these 5 s is [waited for 20 s](old-member-outvotes.md), so that wait is now more likely.

@@ -11,3 +11,5 @@
 **Test.** `a_machine_whose_clock_is_hours_wrong_can_restore`, on real processes.
 
 **Cost.** None. The proxy, and applications that do not call that method, still need a clock within five minutes of the cluster's, as [the manual](../../docs/commands.md#exactly-once) says.
+
+**Attacked,** on real clusters of this release and of 8b5a952, with `--replace` and clocks from 47 years slow to 12 years fast. All 400 keys were restored each time, and those that we read had the right length and expiry. The test fails without the fix.

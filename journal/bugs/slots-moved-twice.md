@@ -11,3 +11,5 @@
 **Tests.** `slots_that_have_just_come_back_are_not_moved_on_during_an_overload`, and the test above, which passes for 132 seeds.
 
 **Cost.** Such a node can stay above its share for as long as any master is overloaded.
+
+**Attacked,** by taking the fix out, which fails its test, and by reading. A leaver, a failback and a node whose replay lacks room are not held back. A node that must keep over half of its memory free for another's slot makes that room only after the overload.

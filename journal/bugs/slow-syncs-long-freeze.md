@@ -35,3 +35,7 @@ We have tried neither. A write that meets the change of head at the end of the r
 - After one stall of 4 s, an idle disk was not probed for 10 s, and so missed the promised 4 s and 9 s when it then failed (`a_stall_that_has_passed_does_not_put_off_the_verdict_on_an_idle_disk`).
 
 The 132 seeds still pass at 70 and at 300 ms. The pauses of checkpoints, spare files and scrubs were only read.
+
+**Attacked again,** by taking out each part of the fixes. No unit test, and neither test at 70 or 300 ms, failed for the pause of checkpoints, the pause of spare files, the longer wait for a counter, or the probe behind other syncs. No unit test failed if scrubs ignored their read size. Each now has a unit test that does.
+No test checks the two calls that give the pauses their lengths. An idle disk that hung counted as failed after 7 s if its syncs had been quick, 10 s if they had taken 1.7 s, and 15 s if 4.2 s. With errors it always took under 3 s.
+The 35 s that this can grow to weaken no promise of 3f21284, where a failed disk counted for ever. A hung disk confirms no write meanwhile.

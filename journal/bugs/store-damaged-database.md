@@ -7,7 +7,7 @@
 **Cause.** The wrapper judges only the Raft log. etcd failed on the database, and at each restart the member claimed its
 place among the best three again. That restarted the wait of the members which would have replaced it.
 
-**Fix.** The wrapper counts its starts in the file `starts`. A start counts if a quorum was within reach, and either the log has not grown since, or other members still run etcd without this one.
+**Fix.** The wrapper counts its starts in the file `starts`. A start counts if a quorum was within reach, and either the log has not grown since, or it was [a moment ago](served-starts-count.md) and other members still run etcd without this one.
 After two such starts in one boot of the machine, or if the file cannot be written, the member withholds its log for four times `wait-for-members`. The others form a quorum, and it joins as a new member.
 If they do not, it tries its log again, so a wrong guess cannot stop the store for good. A withheld log is still shown, and [two that are better than all the others are waited for](old-member-outvotes.md).
 

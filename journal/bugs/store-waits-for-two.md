@@ -15,3 +15,7 @@
 **What is left.** The three still wait if none of them is known to have the last write of the two. etcd does not tell where its log ends, and tells its commits only once it has been part of a quorum.
 If none of the three has that write, no rule can both go on and keep one old disk harmless. They see the same whether it was never committed and the two are gone, or one of their own disks has forgotten it and the two are slow.
 We chose to keep the commit. `known_bug_three_members_wait_for_two_that_showed_a_last_write_and_failed` shows the wait, and `members_that_wait_for_two_better_logs_go_on_once_they_are_restarted` the remedy.
+
+**Attacked,** on real etcd. No test had a running member that lagged, so taking any running member's word for the commits went unnoticed. `better_logs_are_waited_for_if_the_running_members_lack_their_commits` now fails for that.
+In 152 random rounds, up to two members lagged and up to two kept running. The others restarted, and up to two failed again: for a moment if one disk was old, and otherwise for good. No commit was lost, and the store always returned.
+One round showed [a needless wait](served-starts-count.md). The test above fails without the fix. Partitions and mixed releases were only read.
