@@ -248,9 +248,12 @@ Not yet reviewed. The expected failure has a new name, and the same steps and as
 
 ## A client that gives up at the proxy closes its connection
 
-Not yet reviewed. Three tests in the proxy's `stopping.rs` played a client that gives up by shutting down only its sending side. Such a client is still reading, and [refusing its writes was a bug](bugs/half-closed-client.md).
+Three tests in the proxy's `stopping.rs` played a client that gives up by shutting down only its sending side. Such a client is still reading, and [refusing its writes was a bug](bugs/half-closed-client.md).
 They now close the connection after the same wait, and check the same requests at the nodes. The test of the flush no longer reads `-INDOUBT`, since it has no connection to read it from.
 It now waits 4 s for the reset and not 20 s, within which it came even if the flush was not stopped.
+
+Reviewed by someone who did not write it, by comparing the texts. The waits and the demands on the nodes' requests are the same. The flush's test is stricter about time, and fails if its link is not reset at once.
+It is weaker in one point: nothing checks any more that a stopped flush is answered with `-INDOUBT`.
 
 ## Slots that every survivor has handed on
 
@@ -320,21 +323,34 @@ The proxy's `writes_that_are_refused_together_are_tried_one_by_one` now expects 
 
 In the unit test `a_majority_decides_and_without_one_the_cluster_keeps_its_time`, one row expected the coordinator's own clock to set the time against that of the only machine that was up. That was [the bug](bugs/first-clock-decides.md), and the row now expects no time.
 The other rows are unchanged, and there are five new ones. The wide seeds changed no existing seed: six seeds of the two older ranges had the same fingerprints before and after `82c94cd`, and what was added later applies only to wide ones.
+Reviewed by someone who did not write it. The eight other rows are unchanged. The old row demanded a time that one clock had decided, and the test now fails with the old code. The new row gives up no service, since a machine that is alone gets no lease.
+The fingerprints were not compared again.
 
 ## A script whose slot goes to an old node
 
-Not yet reviewed. `known_bug_a_script_publishes_early_if_its_slot_has_just_gone_to_an_old_node` had nodes that said that they could withhold messages, and then could not. [The fix](bugs/split-script-messages.md) is that no node says so while that can happen.
+`known_bug_a_script_publishes_early_if_its_slot_has_just_gone_to_an_old_node` had nodes that said that they could withhold messages, and then could not. [The fix](bugs/split-script-messages.md) is that no node says so while that can happen.
 Its replacement sends the same transaction to new nodes below feature level 4, and demands that no part of it runs. A test of the real client port checks the node's answer.
+
+Reviewed by someone who did not write it: as strict. A transaction of which no part runs publishes nothing early, and both tests fail when the fix is taken out. Neither moves a slot, so they rest on the rule that no old node joins at feature level 4.
 
 ## Clients that have left the proxy
 
-Not yet reviewed. `known_bug_a_split_transaction_goes_on_after_its_client_has_given_up` demanded that no part be sent again, which would leave the transaction half applied. Two tests replace it, and ask which value stays.
+`known_bug_a_split_transaction_goes_on_after_its_client_has_given_up` demanded that no part be sent again, which would leave the transaction half applied. Two tests replace it, and ask which value stays.
 With one proxy the test passes, and also demands that the transaction is finished. With two it is [still expected to fail](bugs/gone-client.md).
 
 `no_write_overtakes_those_of_a_client_that_hung_up_too_soon_to_have_given_up` demanded that the second client's write never runs, since it waits for the first's. The first client's write is now stopped, so the second need not wait.
 The test now demands that they do not both run. It also has a case in which the first client has turned its replies off, so that its write runs as before.
-Reviewed by someone who did not write it. The eight other rows are unchanged. The old row demanded a time that one clock had decided, and the test now fails with the old code. The new row gives up no service, since a machine that is alone gets no lease.
-The fingerprints were not compared again.
+
+Reviewed by reading, by someone who did not write it. The old expected failure demanded more than the manual promises, which says that such a transaction is finished. The harm that it stood for is still shown, with two proxies.
+The second test keeps its demand that the newest value stays. In the case without replies the first write must run, so there the second must not, as before.
+
+## Clients that hang up, without the urgent byte
+
+Not yet reviewed. [Taking out the byte](bugs/urgent-byte.md) brought back two bugs, so two tests that passed now have expected failures in their place.
+
+- `a_client_that_shuts_down_only_its_sending_side_during_an_outage_gets_every_reply` is now an expected failure, with the same steps. A new test makes its demand for a client that shuts down at once, and so does the test of three such clients, which waited 100 ms before.
+- `the_writes_of_a_client_that_has_closed_at_once_do_not_outlast_an_outage` now sends a `PING` first, whose reply brings a reset. Without one, the writes go on, which `known_bug_a_client_that_has_closed_at_once_cannot_go_on_at_another_proxy` shows.
+- The expected failure of the crowd demanded `OK`, and that the value stay. Its replacement has the same crowd, and demands `-INDOUBT`, since the crowd is held up for longer than the client waits.
 
 ## A journal that was damaged before a head was opened
 

@@ -8,14 +8,14 @@ Once that was acknowledged, the older value came back for 19 to 24 of the 50 lon
 **Cause.** The proxy finished every command that it had read, and the retries of different clients go in no particular order. [The fix for closed clients](half-closed-client.md) stops the writes of one that has waited 250 ms.
 It left those of a client with a shorter timeout. It also saw no close while a command such as `WATCH` or `KEYS` ran alone, nor on a Unix socket that was not being read.
 
-**Fix.** A client that closes after waiting 20 ms has given up. So has one that closed sooner, once a command of it has been held up for 250 ms. That stops a split `MSET`, `DEL` or `RENAME` too. Every command that runs alone watches for a close, on either kind of socket.
+**Fix.** A client that closes after waiting 20 ms has given up. So has one that closed sooner, once a command of it has been held up for 250 ms, unless it [may only have ended its input](urgent-byte.md). That stops a split `MSET`, `DEL` or `RENAME` too. Every command that runs alone watches for a close, on either kind of socket.
 From the moment that any client hangs up, later writes to a slot wait for as long as it may still write there. For a split transaction, that is until its part in that slot has run. A client that is known to have closed waits for nobody, since it gets no `OK`.
 
-**Tests.** `no_write_overtakes_those_of_a_client_that_has_closed_at_once`, `the_writes_of_a_client_that_has_closed_at_once_do_not_outlast_an_outage`, `a_write_waits_for_a_split_transactions_part_in_its_own_slot_and_for_no_other` and the others in [giving_up.rs](../../crates/proxy/tests/safeguards/giving_up.rs). A Unix socket was tried only on real processes, and only with the first fix.
+**Tests.** `no_write_overtakes_those_of_a_client_that_has_closed_at_once`, `the_writes_of_a_client_that_is_known_to_have_closed_at_once_do_not_outlast_an_outage`, `a_write_waits_for_a_split_transactions_part_in_its_own_slot_and_for_no_other` and the others in [giving_up.rs](../../crates/proxy/tests/safeguards/giving_up.rs). A Unix socket was tried only on real processes, and only with the first fix.
 
-**Cost.** A client that sends writes and closes without waiting loses them in an outage, as it does at a node, unless it has turned its replies off. A split `MSET` or `DEL` that was given up can stay applied in some slots, and a `RENAME` can leave both keys.
+**Cost.** A client that sends writes and closes without waiting loses them in an outage if an earlier reply brings a reset, unless it has turned its replies off. A split `MSET` or `DEL` that was given up can stay applied in some slots, and a `RENAME` can leave both keys.
 A write may wait for a departed client's writes in its slot. If those are a watched transaction's or a script's, or are queued behind a split command, they may in turn wait for another master.
-After 3,000 clients had each sent two writes to one slot and hung up, another client of that slot waited 0.3 to 0.7 s in place of 0.1 s, on a very busy machine. A client that half-closes and then waits 50 ms for another's writes gets the byte of urgent data too.
+After 3,000 clients had each sent two writes to one slot and hung up, another client of that slot waited 1.1 to 1.4 s in place of 0.1 s, on a very busy machine.
 
 **What would not do.** At first, every write waited for every client that had hung up. Those 3,000 clients then went one at a time, and the other client waited 12 s. When closed clients still waited for up to three others, they lost 4 to 6 of their 6,000 writes to the limit of 250 ms.
 Making later writes wait for a whole transaction would make all its slots wait for a dead master.
@@ -28,11 +28,17 @@ Making later writes wait for a whole transaction would make all its slots wait f
 - *A write that is on its way.* A request goes before its close, and an attempt before its withdrawal. If the network delays them until the newer write has run, the server sees just what it would see of a living client, and must run the request.
   A client that has closed at once gives the same packets as one that never wanted a reply. So any limit either drops such clients' writes in a healthy cluster, or leaves a window. Ours is 250 ms, and a connection that is not being read is checked every 50 ms.
   A write that the proxy has not yet taken, such as one behind a `WATCH`, is not waited for. The test is `known_bug_a_write_that_is_on_its_way_replaces_one_through_another_proxy`.
-- *A crowd.* A client that has half-closed does not wait for four or more others, or such clients would go one at a time, as above. To keep their order at that rate, one transaction would have to carry the writes of several clients, with their different users and outcomes. That is not built.
-  The test is `known_bug_a_client_that_has_half_closed_overtakes_a_crowd_that_has_left`.
+- *A close straight after the last request, and another proxy.* [It looks like the end of a script's input.](urgent-byte.md)
 
 None of this breaks linearizability, under which a request without an answer may take effect at any later time.
 
 **Attacked.** The first fix only made writes through the same proxy wait, and only for a client that had waited 20 ms. On real processes, 70 of 100 acknowledged values were replaced when the clients closed after 2 ms, and 94 to 100 through a second proxy (`PATIENCE` and `PROXIES` in the script).
 Of 50 `RENAME`s that were given up, 34 replaced a newer value. Now none is, in any of those runs. Fifty split transactions were all finished and replaced nothing, but on real processes they did no harm before the fix either.
 That fix also made a pipeline go one write at a time while a departed client had work in its slot (`a_pipeline_that_waits_for_a_departed_client_still_goes_in_batches`).
+
+**A crowd.** A client that had half-closed did not wait for four or more others, and got `OK` for a write that theirs could replace. It now waits for them for up to 500 ms. After that its writes run, but get `-INDOUBT`.
+A refusal would have dropped the writes of clients that have closed, without a word. The test is `a_client_that_has_half_closed_gets_no_ok_by_overtaking_a_crowd_that_has_left`, which fails without the fix.
+On real processes, 3,000 half-closing clients incremented one key, 64 at a time. All got their replies, in 2.7 to 3.7 s in place of 1.1 s.
+
+**Attacked again.** The audit's `gone-clients` found two values replaced by a watched `SET`. The likely cause is a `WATCH` that was answered after the close, but before the proxy's next look, so that the transaction began.
+The proxy now looks once more after a slow command that ran alone (`no_write_follows_a_watch_that_is_answered_just_after_its_client_has_given_up`, which fails without that).

@@ -43,8 +43,7 @@ A node of the last release does not know `CLIENT WITHDRAW`, and may still run th
 **Attacked again.** That fix had brought in three bugs. Each has a test that fails without its remedy.
 
 - The proxy took any late hang-up for giving up. A bulk loader that shut down its sending side during an outage got `-INDOUBT`, and one that had sent `CLIENT REPLY OFF` lost its writes without a word.
-  Now a client that awaits no reply has not waited. For any other, the proxy sends one byte of urgent data, which a closed socket answers with a reset, and an open one keeps out of its stream. Only the reset stops the writes.
-  That costs a round trip before they stop, and a relay that passes on a close as a half-close hides it until the next reply. The tests are `a_client_that_shuts_down_only_its_sending_side_during_an_outage_gets_every_reply` and the two after it.
+  Now a client that awaits no reply has not waited (`a_client_that_wants_no_replies_loses_no_write_by_closing_during_an_outage`). For any other, the proxy sent a byte of urgent data, which [did more harm, and was taken out](urgent-byte.md).
 - A script whose messages the proxy had withheld could be stopped between its writes and its messages. Its messages now go out if it has answered (`a_script_that_has_run_publishes_although_its_client_has_given_up`). Until then it can still be stopped (`a_pipelined_script_that_has_not_run_stops_when_its_client_has_given_up`).
 - After a stall, a node waited to send a reply before it wrote again. A client that reads nothing until it has written all then hung for good. A socket with unread replies closes with a reset, so such a client is now spared
   (`a_client_that_has_left_its_replies_unread_is_not_waited_for`, and `a_client_that_writes_all_before_it_reads_gets_through_a_stall` on real processes).

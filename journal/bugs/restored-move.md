@@ -17,3 +17,5 @@ A restore into the live cluster kept the list as it should, but seven elements a
 
 **Attacked.** Two faults showed in a cluster with a lower limit on values than the snapshot's. An element in transit that was too large was dropped without a word. And a list that was skipped as too large came back with only its element in transit.
 Such an element is now reported by the check, and its list is skipped as a whole (`a_list_with_an_element_in_transit_is_restored_whole_or_reported`). Expired sources, `--match`, `--replace` and the transit lists of older proxies were only read.
+
+That test fails when its fix is taken out. By reading, an element in transit that is too large is also reported when `--match` leaves out its list, which loses nothing.

@@ -26,3 +26,5 @@ No old node can join at feature level 4, and `PUBSUB WITHHOLD ANYWHERE` asks for
 So a new proxy runs a connection's scripts one at a time at old nodes: on a busy machine, 2,000 pipelined ones took 3.6 s in place of 0.1 s. The test is `at_an_old_node_a_script_waits_for_the_earlier_commands`. A pipelined script's reply has a few bytes less room in its receipt than a lone one's, which was left as it is.
 That fix was later read for other ways to publish early at an old node, such as a script without keys, `EVAL_RO`, and a retry after the refusal. None was found. While six real nodes went from `8b5a952` to this build, 200 such pipelined scripts published in order before the roll, after it, and at feature level 4.
 A transaction with scripts in two slots was refused without effect until that level, and then ran.
+
+Both tests of `PUBSUB WITHHOLD ANYWHERE` fail when that fix is taken out. The fix itself was only read, and nothing was found.

@@ -44,7 +44,7 @@ pub struct Client {
     pub killed: Latch,
     /// It has hung up after waiting in vain for a reply, but may only have shut down its sending side.
     pub is_suspected: Latch,
-    /// It has closed its connection after that, and may be writing over another.
+    /// It is taken to have closed its connection, and may be writing over another.
     pub has_given_up: Latch,
     /// Its next reply will show whether it has. Until then, none of its writes begins.
     pub may_have_left: watch::Sender<bool>,

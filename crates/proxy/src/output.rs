@@ -25,6 +25,8 @@ const SLOW_REPLIES_MIN: u32 = 4;
 /// The most requests of one client that those of a client without a pipeline may have to wait for.
 const SHALLOW_MAX: usize = 16;
 
+const OVERTAKING: &[u8] = b"-INDOUBT the command may have been applied (before the older writes of clients that have hung up)\r\n";
+
 pub struct Output {
     client: Rc<Client>,
     state: RefCell<State>,
@@ -66,7 +68,11 @@ struct State {
 }
 
 enum Pending {
-    Request { bytes: usize, is_wanted: bool },
+    Request {
+        bytes: usize,
+        is_wanted: bool,
+        is_in_doubt: bool,
+    },
     Reply(Vec<u8>),
 }
 
@@ -106,9 +112,11 @@ impl Output {
         if state.pending.is_empty() {
             state.first_since = Instant::now();
         }
-        state
-            .pending
-            .push_back(Pending::Request { bytes, is_wanted });
+        state.pending.push_back(Pending::Request {
+            bytes,
+            is_wanted,
+            is_in_doubt: false,
+        });
         state.request_bytes += bytes;
         state.charge.add(bytes);
         Place(state.first + state.pending.len() as u64 - 1)
@@ -122,14 +130,28 @@ impl Output {
         }
     }
 
+    /// The request will get `-INDOUBT` in place of its reply.
+    pub fn put_in_doubt(&self, Place(place): Place) {
+        let state = &mut *self.state.borrow_mut();
+        let position = (place - state.first) as usize;
+        if let Pending::Request { is_in_doubt, .. } = &mut state.pending[position] {
+            *is_in_doubt = true;
+        }
+    }
+
     pub fn fill(&self, Place(place): Place, reply: &[u8]) {
         let state = &mut *self.state.borrow_mut();
         let position = (place - state.first) as usize;
-        let Pending::Request { bytes, is_wanted } = state.pending[position] else {
+        let Pending::Request {
+            bytes,
+            is_wanted,
+            is_in_doubt,
+        } = state.pending[position]
+        else {
             panic!("a request was answered twice");
         };
         let reply = if is_wanted && !self.client.killed.is_set() {
-            reply
+            if is_in_doubt { OVERTAKING } else { reply }
         } else {
             &[]
         };

@@ -29,16 +29,18 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
+use std::time::Duration;
 use tokio::sync::watch;
 use tokio::task::spawn_local;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// About what a request takes beyond its own bytes, for each of its slots.
 const OVERHEAD_BYTES: usize = 512;
 
-/// A client that has hung up itself does not wait for so many others. Or a crowd of clients that each
-/// write and hang up would go one at a time, and hold up the slot for ever longer.
+/// A client that has hung up itself waits for so many others only for [`CROWD_WAIT`]. Or a crowd of clients
+/// that each write and hang up would go one at a time, and hold up the slot for ever longer.
 const CHAIN_MAX: usize = 4;
+const CROWD_WAIT: Duration = Duration::from_millis(500);
 
 pub struct Pipeline {
     pub output: Output,
@@ -47,10 +49,12 @@ pub struct Pipeline {
     slots: RefCell<HashMap<Slot, Turns>>,
     pub has_client_left: Latch,
     left_at: Cell<Option<Instant>>,
+    /// When it was last known not to have hung up.
+    pub seen_open_at: Cell<Option<Instant>>,
+    /// It has hung up some time after its last request, as a client does at its timeout.
+    pub has_left_late: Cell<bool>,
     /// It reads no reply either. So its writes need not wait for others', since it gets no `OK`.
     pub is_client_gone: Latch,
-    /// How many of its [`Work::Behind`] have begun and not ended.
-    behind: Cell<usize>,
 }
 
 /// The writes that one client has left behind on one slot.
@@ -124,8 +128,9 @@ impl Pipeline {
             slots: RefCell::default(),
             has_client_left: Latch::default(),
             left_at: Cell::new(None),
+            seen_open_at: Cell::new(None),
+            has_left_late: Cell::new(false),
             is_client_gone: Latch::default(),
-            behind: Cell::new(0),
         })
     }
 
@@ -222,11 +227,6 @@ impl Pipeline {
         }
     }
 
-    /// Whether a write of it is waiting for clients that have left.
-    pub fn is_behind(&self) -> bool {
-        self.behind.get() > 0
-    }
-
     fn enqueue_write(self: &Rc<Pipeline>, slot: Slot, work: Work) {
         self.go_behind_those_who_left(slot);
         self.enqueue(slot, work, true);
@@ -251,6 +251,24 @@ impl Pipeline {
             self.enqueue(slot, behind, false);
             self.change_turns(slot, |turns| turns.awaited = Some(last));
         }
+    }
+
+    /// The writes that wait next are run, since the client may have closed and would miss a refusal. But
+    /// older ones may replace them, so they are not acknowledged.
+    fn overtake(&self, slot: Slot) {
+        self.change_turns(slot, |turns| {
+            turns.awaited = None;
+            for work in &turns.waiting {
+                match work {
+                    Work::Behind(_) => break,
+                    Work::Write(write) => self.output.put_in_doubt(write.place),
+                    Work::Job(job) if job.slots.contains(&(slot, true)) => {
+                        self.output.put_in_doubt(job.place)
+                    }
+                    _ => {}
+                }
+            }
+        });
     }
 
     /// The client has hung up while it was kept waiting. One that wants no reply has not waited.
@@ -367,19 +385,22 @@ impl Pipeline {
             (Work::Behind(earlier), _) => {
                 let pipeline = self.clone();
                 spawn_local(async move {
-                    pipeline.behind.update(|it| it + 1);
                     let is_crowd = earlier.len() >= CHAIN_MAX;
                     let all_ended = async {
                         for mut writes in earlier {
                             drop(writes.ended.changed().await);
                         }
                     };
+                    let is_out_of_time = async {
+                        pipeline.has_client_left.wait().await;
+                        sleep(CROWD_WAIT).await
+                    };
                     tokio::select! {
+                        biased;
                         () = all_ended => {}
-                        () = pipeline.has_client_left.wait(), if is_crowd => {}
+                        () = is_out_of_time, if is_crowd => pipeline.overtake(slot),
                         () = pipeline.is_client_gone.wait() => {}
                     }
-                    pipeline.behind.update(|it| it - 1);
                     pipeline.release(slot);
                 });
             }

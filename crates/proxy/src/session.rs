@@ -28,9 +28,8 @@ use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
-use scatterback_runtime::{has_gone, has_hung_up, provoke_reset, unacknowledged_bytes};
+use scatterback_runtime::{has_gone, has_hung_up, last_arrivals, unacknowledged_bytes};
 use smallvec::SmallVec;
-use std::cell::Cell;
 use std::os::fd::RawFd;
 use std::pin::pin;
 use std::rc::Rc;
@@ -49,14 +48,13 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 const LINGER_POLL: Duration = Duration::from_millis(20);
 /// How often a connection that is not being read is checked for a close.
 const HANG_UP_POLL: Duration = Duration::from_millis(50);
-/// A client that closes its connection after so long without a reply has given up.
+/// A client that hangs up after so long without a reply has given up.
 pub const PATIENCE_MIN: Duration = Duration::from_millis(20);
-/// One that closes it sooner may never have wanted a reply. Its requests go on unless one takes so long.
+/// One that hangs up sooner may never have wanted a reply, or may still be reading. Its requests go on,
+/// unless one takes so long and it has sent a reset, or did not hang up straight after its last request.
 pub const GIVEN_UP_AFTER: Duration = Duration::from_millis(250);
 /// After so long without a reply, a close that is behind unread requests is looked for.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
-/// How often a client that may have given up is checked for a reset.
-const RESET_POLL: Duration = Duration::from_millis(5);
 /// How long a reset may take to come back.
 const RESET_WAIT: Duration = Duration::from_millis(100);
 
@@ -70,7 +68,6 @@ struct Session {
     input: Input,
     socket: RawFd,
     tcp: Option<RawFd>,
-    has_hung_up: Cell<bool>,
     identity: Identity,
     transaction: Option<Transaction>,
     watch: Option<Watch>,
@@ -102,7 +99,6 @@ pub async fn serve(
         input: Input::new(reader, &client),
         socket,
         tcp,
-        has_hung_up: Cell::new(false),
         identity: Identity::new(&proxy.cluster, &client),
         transaction: None,
         watch: None,
@@ -158,40 +154,46 @@ pub async fn serve(
     }
 }
 
-/// A client that has only shut down its sending side is owed every reply. A close looks the same
-/// until something is sent to it.
+/// Over TCP, a close looks like a shutdown of the sending side until a reply is sent. Nothing else may be
+/// sent to tell them apart: urgent data ends up in the stream at some clients, and stops some relays.
 async fn give_up_once_gone<T>(pipeline: &Pipeline, socket: RawFd, is_tcp: bool) -> T {
-    await_suspicion(pipeline, Pipeline::is_behind).await;
-    if is_tcp && unacknowledged_bytes(socket) == 0 {
-        provoke_reset(socket);
-    }
-    while !has_gone(socket) {
-        sleep(RESET_POLL).await;
+    let is_suspected = &pipeline.output.client().is_suspected;
+    pipeline.has_client_left.wait().await;
+    loop {
+        if has_gone(socket) || is_tcp && is_suspected.is_set() {
+            pipeline.is_client_gone.set();
+        }
+        let may_be_gone = pipeline.is_client_gone.is_set() || pipeline.has_left_late.get();
+        if may_be_gone && (is_suspected.is_set() || is_held_up(&pipeline.output)) {
+            break;
+        }
+        sleep(HANG_UP_POLL).await;
     }
     pipeline.is_client_gone.set();
-    await_suspicion(pipeline, |_| false).await;
     pipeline.give_up();
     std::future::pending().await
 }
 
-/// It also returns if the client has hung up and `is_enough` holds.
-async fn await_suspicion(pipeline: &Pipeline, is_enough: fn(&Pipeline) -> bool) {
-    let is_suspected = &pipeline.output.client().is_suspected;
-    let watch = async {
-        pipeline.has_client_left.wait().await;
-        loop {
-            sleep(HANG_UP_POLL).await;
-            if is_held_up(&pipeline.output) {
-                is_suspected.set();
-            } else if is_enough(pipeline) {
-                return;
-            }
+fn look_for_hang_up(pipeline: &Pipeline, socket: RawFd) -> bool {
+    let is_found = has_hung_up(socket);
+    if !is_found {
+        pipeline.seen_open_at.set(Some(Instant::now()));
+    }
+    is_found
+}
+
+/// Only the first sight of a hang-up tells anything. The kernel's time of the close may be that of a
+/// later acknowledgement, so the connection must also have been seen open after its last request.
+fn note_hang_up(pipeline: &Pipeline, socket: RawFd, has_waited: bool) {
+    if !pipeline.has_client_left.is_set() {
+        let [since_data, since_close] = last_arrivals(socket);
+        let is_late =
+            |open: Instant| since_data >= since_close.max(open.elapsed()) + PATIENCE_MIN / 2;
+        (pipeline.has_left_late).set(pipeline.seen_open_at.get().is_some_and(is_late));
+        if has_waited {
+            pipeline.suspect();
         }
-    };
-    tokio::select! {
-        biased;
-        () = is_suspected.wait() => {}
-        () = watch => {}
+        pipeline.leave_behind();
     }
 }
 
@@ -218,6 +220,7 @@ impl Session {
     async fn read_requests(&mut self) {
         let (mut buffer, mut parser) = (Vec::new(), Parser::default());
         let mut charge = Charge::new(&self.client, 0);
+        let mut idle_since = Instant::now();
         while self.read(&mut buffer).await {
             self.proxy.has_input.notify_one();
             charge.set(buffer.capacity());
@@ -280,27 +283,38 @@ impl Session {
                 buffer.shrink_to(crate::link::SPARE_BYTES / 4);
                 charge.set(0);
             }
+            idle_since = Instant::now();
+        }
+        // If the last read had to wait, the close has only just come.
+        if idle_since.elapsed() >= Duration::from_millis(1) {
+            self.pipeline.seen_open_at.set(Some(Instant::now()));
         }
         if !self.client.ending.is_set() {
             self.note_hang_up(self.pipeline.output.silence());
         }
     }
 
-    /// `waited` is for how long it is known to have waited for a reply before that.
-    fn note_hang_up(&self, waited: Duration) {
-        self.pipeline.leave_behind();
-        if !self.has_hung_up.replace(true) && waited >= PATIENCE_MIN {
-            self.pipeline.suspect();
+    /// `waited` is for how long it may have waited for a reply before that. The kernel knows better when
+    /// the close came. One that follows a request at once only ends the input, unless there is an outage.
+    fn note_hang_up(&self, mut waited: Duration) {
+        if let Some([since_data, since_close]) = self.tcp.map(last_arrivals) {
+            waited = waited.min(self.pipeline.output.silence().saturating_sub(since_close));
+            if waited < GIVEN_UP_AFTER && since_data < since_close + PATIENCE_MIN / 2 {
+                waited = Duration::ZERO;
+            }
         }
+        note_hang_up(&self.pipeline, self.socket, waited >= PATIENCE_MIN);
     }
 
     /// Nothing is read meanwhile, so only the kernel can tell of a close. One that is still on the
     /// client's machine shows only by the reset that the next reply brings.
     async fn await_output(&self, holds: fn(&Output) -> bool) {
         let (output, mut answered_before_doubt) = (&self.pipeline.output, None);
+        let mut poll = PATIENCE_MIN;
         loop {
             let waited = output.silence();
-            let is_over = timeout(HANG_UP_POLL, output.until(holds)).await.is_ok();
+            let is_over = timeout(poll, output.until(holds)).await.is_ok();
+            poll = HANG_UP_POLL;
             if answered_before_doubt.is_some_and(|it| is_over || it < output.answered()) {
                 sleep(RESET_WAIT).await;
                 if has_gone(self.socket) {
@@ -312,7 +326,7 @@ impl Session {
             if is_over {
                 return;
             }
-            if has_hung_up(self.socket) {
+            if look_for_hang_up(&self.pipeline, self.socket) {
                 self.note_hang_up(waited.min(output.silence()));
             } else if self.tcp.is_some() && output.silence() >= SILENCE_MAX && !output.has_room() {
                 self.client.may_have_left.send_replace(true);
@@ -575,10 +589,19 @@ impl Session {
         origin: Origin,
     ) -> Dispatched {
         self.await_turn().await?;
-        let (pipeline, socket) = (self.pipeline.clone(), self.socket);
+        let (pipeline, socket, began) = (self.pipeline.clone(), self.socket, Instant::now());
         tokio::select! {
             biased;
-            dispatched = self.run_in_turn(entry, name, args, origin) => return dispatched,
+            dispatched = self.run_in_turn(entry, name, args, origin) => {
+                // The next command must not begin if the client has given up since the last look.
+                if pipeline.seen_open_at.get() > Some(began) && has_hung_up(socket) {
+                    note_hang_up(&pipeline, socket, true);
+                    if self.client.is_suspected.is_set() && (self.tcp.is_some() || has_gone(socket)) {
+                        pipeline.give_up();
+                    }
+                }
+                return dispatched;
+            }
             () = pipeline.output.client().has_given_up.wait() => {}
             never = suspect_late_hang_up(&pipeline, socket) => never,
         }
@@ -841,14 +864,19 @@ impl Session {
 /// For a command that runs alone, while nothing is read. A client that has hung up by the first look
 /// may not have waited at all.
 async fn suspect_late_hang_up<T>(pipeline: &Pipeline, socket: RawFd) -> T {
-    sleep(HANG_UP_POLL).await;
-    if has_hung_up(socket) {
-        sleep(GIVEN_UP_AFTER - HANG_UP_POLL).await;
+    sleep(PATIENCE_MIN).await;
+    if look_for_hang_up(pipeline, socket) {
+        note_hang_up(pipeline, socket, false);
+        sleep(GIVEN_UP_AFTER).await;
+        while !has_gone(socket) && !pipeline.has_left_late.get() {
+            sleep(HANG_UP_POLL).await;
+        }
+        pipeline.suspect();
     }
-    while !has_hung_up(socket) {
+    while !look_for_hang_up(pipeline, socket) {
         sleep(HANG_UP_POLL).await;
     }
-    pipeline.suspect();
+    note_hang_up(pipeline, socket, true);
     std::future::pending().await
 }
 

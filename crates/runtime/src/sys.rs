@@ -149,13 +149,17 @@ pub fn has_gone(socket: std::os::fd::RawFd) -> bool {
     has_event(socket, libc::POLLHUP)
 }
 
-/// Sends one byte of TCP's urgent data. A closed socket answers it with a reset, and an open one
-/// keeps it out of what its owner reads. A second call could turn the first byte into ordinary data.
+/// How long ago a TCP socket last got data, and how long ago it last got anything, such as a close.
+/// The kernel counts that in ticks of a few milliseconds.
 #[expect(unsafe_code)]
-pub fn provoke_reset(socket: std::os::fd::RawFd) {
-    let flags = libc::MSG_OOB | libc::MSG_DONTWAIT | libc::MSG_NOSIGNAL;
-    // SAFETY: the call reads only that one byte.
-    unsafe { libc::send(socket, b"\n".as_ptr().cast(), 1, flags) };
+pub fn last_arrivals(socket: std::os::fd::RawFd) -> [std::time::Duration; 2] {
+    // The start of `struct tcp_info`, up to `tcpi_last_data_recv` and `tcpi_last_ack_recv`.
+    let mut info = [0u32; 15];
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    let (level, value) = (libc::IPPROTO_TCP, info.as_mut_ptr().cast());
+    // SAFETY: the call writes at most `length` bytes, or nothing if it fails.
+    unsafe { libc::getsockopt(socket, level, libc::TCP_INFO, value, &raw mut length) };
+    [info[13], info[14]].map(|ms| std::time::Duration::from_millis(ms.into()))
 }
 
 #[expect(unsafe_code)]

@@ -2,6 +2,7 @@
 
 use crate::rig::{Connection, Rig};
 use scatterback_proxy::Config;
+use socket2::SockRef;
 use std::net::Shutdown;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Barrier, Mutex};
@@ -115,11 +116,12 @@ fn a_renaming_stops_when_its_client_has_given_up() {
 }
 
 #[test]
-fn the_writes_of_a_client_that_has_closed_at_once_do_not_outlast_an_outage() {
+fn the_writes_of_a_client_that_is_known_to_have_closed_at_once_do_not_outlast_an_outage() {
+    // The first reply brings a reset.
     for commands in [
-        "SET slow old",
-        "WATCH slow;MULTI;SET slow old;EXEC",
-        "GET slow;PUBLISH news 1;SET k old",
+        "PING;SET slow old",
+        "PING;WATCH slow;MULTI;SET slow old;EXEC",
+        "PING;GET slow;PUBLISH news 1;SET k old",
         // The proxy fails to write one of the first replies, and so ends the connection itself.
         "PING;SET a 1;SET a 2;SET slow old",
     ] {
@@ -133,6 +135,44 @@ fn the_writes_of_a_client_that_has_closed_at_once_do_not_outlast_an_outage() {
         assert!(await_clients(&rig, 0, 60));
         assert_eq!(rig.seen("old").len(), before, "{commands}");
     }
+}
+
+#[test]
+fn a_client_can_give_up_straight_after_some_of_its_replies() {
+    for commands in ["GET k;SET slow old", "WATCH k;KEYS slow;SET a old"] {
+        let is_over = Arc::new(AtomicBool::new(false));
+        let is_ready = is_over.clone();
+        let rig = Rig::new(1, move |it| {
+            (it.command.ends_with(" k")).then(|| sleep(PATIENCE / 5));
+            let is_held = it.command.contains("slow") && !is_ready.load(SeqCst);
+            is_held.then(|| "-TRYAGAIN later".into())
+        });
+        rig.connect().ask(commands, 1);
+        await_clients(&rig, 0, 4);
+        sleep(PATIENCE / 2);
+        let before = rig.seen("old").len();
+        is_over.store(true, SeqCst);
+        assert!(await_clients(&rig, 0, 60));
+        assert_eq!(rig.seen("old").len(), before, "{commands}");
+    }
+}
+
+#[test]
+fn no_write_follows_a_watch_that_is_answered_just_after_its_client_has_given_up() {
+    let barrier = Arc::new(Barrier::new(2));
+    let passed = barrier.clone();
+    let rig = Rig::new(1, move |it| {
+        (it.command == "WATCH k").then(|| passed.wait());
+        None
+    });
+    let mut client = rig.connect();
+    client.ask("WATCH k;MULTI;SET k old;EXEC", 0);
+    rig.await_request("WATCH", 0);
+    sleep(PATIENCE);
+    drop(client);
+    barrier.wait();
+    assert!(await_clients(&rig, 0, 60));
+    assert!(rig.seen("old").is_empty());
 }
 
 /// A node that holds back the requests with `old` in them, and notes each write of `k` that it runs.
@@ -279,18 +319,63 @@ fn known_bug_a_write_that_is_on_its_way_replaces_one_through_another_proxy() {
 
 #[test]
 #[should_panic(expected = "an older value has come back")]
-fn known_bug_a_client_that_has_half_closed_overtakes_a_crowd_that_has_left() {
+fn known_bug_a_client_that_has_closed_at_once_cannot_go_on_at_another_proxy() {
     let node = Overwriting::new(false);
-    for _ in 0..4 {
-        node.send_and_close("CLIENT REPLY OFF;SET k old", PATIENCE / 20);
-    }
-    let newer = write_newer_value(&node.rig);
-    newer.0.shutdown(Shutdown::Write).unwrap();
-    node.assert_newer_value_stays(newer, PATIENCE * 20);
+    let other = node.rig.other_proxy();
+    // On a busy machine, some may take so long to close that they have given up.
+    (0..3).for_each(|_| node.send_and_close("SET k old", Duration::ZERO));
+    sleep(PATIENCE);
+    node.assert_newer_value_stays(write_newer_value(&other), PATIENCE * 20);
 }
 
 #[test]
-fn a_client_that_shuts_down_only_its_sending_side_during_an_outage_gets_every_reply() {
+fn a_client_that_has_half_closed_gets_no_ok_by_overtaking_a_crowd_that_has_left() {
+    for (commands, count) in [("SET k new", 1), ("MULTI;SET k new;EXEC", 3)] {
+        let node = Overwriting::new(false);
+        for _ in 0..4 {
+            node.send_and_close("CLIENT REPLY OFF;SET k old", PATIENCE / 20);
+        }
+        let replies = half_close(node.rig.connect(), commands).read(count);
+        assert!(replies.contains("-INDOUBT"), "{replies}");
+    }
+}
+
+fn half_close(mut client: Connection, commands: &str) -> Connection {
+    // Like a client behind a firewall that clears the flag, it would read urgent data.
+    (SockRef::from(&client.0).set_out_of_band_inline(true)).unwrap();
+    // The close leaves with the last requests, even on a busy machine.
+    SockRef::from(&client.0).set_tcp_cork(true).unwrap();
+    client.ask(commands, 0);
+    client.0.shutdown(Shutdown::Write).unwrap();
+    client
+}
+
+#[test]
+fn a_client_that_half_closes_at_once_gets_every_reply_after_an_outage_and_nothing_else() {
+    let deep = ["SET slow 1"; 3000].join(";");
+    for (commands, count) in [
+        ("SET slow 1", 1),
+        ("EVAL slow 0", 1),
+        ("PING;EVAL slow 0", 2),
+        (&deep, 3000),
+    ] {
+        let (rig, is_over) = with_outage();
+        let mut client = half_close(rig.connect(), commands);
+        rig.await_request("slow", 0);
+        sleep(PATIENCE * 3 / 2);
+        is_over.store(true, SeqCst);
+        let replies = std::io::read_to_string(&mut client.0).unwrap();
+        let replies = Vec::from_iter(replies.split_terminator("\r\n"));
+        let other = replies
+            .iter()
+            .find(|it| !matches!(**it, "+OK" | ":1" | "+PONG"));
+        assert_eq!((other, replies.len()), (None, count));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a client that still reads has not ridden out the outage")]
+fn known_bug_a_client_that_shuts_down_its_sending_side_during_an_outage_gets_errors() {
     let deep = ["SET slow 1"; 3000].join(";");
     for (commands, count) in [("SET slow 1", 1), ("EVAL slow 0", 1), (&deep, 3000)] {
         let (rig, is_over) = with_outage();
@@ -302,25 +387,38 @@ fn a_client_that_shuts_down_only_its_sending_side_during_an_outage_gets_every_re
         sleep(PATIENCE / 2);
         is_over.store(true, SeqCst);
         let replies = client.read(count);
-        let refusal = replies.split(' ').find(|it| !matches!(*it, "+OK" | ":1"));
-        assert_eq!(refusal, None, "{count}");
+        assert!(
+            replies.split(' ').all(|it| matches!(it, "+OK" | ":1")),
+            "a client that still reads has not ridden out the outage"
+        );
         assert!(client.is_closed_by_the_proxy());
     }
 }
 
 #[test]
-fn nor_does_it_give_up_by_waiting_behind_another_such_client() {
+fn a_client_that_half_closes_does_not_give_up_by_waiting_behind_another_such_client() {
     let (rig, is_over) = with_outage();
     let clients = [(); 3].map(|()| {
-        let mut client = rig.connect();
-        client.ask("SET slow 1", 0);
-        sleep(PATIENCE / 10);
-        client.0.shutdown(Shutdown::Write).unwrap();
-        sleep(PATIENCE / 10);
+        let client = half_close(rig.connect(), "SET slow 1");
+        sleep(PATIENCE / 5);
         client
     });
     is_over.store(true, SeqCst);
     assert_eq!(clients.map(|mut it| it.read(1)), ["+OK"; 3]);
+}
+
+#[test]
+fn a_client_that_writes_and_closes_at_once_rides_out_an_outage() {
+    let node = Overwriting::new(false);
+    let mut client = node.rig.connect();
+    SockRef::from(&client.0).set_tcp_cork(true).unwrap();
+    client.ask("SET k old", 0);
+    drop(client);
+    node.rig.await_request("old", 0);
+    sleep(PATIENCE);
+    node.is_over.store(true, SeqCst);
+    assert!(await_clients(&node.rig, 0, 60));
+    assert_eq!(node.writes.lock().unwrap().len(), 1);
 }
 
 #[test]

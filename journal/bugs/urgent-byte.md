@@ -1,0 +1,22 @@
+# The proxy's byte of urgent data corrupted replies, or lost them
+
+**State:** partly fixed.
+
+**How it showed.** On real processes, a client sent `INCR` and shut down its sending side while the master was paused. With `SO_OOBINLINE` it read a line feed before its reply. Behind a relay that uses Go's `io.Copy`, it got no reply at all.
+Clients that wrote and closed at once lost all of 50 writes in that outage. In a burst without any fault, they lost 120 of 6,000.
+
+**Cause.** [An earlier fix](half-closed-client.md) sent a byte of urgent data to tell a close from a half-close. That byte is a part of the TCP stream, and only some readers skip it. A client that it showed to have closed was given up after 250 ms, although it had never waited.
+
+**Fix.** The proxy sends nothing but replies. It judges a hang-up by when it came, which the kernel records. One that comes straight after the last request is the end of the input, and the commands go on, unless the client has had no reply for 250 ms.
+One that comes after a wait of 20 ms for a reply stops them. Between the two, or after a reset, they are stopped once one is held up for 250 ms. This also works behind a relay that passes on a close as a half-close.
+
+**Tests.** `a_client_that_half_closes_at_once_gets_every_reply_after_an_outage_and_nothing_else`, `a_client_that_writes_and_closes_at_once_rides_out_an_outage` and `a_client_can_give_up_straight_after_some_of_its_replies`, in [giving_up.rs](../../crates/proxy/tests/safeguards/giving_up.rs). Each was seen to fail.
+On real processes, the cases above now get their exact replies and lose no write. So do `redis-cli --pipe`, `CLIENT REPLY OFF`, a blocked pop and a half-closed pipeline of 20,000, with no fault, a pause and a crash. TLS and Unix sockets were not tried.
+
+**What remains, and why.** A close and a half-close send the same packets. Only data tells them apart, and RESP2 has nothing that can be sent before a reply. So each moment of hanging up must count as one or the other, and both mistakes remain.
+
+- A client that half-closes after it has waited gets errors, as at a node. The test is `known_bug_a_client_that_shuts_down_its_sending_side_during_an_outage_gets_errors`.
+- A client that closes straight after its last request is not stopped. Later writes through the same proxy wait for it, but those through another do not. With `PATIENCE=0` and `PROXIES=2`, [the script](../../testing/reproductions/proxy/gone_client.py) had all 100 values replaced, and none with a patience of 30 ms.
+  The test is `known_bug_a_client_that_has_closed_at_once_cannot_go_on_at_another_proxy`.
+
+The byte had prevented both. We took it out because a reply must be exact, while a request without an answer may take effect at any later time.
