@@ -319,6 +319,13 @@ Not yet reviewed. `a_key_is_withheld_if_the_page_that_was_written_with_it_is_old
 With a sum, the collection is withheld and so no half is served, but its partner is served. `whatever_entries_are_lost_a_large_collection_agrees_with_the_keys_that_were_written_with_it` checks that case.
 The proxy's `writes_that_are_refused_together_are_tried_one_by_one` now expects `PING batched-writes` at the end of the batch, and is otherwise the same.
 
+Reviewed, by reading `a9b45da` with the code that judges histories, and the two tests with their old texts. The audit is as strict. A refusal is checked as a request without effect, and only in groups whose histories were never held against the system.
+Elsewhere `-TORN` still counts as a reply, which no history allows. `accept-loss` must now find a real loss, which is stricter. No fault, load or limit has changed. The audit was not run for this review.
+The test of the older page keeps its assertions. What it no longer demands, that the partner of a collection with a sum be withheld, was never promised, and the new test shows that no half is served.
+
+Two tests in the client port's `torn.rs` showed that the check writes nothing by comparing the log's last number, which the check now moves. They now forbid it to write, and demand that it ends. The expected failure for a second loss is an ordinary test with the same steps.
+Not yet reviewed.
+
 ## The time of a single machine
 
 In the unit test `a_majority_decides_and_without_one_the_cluster_keeps_its_time`, one row expected the coordinator's own clock to set the time against that of the only machine that was up. That was [the bug](bugs/first-clock-decides.md), and the row now expects no time.

@@ -38,3 +38,7 @@ would serve without reading the dead log's manifest. A log with a gap now has no
 
 The check removed no sound collection in 300 seeds of `the_check_removes_no_collection_of_an_odd_shape`, each of 1,000 steps. Each of its conditions was also compared, by reading, with every way in which a tree changes: splits, merges, a first child that goes, a root that shrinks, a lone large item, equal hashes, and `XSETID` to a lower id.
 By reading too, the page sweeper does not run in a slot before the check has ended, and no collection gets the id of one whose pages have survived.
+
+**Attacked again,** for the telling of owners before a loss. Nothing was found. In 432 simulated runs, the owner, another owner or the coordinator died up to 300 ms after the operator's word, and no write that came after the loss had taken effect was lost.
+`a_loss_waits_for_a_deaf_owner_although_the_coordinator_or_another_owner_dies` is kept as a test. On real processes, the command succeeded with owners of `8b5a952` and with mixed ones.
+With an owner that was stopped, it failed after 21 s, gave nothing up, and succeeded when run again. The announcement for a log whose last head is lost was not attacked.

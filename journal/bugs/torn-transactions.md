@@ -41,11 +41,27 @@ On real processes, 85,000 random commands and transactions went through the prox
 A segment with only unrelated keys was then lost. No served value was wrong, but 313 of 344 keys were withheld, since the workload mixes many keys in its transactions and their lists were too long. `restore --replace` brought all back. The Rust client was run only as part of `restore` and the proxy.
 The proxy's ledger of moves across slots has ties too. If it is withheld, such moves from or to that slot fail until it is released. That, and the telling of owners before a loss, were only read.
 
+**Attacked again.**
+- *A second loss could take a withheld key's mark.* The key's older entry was then judged again, and passed if a client had made the lost partner anew. The check now moves the log's numbers to the next multiple of 2^46, and a partner of a later era than its tie no longer counts.
+  The tests are `a_key_is_withheld_again_if_a_second_loss_takes_its_mark`, in the simulator and in the client port, and `a_key_that_a_second_loss_sets_back_is_withheld_if_the_first_took_its_partner`. No format changes.
+  The cost is that a later loss also withholds sound keys whose partners were written without them since the first. Moves and recoveries spread the era to other masters. Even the first loss can withhold a key whose partner is written just before its check, if its owner has begun to check other slots.
+  An era also ends after 2^46 writes, and none is begun after the 512th. Nodes of `8b5a952` took over slots with such numbers when a mixed cluster was rolled back after a loss.
+- *Why 313 of 344 keys were withheld.* A key keeps a tie to every partner since it was last replaced, and each further transaction takes about 12 of the list's 128 bytes. After a dozen partners it is unlisted for good, and any loss in its master's log withholds it.
+  On real processes, 2000 transfers among 100 accounts left all 100 withheld, and as many among 50 fixed pairs left none. One `DEL` of two keys in a pipeline at the proxy had the 98 `SET`s of its batch withheld.
+  We found no simple way to narrow that. Old ties cannot be dropped, since a loss can take an entry of any age, and nothing that survives says which slots a lost segment held. The [manual](../../docs/snapshots.md#after-a-loss) and the command now warn of it.
+  The manual also shows how to release all keys at once, with `RENAME key key` for each key of a `SCAN`, which we ran.
+- *The sums held.* `every_command_that_changes_a_collection_keeps_its_sum_right` runs each writing command of the five types on large collections, and the check after each.
+- *Ties and sums hold no node.* `neither_ties_nor_sums_hold_the_thread_for_long` has the worst requests that we could think of, whose longest turn was 23 ms in a test build. `listing_the_partners_of_a_transaction_shortens_the_turn` shows that lists count as work.
+- *The marker held.* A client can send `PING batched-writes` itself, also through the proxy, and so gives up the ties of its own transaction and nothing else. Pipelines of small and large writes ran through the proxy to nodes of `8b5a952` and to a mixed cluster.
+  That every role may send `PING`, and that a batch is retried within `ONCE` with the same marker, were only read.
+
 **What remains.**
-- *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value and its tombstone, the deletion has no entry. If the other writes are then lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.
-  So no check can find it, short of keeping every tombstone for ever. The test is `known_bug_a_deletion_outlasts_the_rest_of_its_transaction`.
-- *A second loss that takes a withheld key's mark.* The key's older entry is then judged again, and passes if a client has since made the lost partner anew. A new write cannot know that it stands in for a lost one, so the older entry would have to leave the new log before its copies are made.
-  That has not been tried. The test is `known_bug_a_second_loss_can_take_the_mark_of_a_withheld_key`.
+- *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value, and the transaction's entries are lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.
+  So no check can find it. Keeping tombstones would not help, since they can be lost too. The test is `known_bug_a_deletion_outlasts_the_rest_of_its_transaction`.
+  A tombstone that survives alone has the same effect, since it has no ties (`known_bug_a_tombstone_outlasts_the_rest_of_its_transaction`). Ties on tombstones could find that case until the cleaner drops them, and have not been tried.
+  In both cases clients see what they would if the whole transaction were lost and the key had vanished, which an accepted loss allows.
+- *A new owner that dies before any write.* The new era is saved only with a write, such as a mark. Without one, the next owner is in the old era, and a second loss can bring back a replaced value whose partner a client has made anew.
+  The check could always write an entry, but then no loss could be checked with too few machines. The test is `known_bug_a_loss_leaves_no_trace_if_the_new_owner_dies_before_any_write`.
 - *Transactions from below level 4.* No fix is possible. After a copy, the entry of `y` has the same bytes whether `MSET x y` or two `SET`s wrote it, which `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` shows.
   Once `x` is lost, nothing tells the two histories apart. The test is `known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied`.
 - *Collections that became large below level 4* have no sum, so a write to several of their pages can be left half applied.

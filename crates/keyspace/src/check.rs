@@ -44,6 +44,8 @@ pub struct LossCheck {
     /// Collections that have an older page. Withholding makes a key's entry newer, so that waits
     /// until it is settled which key keeps the pages that two claim.
     gone_back: Vec<Found>,
+    /// The log's last number when the check began.
+    began: Option<Seq>,
     last_write: Seq,
 }
 
@@ -121,19 +123,24 @@ impl LossCheck {
             found: Vec::new(),
             walk: None,
             gone_back: Vec::new(),
+            began: None,
             last_write: Seq(0),
         }
     }
 
     /// Goes on until `work_left`, in bytes copied, is used up. It calls `harmed` with each key
-    /// that it deletes or withholds, and writes nothing unless it `may_append`.
+    /// that it deletes or withholds, and writes nothing unless it `may_append`. No entry of the
+    /// sources has a higher number than `inherited_up_to`.
     pub fn advance(
         &mut self,
         log: &mut Log,
+        inherited_up_to: Seq,
         may_append: bool,
         work_left: &mut usize,
         mut harmed: impl FnMut(Harm, &[u8]),
     ) -> Checked {
+        ties::end_era(log, inherited_up_to);
+        let began = *self.began.get_or_insert(log.last_seq());
         while *work_left > 0 {
             let mut work = LOOKUP_WORK;
             match (self.found.last(), self.cursor, &mut self.walk) {
@@ -150,7 +157,7 @@ impl LossCheck {
                 }
                 (Some(found), ..) if self.is_at_ties => {
                     let entry = log.get(found.slot, &found.key).expect("it has that number");
-                    if found.other_sum.is_some() || !ties::are_whole(entry, log, &mut work) {
+                    if found.other_sum.is_some() || !ties::are_whole(entry, log, began, &mut work) {
                         let Some(seq) = withhold(log, found, may_append, &mut work) else {
                             return Checked::Waiting;
                         };

@@ -58,6 +58,9 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         "A key that may be left with half of a transaction gets -TORN, and `scatterback status` names it."
     );
     println!(
+        "That can be most keys that transactions write, even if none of their writes is lost."
+    );
+    println!(
         "A transaction from before feature level 4 may be served with only some of its changes."
     );
     println!(

@@ -19,6 +19,7 @@ mod rig;
 mod saving;
 mod scripts;
 mod slowlog;
+mod sums;
 mod time_limit;
 mod torn;
 mod transactions;

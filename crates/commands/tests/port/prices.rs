@@ -2,6 +2,7 @@
 
 use crate::expensive::processor_time;
 use crate::rig::{Rig, encode};
+use crate::torn::rig_with_ties;
 use scatterback_commands::Access;
 use scatterback_protocol::Seq;
 use scatterback_protocol::machine::{ClientId, ClientPort};
@@ -286,4 +287,13 @@ fn a_request_may_do_as_much_during_a_recovery_as_at_other_times() {
         blocked: None,
     };
     assert_eq!(ask(&mut rig, &add(&mut (1..200_000).step_by(100))), ":0");
+}
+
+#[test]
+fn listing_the_partners_of_a_transaction_shortens_the_turn() {
+    let pairs = String::from_iter((0..28).map(|it| format!(" {{t}}{it} 1")));
+    let request = request(&format!("MSET{pairs}"), &[], 0);
+    let [without, with] =
+        [Rig::new(), rig_with_ties()].map(|mut rig| run_in_one_turn(&mut rig, &request, 5000));
+    assert!(with * 2 < without, "{with} against {without}");
 }

@@ -4,7 +4,7 @@ use crate::rig::{Rig, encode};
 use fastrand::Rng;
 use scatterback_keyspace::check::{Checked, Harm, LossCheck};
 use scatterback_log::{Kind, Ties};
-use scatterback_protocol::{FeatureLevel, Slot, SlotRange};
+use scatterback_protocol::{FeatureLevel, Seq, Slot, SlotRange};
 use std::ops::Range;
 
 const KEYS: [&str; 5] = ["{t}hash", "{t}set", "{t}list", "{t}board", "{t}stream"];
@@ -60,6 +60,13 @@ fn check(rig: &mut Rig) -> Vec<String> {
     check_for(Harm::Removed, rig)
 }
 
+/// Whether the check ends without a write. It begins no era after the first.
+pub fn is_found_sound(rig: &mut Rig) -> bool {
+    let (first, last) = (Slot::of(b"t"), Slot::of(b"t"));
+    let (mut check, mut work) = (LossCheck::new(SlotRange { first, last }), usize::MAX);
+    check.advance(&mut rig.host.log, Seq(0), false, &mut work, |_, _| {}) == Checked::All
+}
+
 fn check_for(wanted: Harm, rig: &mut Rig) -> Vec<String> {
     let slot = Slot::of(b"t");
     let (first, last) = (slot, slot);
@@ -67,8 +74,9 @@ fn check_for(wanted: Harm, rig: &mut Rig) -> Vec<String> {
     let mut note = |harm, key: &[u8]| {
         removed.extend((harm == wanted).then(|| String::from_utf8_lossy(key).into_owned()))
     };
+    let inherited = rig.host.log.last_seq();
     loop {
-        match check.advance(&mut rig.host.log, true, &mut 5000, &mut note) {
+        match check.advance(&mut rig.host.log, inherited, true, &mut 5000, &mut note) {
             Checked::Partly => {}
             // The port stays idle, as it does in a slot that is not open yet.
             Checked::Waiting => {
@@ -178,9 +186,7 @@ fn the_check_removes_no_collection_of_an_odd_shape() {
                 assert!(!rig.read(0).is_empty());
             }
             if step % 10 == 9 {
-                let before = rig.host.log.last_seq();
-                assert_eq!(check(&mut rig), [""; 0], "seed {seed}, step {step}");
-                assert_eq!(rig.host.log.last_seq(), before);
+                assert!(is_found_sound(&mut rig), "seed {seed}, step {step}");
             }
         }
         assert!(rig.count(Kind::Root) > 0);
@@ -255,7 +261,7 @@ fn a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_o
     assert_ne!(copies(rig_with_ties(), together), plain);
 }
 
-fn rig_with_ties() -> Rig {
+pub fn rig_with_ties() -> Rig {
     let mut rig = Rig::new();
     rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::SAFEGUARDS;
     rig
@@ -391,9 +397,7 @@ fn the_sum_of_a_collections_items_stays_right_whatever_changes_it() {
                 assert!(!rig.read(0).is_empty());
             }
             if step % 20 == 19 {
-                let before = rig.host.log.last_seq();
-                check(&mut rig);
-                assert_eq!(rig.host.log.last_seq(), before, "seed {seed}, step {step}");
+                assert!(is_found_sound(&mut rig), "seed {seed}, step {step}");
             }
         }
         assert!(rig.count(Kind::Root) > 0);
@@ -608,8 +612,7 @@ fn known_bug_a_deletion_outlasts_the_rest_of_its_transaction() {
 }
 
 #[test]
-#[should_panic(expected = "half of a transaction is served")]
-fn known_bug_a_second_loss_can_take_the_mark_of_a_withheld_key() {
+fn a_key_is_withheld_again_if_a_second_loss_takes_its_mark() {
     let mut rig = rig_with_ties();
     rig.ask("MSET {t}x 10 {t}y 10");
     // The mark is not among what is saved afterwards, as if its segment were lost.
@@ -622,6 +625,67 @@ fn known_bug_a_second_loss_can_take_the_mark_of_a_withheld_key() {
         "*2 $2 10 $1 1",
         "half of a transaction is served"
     );
+}
+
+/// The tombstone has no ties, and its record need not stay whole.
+#[test]
+#[should_panic(expected = "half of a transaction is served")]
+fn known_bug_a_tombstone_outlasts_the_rest_of_its_transaction() {
+    let mut rig = rig_with_ties();
+    rig.ask("SET {t}gold 0;SET {t}voucher 1");
+    let record = write(&mut rig, "MULTI;DEL {t}voucher;INCR {t}gold;EXEC");
+    let tombstone = rig.host.log.export_key(Slot::of(b"t"), b"{t}voucher");
+    let tombstone = tombstone.unwrap().to_vec();
+    rig.saved.extend(tombstone);
+    lose(&mut rig, record);
+    assert_ne!(
+        rig.ask("MGET {t}voucher {t}gold"),
+        "*2 $-1 $1 0",
+        "half of a transaction is served"
+    );
+}
+
+/// `{t}x` is replaced, so the first loss withholds nothing. The second brings its older entry back.
+fn lose_a_partner_and_then_a_replacement(is_era_saved: bool) {
+    let mut rig = rig_with_ties();
+    rig.ask("MSET {t}x 10 {t}y 10");
+    let older = rig.host.log.export_key(Slot::of(b"t"), b"{t}x").unwrap();
+    let older = older.to_vec();
+    rig.ask("SET {t}x 5");
+    assert_eq!(lose_copies(&mut rig, |key| key == b"{t}y"), [""; 0]);
+    let replacement = 0..rig.saved.len();
+    rig.saved.extend(older);
+    if is_era_saved {
+        rig.ask("SET {t}other 1");
+    }
+    rig.recover();
+    assert_eq!(rig.ask("INCR {t}y"), ":1");
+    lose(&mut rig, replacement);
+    assert_ne!(
+        rig.ask("MGET {t}x {t}y"),
+        "*2 $2 10 $1 1",
+        "half of a transaction is served"
+    );
+}
+
+#[test]
+fn a_key_that_a_second_loss_sets_back_is_withheld_if_the_first_took_its_partner() {
+    lose_a_partner_and_then_a_replacement(true);
+}
+
+#[test]
+#[should_panic(expected = "half of a transaction is served")]
+fn known_bug_a_loss_leaves_no_trace_if_the_new_owner_dies_before_any_write() {
+    lose_a_partner_and_then_a_replacement(false);
+}
+
+#[test]
+fn a_second_loss_spares_transactions_that_are_untouched_or_made_since_the_first() {
+    let mut rig = rig_with_ties();
+    rig.ask("MSET {t}a 1 {t}b 1;MSET {t}x 1 {t}y 1");
+    assert_eq!(lose_copies(&mut rig, |_| false), [""; 0]);
+    rig.ask("MULTI;INCR {t}x;INCR {t}y;EXEC;INCR {t}x");
+    assert_eq!(lose_copies(&mut rig, |_| false), [""; 0]);
 }
 
 /// The proxy sends a client's pipelined writes to one slot in this form.

@@ -3,7 +3,7 @@
 
 use crate::races::{self, have_wrongly_declared_dead, is_data};
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
-use scatterback_format::entry::Encoded;
+use scatterback_format::entry::{Encoded, Ties, entries};
 use scatterback_format::replica::{Block, Header, Key};
 use scatterback_probes::Mutant;
 use scatterback_protocol::checksum::checksum;
@@ -717,6 +717,18 @@ fn closed_replicas(world: &World, log: LogId) -> Vec<ReplicaFile> {
 pub fn segment_with(world: &World, log: LogId, text: &str) -> SegmentId {
     let mut replicas = closed_replicas(world, log).into_iter();
     let replica = replicas.find(|replica| replica.find(text).is_some());
+    replica.expect("it is in a closed segment").segment
+}
+
+/// The segment with the entry by which a key is withheld.
+pub fn segment_with_mark(world: &World, log: LogId) -> SegmentId {
+    let has_mark = |it: &ReplicaFile| {
+        let mut entries = entries(&it.bytes[it.records.clone()]).flatten();
+        entries.any(|entry| {
+            Encoded::parse(entry.bytes).is_ok_and(|it| it.decode().ties == Ties::Broken)
+        })
+    };
+    let replica = closed_replicas(world, log).into_iter().find(has_mark);
     replica.expect("it is in a closed segment").segment
 }
 

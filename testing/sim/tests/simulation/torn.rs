@@ -1,7 +1,7 @@
 //! What an accepted loss leaves of large collections and of transactions.
 
-use crate::on_demand::write_in_own_segment;
 use crate::on_demand::{ask, await_missing, destroy_segment, expect, segment_with, show};
+use crate::on_demand::{segment_with_mark, write_in_own_segment};
 use crate::races;
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
 use scatterback_protocol::SegmentId;
@@ -170,6 +170,35 @@ pub fn owner_does_not_hear_of_the_gap(world: &mut World) {
     expect_only_sound_collections(world, subject);
 }
 
+#[test]
+fn a_loss_waits_for_a_deaf_owner_although_the_coordinator_or_another_owner_dies() {
+    for is_coordinator in [true, false] {
+        play_with(races::setup, |world| {
+            let (subject, owner) = lose_segment_after_its_replay(world);
+            world.obstruct(Fate::Lost, FOREVER, move |packet| {
+                packet.to == owner && matches!(packet.message, Master(ToMaster::Manifest { .. }))
+            });
+            accept_loss(world, subject);
+            let taken_over = (world.observer.map.assignments()).filter(|it| !it.sources.is_empty());
+            let owners = taken_over.filter_map(|it| world.observer.owner(it.slots.first));
+            let other = owners.filter(|&it| it != owner).min();
+            let victim = match is_coordinator {
+                true => Some(world.active_coordinator()),
+                false => other,
+            };
+            world.kill(victim.expect("the log has several new owners"));
+            world.run_for(SECOND * 3);
+            accept_loss(world, subject);
+            world.run_for(SECOND * 3);
+            let status = world.operator().status().expect("a coordinator answers");
+            assert!(status.incomplete.iter().any(|it| it.log == subject.log));
+            world.heal_network();
+            world.run_for(SECOND);
+            expect(world, owner, "LLEN @torn", "61");
+        });
+    }
+}
+
 /// The node that gets them would not read the dead log, and so could serve before it has heard of
 /// the gap.
 #[test]
@@ -296,6 +325,27 @@ fn a_key_is_withheld_although_its_new_owner_dies_meanwhile_or_later() {
             expect_only_whole_transfers(world, subject);
         });
     }
+}
+
+/// The payer's new value is made from one that lacks the transfer.
+#[test]
+fn a_key_is_withheld_again_if_a_second_loss_takes_its_mark() {
+    play_with(races::setup, |world| {
+        let (first, _) = tear_transfer(world);
+        accept_loss(world, first);
+        world.run_for(SECOND * 10);
+        let second = world.subject_of(first.key);
+        write_in_own_segment(world, second, "INCR @payer; INCR @note");
+        let lost = segment_with_mark(world, second.log);
+        destroy_segment(world, second.log, lost);
+        world.kill(second.master);
+        let owner = world.await_recovery_master(second);
+        await_missing(world, lost);
+        accept_loss(world, second);
+        world.run_for(SECOND * 5);
+        expect(world, owner, "GET @payer", "11");
+        expect(world, owner, "GET @payee", "-TORN");
+    });
 }
 
 /// The record of a transfer is destroyed, but a later change of the payee is not.

@@ -15,6 +15,7 @@ mod grammar;
 mod states;
 
 use crate::rig::{Rig, encode};
+use crate::torn::rig_with_ties;
 use fastrand::Rng;
 use grammar::{HARD_TO_PARSE, HARD_TO_PRINT, KEYS, LONG, Template, Usage};
 use rustix::time::{ClockId, clock_gettime};
@@ -151,6 +152,74 @@ fn transactions_that_once_took_seconds_are_quick() {
         rig.ask(&format!("INCRBYFLOAT b {half_way}.{}1", "0".repeat(4000))),
         "$20 18446744073709551618"
     );
+}
+
+/// The rig of the search is below feature level 4, and so has neither ties nor sums.
+#[test]
+fn neither_ties_nor_sums_hold_the_thread_for_long() {
+    let (long, large) = ("k".repeat(60_000), "v".repeat(1_000_000));
+    let each = |count, command: &dyn Fn(usize) -> String| {
+        let commands = (0..count).map(|it| encode(&Vec::from_iter(command(it).split(' '))));
+        Vec::from_iter(commands).concat()
+    };
+    let pairs = each(15_000, &|it| format!("MSET {{t}}x{it} 1 {{t}}y{it} 1"));
+    let wide = String::from_iter((0..28).map(|it| format!(" {{t}}{}{it} 1", &long[..240])));
+    let list = each(3, &|_| format!("RPUSH {{t}}list a {large} b"));
+    let cases = [
+        (vec![], each(1000, &|_| format!("MSET{wide}"))),
+        (
+            pairs.clone(),
+            each(15_000, &|it| format!("INCR {{t}}x{it}")),
+        ),
+        (
+            pairs.clone(),
+            each(15_000, &|it| format!("COPY {{t}}x{it} {{t}}x0 REPLACE")),
+        ),
+        (
+            pairs,
+            each(15_000, &|it| format!("RENAME {{t}}x{it} {{t}}x{}", it + 1)),
+        ),
+        (
+            each(60, &|it| format!("MSET {{t}}{long}{it} 1 {{t}}{long}y 1")),
+            each(120, &|it| format!("INCR {{t}}{long}{}", it * 7 % 60)),
+        ),
+        (
+            list.clone(),
+            each(5000, &|it| {
+                format!("LSET {{t}}list {} {it}", it % 3 * 2 + 1)
+            }),
+        ),
+        (
+            list.clone(),
+            each(5000, &|_| "LMOVE {t}list {t}list LEFT RIGHT".into()),
+        ),
+        (list, each(5000, &|it| format!("LSET {{t}}list 2 {it}"))),
+        (
+            vec![],
+            each(8, &|_| format!("HSET {{t}}hash f {large} g 1")),
+        ),
+    ];
+    let forms = [
+        ("", ""),
+        ("MULTI", "EXEC"),
+        ("MULTI", "PING batched-writes\r\nEXEC"),
+    ];
+    for (index, (data, requests)) in cases.iter().enumerate() {
+        for (before, after) in forms {
+            let (before, after) = (format!("{before}\r\n"), format!("{after}\r\n"));
+            let bytes = [before.as_bytes(), requests, after.as_bytes()].concat();
+            let once = |_| {
+                let (mut rig, mut cost) = (rig_with_ties(), Cost::default());
+                rig.send_bytes(1, data);
+                rig.save();
+                send(&mut rig, 0, &bytes, &mut cost);
+                cost.longest_turn
+            };
+            // Other programs can make a run slower, but never faster.
+            let is_quick = (0..3).map(once).any(|it| it < LIMIT);
+            assert!(is_quick, "case {index}, ending with {after}");
+        }
+    }
 }
 
 impl Runner<'_> {
