@@ -43,7 +43,7 @@ That command is now also needed if a rack fails while no coordinator runs or the
   A standby that has not followed the store must hear the active one for a failure timeout (`a_late_word_of_the_last_coordinator_does_not_vouch_for_an_old_store`).
 - A standby's trust grew with the failure timeout, past the 4.5 s (`a_long_failure_timeout_does_not_prolong_the_trust_in_the_store`).
 
-By reading, `confirm-disks` showed one coordinator's doubts, but gave its word to all, whatever had changed while it waited for the answer. It now shows all doubts, checks them again, and refuses if a coordinator knows that the store is old. Only the comparison has a test (`a_word_on_the_store_covers_only_what_was_shown`).
+By reading, `confirm-disks` showed one coordinator's doubts, but gave its word to all, whatever had changed while it waited for the answer. It now shows all doubts, checks them again, and refuses if a coordinator knows that the store is old. The tests are `a_word_on_the_store_covers_only_what_was_shown` and `no_word_is_given_if_any_coordinator_knows_better_or_has_new_doubts`, which fail if the comparison or the refusal is weakened.
 
 A new cluster could still need an operator after a restart of its coordinators alone, as one of 1,500 random stories of that kind showed. Nodes that were declared dead before they heard of their admission asked again with new nonces and no cluster.
 Such a node now takes the cluster for its own, as an admitted one does (`nodes_that_were_declared_dead_before_they_heard_of_their_cluster_vouch_for_the_store`).
@@ -57,6 +57,11 @@ On real processes with five members of etcd, a power cut was imitated by killing
 A clean stop with or without a reboot, a kill of all processes, and a power cut with `confirm-disks` off needed nobody. A start on what `8b5a952` had left after a stop of everything asked for `confirm-disks`, since that release leaves no proof.
 The audit's `upgrade`, which rolls from that release and back under load, broke no promise.
 The tests of harmed disks, of silent machines and of a forming cluster each failed with its part of the fix taken out. The witnesses' records and the early manifests were checked only by their mutants.
+
+**Attacked a fourth time,** in the simulator. The active coordinator was paused at each step of its turn, and the store went back to just the counter that it knew
+(`a_paused_coordinator_does_not_act_on_a_store_that_has_forgotten_its_successor`, which fails if it does not start anew). Pauses of 4 to 6 s with two or three dead nodes needed nobody (`coordinators_that_wake_from_a_long_pause_need_no_operator`).
+The dead nodes' adoption of the cluster was only read.
+By reading, a coordinator that was paused with a write under way acted on that write before it started anew, although an old store might have taken it. It now ignores the reply (`a_write_that_was_under_way_during_a_long_pause_is_not_acted_on`, which fails without that).
 
 **What was rejected.** A time limit on the wait for three machines would have left the hole open in just the partitions that lead to it. Counting every dead member as silent would have made a large cluster need an operator at each restart, and would still miss new nodes.
 

@@ -303,18 +303,22 @@ impl Coordinator {
 
     /// After a long pause, all that it knows of the store and the nodes is out of date, and so are
     /// the messages that have waited for it (rule: store-never-goes-back).
-    fn start_anew_if_paused(&mut self) {
+    /// That includes a reply of the store, which may have gone back before it took the request.
+    /// Returns whether it has started anew.
+    fn start_anew_if_paused(&mut self, store_has_replied: bool) -> bool {
         self.was_paused |= self.ticks > 0 && self.clock.now > self.tick_at + RESTART_MIN;
         let awaits_store = match &self.role {
             Role::Active(active) => active.store().is_writing(),
             Role::Standby(standby) => standby.awaits_store(),
         };
-        if self.was_paused && !awaits_store {
+        let starts_anew = self.was_paused && (store_has_replied || !awaits_store);
+        if starts_anew {
             tracing::warn!("this process was paused; starting again as a standby");
             let load_at = self.ticks + self.config.ticks_in(Timing::silence);
             self.role = Role::Standby(Box::new(Standby::loading_at(load_at)));
             self.was_paused = false;
         }
+        starts_anew
     }
 }
 
@@ -342,7 +346,11 @@ impl Machine for Coordinator {
                 }
                 (Role::Active(active), mut turn) => active.disconnected(peer, refused, &mut turn),
             },
-            Input::Store(reply) => self.store_replied(reply, out),
+            Input::Store(reply) => {
+                if !self.start_anew_if_paused(true) {
+                    self.store_replied(reply, out);
+                }
+            }
             Input::Stop => out.exit = Some(Ok(())),
             Input::Message { .. }
             | Input::Disk(_)
@@ -354,7 +362,7 @@ impl Machine for Coordinator {
 
     fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
         self.clock = clock;
-        self.start_anew_if_paused();
+        self.start_anew_if_paused(false);
         let is_tick = clock.now >= self.tick_at;
         if is_tick {
             (self.ticks, self.tick_at) = (self.ticks + 1, clock.now + self.config.tick());
@@ -379,5 +387,27 @@ impl Machine for Coordinator {
 
     fn cluster(&self) -> ClusterId {
         self.cluster
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use scatterback_protocol::store::StoreRequest;
+
+    #[test]
+    fn a_write_that_was_under_way_during_a_long_pause_is_not_acted_on() {
+        for (pause, acts) in [(RESTART_MIN / 2, true), (RESTART_MIN * 2, false)] {
+            let mut coordinator = Coordinator::new(testing::Driver::new().config);
+            let (clock, out) = (Clock::default(), &mut Outbox::default());
+            coordinator.poll(clock, out);
+            let (counter, records) = (0, Vec::new());
+            let loaded = StoreReply::Loaded { counter, records };
+            coordinator.handle(clock.now, Input::Store(loaded), out);
+            coordinator.poll(clock, out);
+            assert!(matches!(out.store[..], [_, StoreRequest::Append { .. }]));
+            coordinator.handle(clock.now + pause, Input::Store(StoreReply::Appended), out);
+            assert_eq!(coordinator.status().is_some(), acts);
+        }
     }
 }

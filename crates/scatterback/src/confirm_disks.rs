@@ -176,6 +176,73 @@ fn ask_operator(flags: &Flags) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use clap::Parser;
+    use scatterback_protocol::ClusterId;
+    use scatterback_protocol::admin::StoreBehind;
+    use scatterback_protocol::message::{Lane, Message, ToCoordinator};
+    use scatterback_runtime::admin::Call;
+    use std::net::TcpListener;
+    use std::sync::mpsc::{Sender, channel};
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        flags: Flags,
+    }
+
+    /// A coordinator that has these doubts one after the other, and reports each word that it gets.
+    fn coordinator(doubts: [StoreStatus; 2], words: Sender<()>) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (addr, mut doubts) = (listener.local_addr().unwrap(), doubts.into_iter());
+        std::thread::spawn(move || {
+            for socket in listener.incoming().flatten() {
+                let mut call = Call::over(socket, Lane::Urgent, addr);
+                let reply = match call.receive() {
+                    Ok((_, Message::Coordinator(ToCoordinator::Admin(AdminRequest::Store)))) => {
+                        AdminReply::Store(doubts.next().unwrap())
+                    }
+                    Ok(_) if words.send(()).is_ok() => AdminReply::Done,
+                    _ => continue,
+                };
+                let _ = call.send(ClusterId::UNKNOWN, reply.into());
+            }
+        });
+        addr.to_string()
+    }
+
+    #[test]
+    fn no_word_is_given_if_any_coordinator_knows_better_or_has_new_doubts() {
+        let silent = |name: &str| StoreStatus {
+            unheard: vec![name.into()],
+            ..StoreStatus::default()
+        };
+        let old = || StoreStatus {
+            behind: Some(StoreBehind {
+                counter: 5,
+                seen: 6,
+            }),
+            ..StoreStatus::default()
+        };
+        for (second, refusal) in [
+            ([silent("b"), silent("b")], None),
+            ([old(), old()], Some("has lost writes")),
+            ([silent("b"), old()], Some("has lost writes")),
+            ([silent("b"), silent("c")], Some("more is in doubt")),
+        ] {
+            let (sender, words) = channel();
+            let both = [[silent("a"), silent("a")], second];
+            let addrs = both.map(|it| coordinator(it, sender.clone())).join(",");
+            let flags =
+                Line::parse_from(["confirm-disks", "--yes", "--coordinators", &addrs]).flags;
+            let outcome = confirm_store(&flags.target.admin().unwrap(), &flags);
+            match refusal {
+                Some(why) => assert!(outcome.unwrap_err().to_string().contains(why)),
+                None => assert_eq!(outcome.unwrap().unwrap().unheard, ["a", "b"]),
+            }
+            let expected = if refusal.is_some() { 0 } else { 2 };
+            assert_eq!(words.try_iter().count(), expected);
+        }
+    }
 
     #[test]
     fn a_word_on_the_store_covers_only_what_was_shown() {

@@ -221,6 +221,60 @@ fn a_late_word_of_the_last_coordinator_does_not_vouch_for_an_old_store() {
     });
 }
 
+/// The store goes back to just the counter that the sleeper knows, so its next write would succeed.
+#[test]
+fn a_paused_coordinator_does_not_act_on_a_store_that_has_forgotten_its_successor() {
+    for step in [Step::Receive, Step::ReadClock, Step::Poll, Step::Send] {
+        play_with(with_one_master, |world| {
+            world.run_for(SECOND * 5);
+            let sleeper = world.active_coordinator();
+            world.pause(sleeper, step, FOREVER);
+            world.run_for(SECOND / 5);
+            let old = world.store.clone();
+            let cut_off = world.subject().backups;
+            let knowing = [cut_off.as_slice(), &[world.subject().master]].concat();
+            let (standbys, informed) = (world.coordinators(), knowing.clone());
+            world.obstruct(Fate::Lost, FOREVER, move |it| {
+                let from_informed = standbys.contains(&it.from) || informed.contains(&it.from);
+                from_informed && !standbys.contains(&it.to) && !informed.contains(&it.to)
+            });
+            assert!(world.run_until(SECOND * 5, |world| world.store.counter > old.counter));
+            world.run_for(SECOND / 20);
+            let others = world.coordinators().filter(|&id| id != sleeper);
+            others.for_each(|id| world.kill(id));
+            world.heal_network();
+            world.isolate(&knowing, FOREVER);
+            world.run_for(SECOND * 6);
+            let (counter, present) = (old.counter, std::mem::replace(&mut world.store, old));
+            world.resume(sleeper);
+            if world.run_until(SECOND * 20, |world| world.store.counter != counter) {
+                Promise::Stability.fail("a coordinator accepts an old store");
+            }
+            world.store = present;
+        });
+    }
+}
+
+#[test]
+fn coordinators_that_wake_from_a_long_pause_need_no_operator() {
+    // If standbys have kept watch, three nodes may have failed meanwhile.
+    for (all_sleep, deaths) in [(true, 2), (false, 3)] {
+        play_with(by_default, |world| {
+            world.run_for(SECOND * 2);
+            let (victims, active) = (world.subject().backups, world.active_coordinator());
+            for id in world.coordinators().filter(|&id| all_sleep || id == active) {
+                let span = SECOND * 4 + SECOND / 1000 * world.rng.u32(..2000);
+                world.pause(id, Step::Receive, span);
+            }
+            victims[..deaths].iter().for_each(|&id| world.kill(id));
+            world.run_for(SECOND * 12);
+            let status = world.operator().status().expect("a coordinator is active");
+            let down = status.nodes.iter().filter(|it| !it.member.up);
+            assert_eq!(down.count(), deaths);
+        });
+    }
+}
+
 fn is_leading(packet: &Packet) -> bool {
     matches!(
         packet.message,
