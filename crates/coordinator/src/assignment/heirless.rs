@@ -20,6 +20,8 @@ pub struct Heirless {
     up: Vec<LogId>,
     /// From then on, its figures are no older than the choice of it, or than the last death.
     figures_fresh_at: Time,
+    /// And it must have had this map, or they would not count that death.
+    map_version: u64,
     /// Until then no node vacates, because the last one is expected back.
     resting_until: Time,
 }
@@ -48,11 +50,14 @@ impl Heirless {
         if earlier.is_none() || self.up != were_up {
             self.figures_fresh_at = turn.now + turn.config.timing.heartbeat();
         }
+        if turn.now < self.figures_fresh_at {
+            self.map_version = map.version;
+        }
         let may_end = |&mut log: &mut LogId| {
             let mut served = map.assignments().filter(|it| map.owner(it).is_some());
             turn.now >= self.figures_fresh_at
                 && !served.any(|it| it.log == log || is_source(log, it))
-                && is_backed_up(draft.logs[&log].node, detector)
+                && is_backed_up(draft.logs[&log].node, self.map_version, detector)
         };
         let log = self.vacating.take_if(may_end)?;
         tracing::warn!(%log, "some slots can go only to a new log, so this empty one ends");
@@ -66,10 +71,10 @@ fn is_source(log: LogId, assignment: &Assignment) -> bool {
 }
 
 /// Whether the node's memory can be done without: each of its segments has three copies.
-fn is_backed_up(node: NodeId, detector: &Detector) -> bool {
+fn is_backed_up(node: NodeId, map_version: u64, detector: &Detector) -> bool {
     let (health, figures) = (detector.health(node), detector.figures(node));
     detector.is_responsive(node)
-        && health.is_some_and(|it| it.takes_writes)
+        && health.is_some_and(|it| it.takes_writes && it.map_version >= map_version)
         && figures.is_some_and(|it| it.segments_short == 0)
 }
 
@@ -82,4 +87,48 @@ fn choose(map: &ClusterMap, detector: &Detector) -> Option<LogId> {
     let others = nodes.iter().filter(|(other, _)| *other != log);
     let room = others.fold(0, |sum: u64, (_, it)| sum.saturating_add(it.free_bytes()));
     (health.live_bytes <= room / 2).then_some(log)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{self, Driver, healthy};
+    use scatterback_protocol::admin::Figures;
+    use scatterback_protocol::health::Health;
+    use scatterback_protocol::map::Source;
+    use scatterback_protocol::message::encode;
+
+    #[test]
+    fn a_vacated_log_is_not_ended_before_its_master_has_heard_of_the_last_death() {
+        let (mut store, mut driver) = (testing::store(6), Driver::new());
+        let source = |number| Source {
+            log: LogId(number),
+            epoch: AssignmentId(number as _),
+            is_complete: false,
+        };
+        // Node 1's slots have gone through all the others to node 6, and node 1 has no more.
+        let (slots, epoch) = (store.draft().map.assignments().next(), store.next_epoch());
+        let slots = slots.unwrap().slots;
+        store.propose_assignment(slots, NodeId(6), epoch, (1..=5).map(source).collect());
+        testing::commit(&mut store);
+        let before = store.draft().map.version;
+        testing::kill(&mut store, 6);
+        testing::commit(&mut store);
+        let (mut heirless, mut detector) = (Heirless::default(), driver.detector(&store, healthy));
+        assert_eq!(
+            heirless.review(store.draft(), &detector, &driver.turn()),
+            None
+        );
+
+        driver.now = driver.now + driver.config.timing.heartbeat() * 2;
+        for (map_version, ended) in [(before, None), (before + 1, Some(LogId(1)))] {
+            let health = Health {
+                map_version,
+                ..healthy(NodeId(1))
+            };
+            let (turn, figures) = (driver.turn(), encode(&Figures::default()));
+            detector.ponged(NodeId(1), Some((LogId(1), health)), figures, &turn);
+            assert_eq!(heirless.review(store.draft(), &detector, &turn), ended);
+        }
+    }
 }
