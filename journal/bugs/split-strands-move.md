@@ -20,3 +20,6 @@ There is no new message: a coordinator of the last release ignores the requests,
 
 **Attacked,** in the simulator. One relayed chunk kept the whole rest of a move on the coordinator although the direct route worked again. And while no further chunk came, keys were asked for only through the coordinator, so they were not served without one.
 Both are fixed (`a_move_leaves_the_coordinator_alone_once_the_direct_route_works`, `keys_of_a_relayed_move_are_served_without_a_coordinator`).
+
+**Attacked again.** If the last chunk had come directly and no further one came, keys were never asked for through the coordinator, so a split froze them. After three tries, every other request for a key now takes the other route
+(`keys_of_a_direct_move_are_served_after_a_clean_split`, which fails without that).

@@ -127,9 +127,10 @@ impl Migration {
     }
 
     /// The request for this part, and where to send it after so many attempts, unless the source's
-    /// master is dead. It never depends on a coordinator alone.
+    /// master is dead. It never depends on one route alone.
     pub fn pull(&self, part: MigrationPart, attempts: usize) -> Option<(Addr, ToMaster)> {
-        self.pull_by(self.is_relayed && attempts.is_multiple_of(2), part)
+        let may_switch = self.is_relayed || attempts >= TRIES_BY_ONE_ROUTE as usize;
+        self.pull_by(self.is_relayed != (may_switch && attempts % 2 == 1), part)
     }
 
     fn pull_by(&self, is_relayed: bool, part: MigrationPart) -> Option<(Addr, ToMaster)> {

@@ -459,6 +459,28 @@ fn keys_of_a_relayed_move_are_served_without_a_coordinator() {
     });
 }
 
+/// The link fails after a direct chunk, and again no further one comes.
+#[test]
+fn keys_of_a_direct_move_are_served_after_a_clean_split() {
+    play_with(one_large_slot, |world| {
+        let master = world.subject().master;
+        world.operator().drain(master, false);
+        let chunk = world.await_sent(|packet| match &packet.message {
+            Message::Master(ToMaster::MigrationChunk(chunk)) => !chunk.entries.is_empty(),
+            _ => false,
+        });
+        world.run_for(SECOND / 500);
+        world.obstruct(Fate::Lost, FOREVER, move |packet| {
+            is_chunk(packet) || (packet.from, packet.to) == (master, chunk.to)
+        });
+        let keys = world.keys(|key| key.kind == KeyKind::Cold);
+        for &key in keys.iter().rev().take(3) {
+            let reader = world.begin_patiently(&[world.workload.read(key)]);
+            assert!(world.run_until(SECOND * 2, |world| world.is_done(reader)));
+        }
+    });
+}
+
 /// A coordinator of the last release passes nothing on, so the slots go to a third master.
 #[test]
 fn a_move_ends_although_its_two_sides_have_no_route_at_all() {
