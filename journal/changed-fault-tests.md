@@ -283,8 +283,12 @@ The simulated operator had become less strict: it also answered a coordinator th
 
 ## The simulated operator gives no needless word
 
-Not yet reviewed. It now vouches for the store only if three of the machines that the coordinator names are gone for good, or have a reason to have forgotten. Those reasons are a loss of power, a harmed disk, and a restart without notes or with a blank disk.
+It now vouches for the store only if three of the machines that the coordinator names are gone for good, or have a reason to have forgotten. Those reasons are a loss of power, a harmed disk, and a restart without notes or with a blank disk.
 It still vouches whenever newcomers wait for machines that are gone. This only takes cases away from those in which it helped, and no fault, seed or limit has changed.
+
+Reviewed by reading and running, by someone who did not write it: it is stricter, since it only adds a condition for the word. With a coordinator that doubts every node, 10 of 78 storms failed, but none of 150 quiet stories.
+A fault still excuses a node's doubt for the rest of the story, so a needless wait after an earlier power cut can go unnoticed.
+
 ## The return of slots after an overload
 
 `an_overloaded_cluster_puts_off_rebalancing_and_reads_on` demanded that a restarted node own a certain key within 20 s of the burst's end. After [a change to slow disks](bugs/slow-syncs-long-freeze.md), in seed 6 all its slots came back 2.5 s before that end.
@@ -361,8 +365,11 @@ Not yet reviewed. [Taking out the byte](bugs/urgent-byte.md) brought back two bu
 
 ## A journal that was damaged before a head was opened
 
-Not yet reviewed. Seed 2000009000299 of [a trial](seeds-after-the-fixes.md) failed because a log's end could not be proven. We ran it again. Two bits of one backup's journal were flipped 42 and 11 ms before the head was opened, and stayed on the disk.
+Seed 2000009000299 of [a trial](seeds-after-the-fixes.md) failed because a log's end could not be proven. We ran it again. Two bits of one backup's journal were flipped 42 and 11 ms before the head was opened, and stayed on the disk.
 A second backup's replica was damaged afterwards, and all power was lost. Two of the head's three disks were thus harmed, which is [the stated limit](../docs/guarantees.md#end-cannot-be-proven). A backup cannot tell what a damaged record held, so it is right to doubt its heads.
 
 `is_known_limit` dated that harm by the flips. It now also counts a disk as harmed when its process ends, if its journal was harmed during that process and still has more than one flipped bit. One bit can be mended, and is not excused.
 This applies only to an end that cannot be proven, and two harmed disks are still needed. No fault, limit or seed has changed. With that change alone, the seed passes with one known limit met.
+
+Reviewed by reading, by someone who did not write it. The old check was wrong, but the new one excused too much: each record can be mended of one bit, so two bits in two records, or in unused space, harm nothing.
+The disk now counts as harmed only if the backup's own reader also finds a record that it cannot mend. That only takes excuses away. The seed was not run again, since it needs the code of its trial.

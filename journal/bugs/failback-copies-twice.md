@@ -11,3 +11,6 @@
 **Test.** The same, unchanged. Seed 7 still drops the sources in two commits.
 
 **Cost.** The buffers of the first assignment can be cleaned only once the last has gone.
+
+**Attacked,** in the simulator. Only some slots got home, and two machines were then destroyed, with or without the earlier loss of the returned node. No key was lost (`data_gets_its_copies_although_a_failback_ends_only_for_some_slots`).
+By reading, no copy that is needed waits for this: each takeover finishes its own replay before its sources are dropped.

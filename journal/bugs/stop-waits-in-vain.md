@@ -12,3 +12,5 @@ The node had 300 MB, and had not exited after 60 s. By calculation, one with 2 G
 **Test.** `a_long_move_outlasts_a_short_fault_but_not_a_lasting_one`, in [leaving.rs](../../crates/node/src/leaving.rs).
 
 **Cost.** If coordinators or the store are away for over 32 s during a hand-over, the node's remaining slots are recovered as after a crash.
+
+**Attacked,** by reading only. The new deadline can only end a hand-over sooner, after which the slots are recovered as after a crash. The last release's pings also say whether the coordinator can record. Nothing was found.

@@ -251,6 +251,11 @@ pub fn redo(journal: &[u8], present: &BTreeSet<FileName>) -> Redo {
     }
 }
 
+/// Whether a backup that starts with this journal would find a record that it cannot mend.
+pub fn is_journal_damaged(journal: &[u8]) -> bool {
+    redo(journal, &BTreeSet::new()).is_damaged
+}
+
 /// What the last pass over one half has left.
 #[derive(Default)]
 struct Half {

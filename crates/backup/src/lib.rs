@@ -42,7 +42,7 @@ mod syncs;
 mod throughput;
 
 pub use backup::Backup;
-pub use journal::{JOURNAL_BYTES_MAX, WRITE_BYTES_MAX as SMALL_WRITE_BYTES};
+pub use journal::{JOURNAL_BYTES_MAX, WRITE_BYTES_MAX as SMALL_WRITE_BYTES, is_journal_damaged};
 pub use scatterback_format::replica::Identity;
 
 use scatterback_protocol::Timing;

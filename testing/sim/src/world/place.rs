@@ -135,9 +135,11 @@ impl Place {
         if cx.setup.notes {
             self.notes = process.notes;
         }
-        // One flipped bit is mended. More may cost any head that this process has opened.
+        // A record that cannot be mended may cost any head that this process has opened.
         if cx.observer.journal_rotted[self.id] > cx.observer.ended[self.id]
             && self.disk.flipped(&"journal".into()).len() > 1
+            && (self.disk.files())
+                .any(|it| **it.0 == *"journal" && scatterback_backup::is_journal_damaged(it.1))
         {
             cx.observer.journal_lost[self.id] = cx.now;
         }

@@ -1,7 +1,8 @@
 //! A node that returns within seconds costs the cluster one new set of copies of its data.
 
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
-use scatterback_protocol::message::{Message, Purpose, ToBackup, ToMaster};
+use scatterback_protocol::map::Assignment;
+use scatterback_protocol::message::{Message, Purpose, ToBackup, ToCoordinator, ToMaster};
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Setup, World};
 
@@ -143,4 +144,34 @@ pub fn idle_recovery_master_dies_before_its_first_chunk(world: &mut World) {
     world.run_for(SECOND);
     world.heal_network();
     world.finish(client, SECOND * 20);
+}
+
+/// Some slots are home, and the others' source is not dropped until the returned node has died again.
+#[test]
+fn data_gets_its_copies_although_a_failback_ends_only_for_some_slots() {
+    for victim_is_lost in [false, true] {
+        play_with(setup, |world| {
+            world.run_for(SECOND * 20);
+            let victim = world.subject().master;
+            world.kill(victim);
+            world.start_after(victim, SECOND * 3);
+            world.obstruct(Fate::Lost, FOREVER, move |it| match it.message {
+                Message::Coordinator(ToCoordinator::DropSources { assignment, .. }) => {
+                    it.from == victim && assignment.0 % 2 == 0
+                }
+                _ => false,
+            });
+            world.run_for(SECOND * 8);
+            let is_going_home = |it: &Assignment| it.sources.iter().any(|it| it.is_complete);
+            assert!(world.observer.map.assignments().any(is_going_home));
+            if victim_is_lost {
+                world.destroy(victim);
+                world.run_for(SECOND * 25);
+            }
+            let others = world.nodes().filter(|&it| it != victim);
+            let pair = world.rng.choose_multiple(others, 2);
+            pair.into_iter().for_each(|node| world.destroy(node));
+            world.read_keys(|_| true);
+        });
+    }
 }
