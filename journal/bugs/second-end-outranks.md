@@ -1,6 +1,6 @@
 # After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 
-**State:** partly fixed.
+**State:** fixed.
 
 **How it showed.** It was found by reading, and has no script on real processes. In the simulator, a new owner acknowledged a `SET`, before or after `accept-loss`, and died before it had made new copies.
 The next owner served a value that the first master had never acknowledged. No part of the new owner's log had been lost.
@@ -10,12 +10,16 @@ The first new owner had numbered its writes just above the first end. [It left o
 
 **The fix.** The store keeps the highest number that a log had with its first end, and every manifest carries it. All new owners number their writes above it, and skip higher entries, one by one. A look-up that needs a segment with such entries waits until that segment is replayed.
 
-**The tests** are the two in `second_ends.rs`. Both fail without the fix.
+**The tests** are the first two in `second_ends.rs`. Both fail without the fix.
 
 **The cost.** A log's record in the store and a manifest each have a new field, which the last release ignores.
 
-**What remains.** The bug remains for an end that a coordinator of that release has recorded or rewritten, and for new owners of that release. The number is then only in the digest that was lost, and the old owners' code cannot be changed.
-`known_bug_a_second_end_undoes_a_write_if_the_last_release_recorded_the_first` shows it, with a mutant in the place of that coordinator.
+**With the last release.** Its coordinators do not record the number, and its owners do not heed it. So a coordinator now refuses to replace a recorded end if the number is missing, or below feature level 4. The keys stay unavailable.
+The refusal names the ways out: to bring back a backup, to finish the upgrade if the number is there, or to give up the later writes knowingly with `--later-writes-too`. That option is a new field of the request.
+The tests are `an_end_that_the_last_release_recorded_is_given_up_only_together_with_later_writes`, in which a mutant stands for that coordinator, and `below_feature_level_4_the_loss_of_a_recorded_end_waits_for_the_upgrade`. Both fail without the refusal.
+
+The missing number cannot be worked out. It is the highest in the lost head and its digest, and the store has only the head's, which is 0 if the head was empty. A lower guess drops saved writes that the operator was not shown, and a higher one undoes later writes.
+Nor can a loss be mended that a coordinator of the last release has itself accepted, since its second end looks like a first.
 
 **What else was tried.** 1,500 random stories of lost segments, changes of coordinator and dying owners did not find it. By reading, giving up whole segments in the coordinator would have been simpler, but would lose the saved writes in an earlier head.
 

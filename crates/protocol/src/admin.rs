@@ -51,6 +51,9 @@ pub struct Consent {
     /// The operator vouches that the log's master is not running.
     #[n(2)]
     pub master_is_off: bool,
+    /// What the log's new owners have written, if the coordinator cannot protect that.
+    #[cbor(n(3), default)]
+    pub later_writes: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -336,6 +339,7 @@ impl IncompleteLog {
             end: !self.end_proven,
             segments: self.missing_segments.clone(),
             master_is_off,
+            later_writes: false,
         }
     }
 }

@@ -29,6 +29,10 @@ pub struct Flags {
     /// cut off
     #[arg(long)]
     master_is_off: bool,
+    /// Also give up what has been written to the log's slots since its master died. The coordinator
+    /// asks for this if the last release has left it unable to protect those writes
+    #[arg(long)]
+    later_writes_too: bool,
 }
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
@@ -66,6 +70,9 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     println!(
         "A large collection that is left torn is removed whole, and `scatterback status` names it."
     );
+    if flags.later_writes_too {
+        println!("Writes to these slots since their master died may be undone too.");
+    }
     if !flags.yes {
         print!("Type the log's number to go on: ");
         std::io::stdout().flush()?;
@@ -76,7 +83,8 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
             "not confirmed, so nothing was done"
         );
     }
-    let consent = incomplete.consent(flags.master_is_off);
+    let mut consent = incomplete.consent(flags.master_is_off);
+    consent.later_writes = flags.later_writes_too;
     match admin.ask(&AdminRequest::AcceptLoss(log, Some(consent)), TIMEOUT)? {
         AdminReply::Done => await_owners(&mut admin, log)?,
         AdminReply::Refused(why) => bail!("the coordinator refused: {why}"),

@@ -246,10 +246,9 @@ impl<'a> Operator<'a> {
             tracing::info!("the operator accepts the loss of {lost:?}");
             self.world.observer.losses_accepted += 1;
             // All faults have ended, so no master that was declared dead is still serving.
-            self.ask(&AdminRequest::AcceptLoss(
-                lost.log,
-                Some(lost.consent(true)),
-            ));
+            let mut consent = lost.consent(true);
+            consent.later_writes = self.world.setup.mixed_builds;
+            self.ask(&AdminRequest::AcceptLoss(lost.log, Some(consent)));
         }
     }
 

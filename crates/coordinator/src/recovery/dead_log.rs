@@ -27,7 +27,7 @@ use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
 use scatterback_protocol::{
-    Addr, AssignmentId, LogId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
+    Addr, AssignmentId, FeatureLevel, LogId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
 };
 use std::time::Duration;
 
@@ -194,6 +194,22 @@ impl Recovery {
         let known = self.digests.latest().filter(|it| it.head == head.id)?;
         let segments = known.digest.segments.iter().chain([&head]);
         segments.map(|it| it.highest_seq).max()
+    }
+
+    /// Why the end that would replace the recorded one might outrank what new owners have written,
+    /// if the operator has not accepted that (rule: writes-outrank-sources).
+    pub fn risk_to_later_writes(&self, consent: &Consent, view: View) -> Option<&'static str> {
+        let record = &view.state.logs[&self.log];
+        let head = record.end.as_ref()?.head?;
+        if self.locator.is_some() || !consent.segments.contains(&head.id) || consent.later_writes {
+            None
+        } else if record.seq_max.is_none() {
+            Some("the last release recorded that end. If you can,")
+        } else if view.state.map.feature_level < FeatureLevel::SAFEGUARDS {
+            Some("nodes of the last release may read it. Finish the upgrade, or")
+        } else {
+            None
+        }
     }
 
     pub fn accept_loss(&mut self, consent: Consent) {

@@ -521,6 +521,7 @@ fn only_what_the_operator_was_shown_is_given_up() {
             end: false,
             segments: vec![SegmentId(1)],
             master_is_off: true,
+            later_writes: false,
         };
         for consent in [None, Some(of_another_time)] {
             let reply = world

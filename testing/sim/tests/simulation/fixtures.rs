@@ -51,6 +51,7 @@ fn rare_messages() -> Vec<Message> {
         end: true,
         segments: vec![segment.id],
         master_is_off: false,
+        later_writes: true,
     };
     let (prefix, incarnation, matches) = (segment, LogId(9), true);
     vec![

@@ -5,10 +5,11 @@ use crate::on_demand::{ask, expect, show};
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use scatterback_format::replica::Key;
 use scatterback_probes::Mutant;
-use scatterback_protocol::admin::AdminRequest;
+use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog};
 use scatterback_protocol::disk::FileName;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator};
-use scatterback_protocol::{LogId, SegmentId};
+use scatterback_protocol::{FeatureLevels, LogId, SegmentId};
+use scatterback_sim::upgrade::Builds;
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
 
@@ -114,21 +115,72 @@ fn a_second_end_undoes_no_write_whatever_fails_next() {
 /// The mutant stands for a coordinator of the last release, and is on only until the first end is
 /// recorded.
 #[test]
-#[should_panic(expected = "the new owner's write was undone")]
-fn known_bug_a_second_end_undoes_a_write_if_the_last_release_recorded_the_first() {
+fn an_end_that_the_last_release_recorded_is_given_up_only_together_with_later_writes() {
+    for die in [die_with_a_later_head, die_with_an_emptier_head] {
+        play_with(setup, |world| {
+            Mutant::activate(Some(Mutant::EndWithoutHighestNumber));
+            let (subject, end) = die(world);
+            Mutant::activate(None);
+            expect_at_owner(world, "SET @key new", "OK");
+            give_up(world, subject.log, end);
+            kill_owner(world);
+            world.heal_network();
+            world.run_for(SECOND * 5);
+            let owner = world.observer.owner(world.workload.keys[0].slot).unwrap();
+            let found = show(ask(world, owner, "GET @key").as_ref());
+            assert_ne!(found, "unsaved", "the new owner's write was undone");
+
+            expect_refusal(world, "the last release recorded that end");
+            accept(world, subject.log, true);
+            world.run_for(SECOND * 5);
+            expect_at_owner(world, "GET @earlier", "kept");
+        });
+    }
+}
+
+/// An owner of the last release would replay the entries with higher numbers.
+#[test]
+fn below_feature_level_4_the_loss_of_a_recorded_end_waits_for_the_upgrade() {
+    let setup = |seed| Setup {
+        mixed_builds: true,
+        ..setup(seed)
+    };
     play_with(setup, |world| {
-        Mutant::activate(Some(Mutant::EndWithoutHighestNumber));
-        let (subject, end) = die_with_a_later_head(world);
-        Mutant::activate(None);
+        let (subject, end) = die_with_an_emptier_head(world);
         expect_at_owner(world, "SET @key new", "OK");
-        give_up(world, subject.log, end);
+        lose_end(world, subject.log, end);
         kill_owner(world);
         world.heal_network();
+        expect_refusal(world, "Finish the upgrade");
+
+        world.builds = Builds::New;
+        for id in world.everyone() {
+            if world.processes[id].feature_levels() != FeatureLevels::OF_THIS_BUILD {
+                world.kill(id);
+            }
+            world.start(id);
+            world.run_for(SECOND * 2);
+        }
+        let reply = world.operator().raise_feature_level();
+        assert_eq!(reply, Some(AdminReply::Done));
+        world.run_for(SECOND);
+        accept(world, subject.log, false);
         world.run_for(SECOND * 5);
-        let owner = world.observer.owner(world.workload.keys[0].slot).unwrap();
-        let found = show(ask(world, owner, "GET @key").as_ref());
-        assert_ne!(found, "unsaved", "the new owner's write was undone");
+        expect_at_owner(world, "GET @key", "new");
+        expect_at_owner(world, "GET @earlier", "kept");
     });
+}
+
+fn incomplete(world: &mut World) -> Option<IncompleteLog> {
+    world.operator().status().unwrap().incomplete.pop()
+}
+
+fn expect_refusal(world: &mut World, reason: &str) {
+    let lost = incomplete(world).expect("its end is lost");
+    let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true)));
+    let reply = world.operator().ask(&request);
+    let is_refused = matches!(&reply, Some(AdminReply::Refused(why)) if why.contains(reason));
+    assert!(is_refused, "{reply:?}");
 }
 
 fn kill_owner(world: &mut World) {
@@ -218,8 +270,13 @@ fn die_with_an_emptier_head(world: &mut World) -> (Subject, SegmentId) {
     (subject, end)
 }
 
-/// The next coordinator cannot read the end's digest, and so looks for another end.
 fn give_up(world: &mut World, log: LogId, end: SegmentId) {
+    lose_end(world, log, end);
+    accept(world, log, false);
+}
+
+/// The next coordinator cannot read the end's digest, and so would look for another end.
+fn lose_end(world: &mut World, log: LogId, end: SegmentId) {
     let is_lost = |name: &FileName| {
         Key::from_file_name(name).is_some_and(|it| (it.log, it.segment) == (log, end))
     };
@@ -232,13 +289,17 @@ fn give_up(world: &mut World, log: LogId, end: SegmentId) {
     world.run_for(SECOND * 10);
     world.coordinators().for_each(|id| world.start(id));
     world.run_for(SECOND * 5);
-    let incomplete = |world: &mut World| world.operator().status().unwrap().incomplete.pop();
     let lost = incomplete(world).expect("its end is lost");
     assert_eq!(lost.missing_segments, [end]);
+}
+
+fn accept(world: &mut World, log: LogId, later_writes: bool) {
     // A later head's digest names the lost one, which is then shown again.
     for _ in 0..2 {
         if let Some(lost) = incomplete(world) {
-            let request = AdminRequest::AcceptLoss(log, Some(lost.consent(true)));
+            let mut consent = lost.consent(true);
+            consent.later_writes = later_writes;
+            let request = AdminRequest::AcceptLoss(log, Some(consent));
             world.operator().ask(&request);
             world.run_for(SECOND * 2);
         }
