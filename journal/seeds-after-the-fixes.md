@@ -29,6 +29,8 @@ No seed is counted twice. They were taken in blocks from 41, 42, 43 and 44 milli
 | `ca5b62f` | 900 | 1,800 | 2,300 | 3,000 |
 | in all | 10,300 (1 failed) | 26,400 | 13,900 (3 failed) | 42,000 |
 
+A later sweep took 2,600 storms, 4,500 quiet stories, 2,600 wide storms and 3,000 wide quiet ones, from 61 million on in each range. None failed. It ran at `57dd67b`, and partly with the next fixes to the coordinator and to moves.
+
 On a busy machine, a second of one core ran about 2.3 storms, wide or not, 7 quiet stories, or 4.5 wide quiet ones. `scripts/soak seeds COUNT FIRST` runs any of the ranges.
 
 ## What failed
