@@ -267,6 +267,9 @@ impl Connection {
                         work,
                     }));
                 }
+                None if cause == Cause::OldMap => {
+                    self.refuse("TRYAGAIN this node's map may be old", context)
+                }
                 None if !matches!(cause, Cause::NotReady | Cause::Unconfirmed) => {
                     self.refuse("TRYAGAIN writes are backed up", context)
                 }

@@ -13,7 +13,7 @@ const ALONE: Duration = Duration::from_secs(2);
 /// Waiting for the backups or the cleaner is backpressure, which a refusal would only turn into
 /// retries.
 const FOR_BACKLOG: Duration = Duration::from_secs(30);
-/// Nothing announces that the cleaner has made room, or that no reset has come, so a write polls.
+/// Nothing announces that the cleaner has made room, that no reset has come, or that a scan may begin.
 const POLL: Duration = Duration::from_millis(1);
 
 /// What the decision depends on.
@@ -36,6 +36,7 @@ impl Situation {
     pub fn retry_at(&self, now: Time) -> Option<Time> {
         let Waiting { front, next } = self.waiting;
         let deadline = match (self.cause, next) {
+            (Cause::OldMap, _) => front + ALONE,
             // Every request waits for that, so it cannot be refused at once.
             (Cause::Unconfirmed, _) if self.has_hung_up => front + AHEAD_OF_OTHERS,
             _ if self.has_hung_up => now,
@@ -50,7 +51,7 @@ impl Situation {
             (_, None) => front + ALONE,
         };
         (now < deadline).then(|| match self.cause {
-            Cause::Cleaner | Cause::Reset => now + POLL,
+            Cause::Cleaner | Cause::Reset | Cause::OldMap => now + POLL,
             _ => deadline,
         })
     }

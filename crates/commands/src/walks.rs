@@ -5,6 +5,9 @@
 //! ends the walks that have begun here with an error. If it loses slots while the coordinator knows
 //! of walks on any node, each client that comes afterwards gets that error once too. That counts only
 //! when the slots have arrived, since their new owner may not know of them before.
+//!
+//! A move that was made before the coordinator knew of the walk gives no error. So a walk begins here
+//! only once the coordinator knows of it, and this node has the maps from before.
 
 use crate::connection::Session;
 use crate::host::Host;
@@ -13,6 +16,7 @@ use scatterback_log::PLACE_STEP;
 use scatterback_protocol::{AssignmentId, LogId, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::time::Duration;
 
 /// A client's cursor is a number that stands for a slot, times this, plus a place in that slot.
 const PLACES: u64 = (1 << 32) / PLACE_STEP as u64;
@@ -22,6 +26,8 @@ const FIRST_NUMBERS: std::ops::Range<u64> = 1 << 22..1 << 28;
 const NUMBERS_END: u64 = (1 << 53) / PLACES;
 /// A client from any further address gets the error each time.
 const TOLD_ADDRESSES_MAX: usize = 100_000;
+/// How long a walk waits for the coordinator to say that it knows. It may be down, or too old.
+const COORDINATOR_WAIT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Walks {
@@ -35,10 +41,16 @@ pub struct Walks {
     pub changes: u64,
     cursors: Cursors,
     loss: Option<Loss>,
-    /// Slots of this node's log, or of a dead one, are on their way to another master.
+    /// Slots of this node's log are on their way to another master.
     is_handing_over: bool,
+    /// Recoveries have gone on ever since this log began, so one may be of this node's last log.
+    may_be_recovering: bool,
     /// The coordinator has known of walks from this version of the map on. That lapses at the time.
     in_cluster: Option<(u64, Time)>,
+    /// What the coordinator's last ping said of that version, and when the next is overdue.
+    last_ping: Option<(Option<u64>, Time)>,
+    /// Since when the coordinator has failed to say that it knows of the walks here.
+    unheard_since: Option<Time>,
 }
 
 /// The last time that this node lost slots, or began a new log.
@@ -69,12 +81,13 @@ impl Walks {
         if before == self.of {
             return;
         }
-        let others = map.up().map(|it| it.log).filter(|&log| log != myself.log);
-        let others = BTreeSet::from_iter(others);
-        self.is_handing_over = map.assignments().any(|it| {
-            map.owner(it).is_none()
-                || it.log != myself.log && it.sources.iter().any(|it| !others.contains(&it.log))
-        });
+        let is_new_log = before.is_none_or(|(log, _)| log != myself.log);
+        let living = BTreeSet::from_iter(map.up().map(|it| it.log));
+        let others = || map.assignments().filter(|it| it.log != myself.log);
+        let sources = || others().flat_map(|it| &it.sources).map(|it| it.log);
+        self.is_handing_over = sources().any(|log| log == myself.log);
+        self.may_be_recovering = (is_new_log || self.may_be_recovering)
+            && (others().map(|it| it.log).chain(sources())).any(|log| !living.contains(&log));
         let mut slots: Vec<(SlotRange, AssignmentId)> = Vec::new();
         for it in map.assignments().filter(|it| it.log == myself.log) {
             match slots.last_mut() {
@@ -87,7 +100,6 @@ impl Walks {
                 _ => slots.push((it.slots, it.epoch)),
             }
         }
-        let is_new_log = before.is_none_or(|(log, _)| log != myself.log);
         if !is_new_log && slots == self.slots {
             return;
         }
@@ -117,6 +129,23 @@ impl Walks {
         self.in_cluster = Some((since, until));
     }
 
+    /// `is_walked` is what this node reports of itself.
+    pub fn hear_ping(&mut self, walked_since: Option<u64>, is_walked: bool, overdue_at: Time) {
+        self.last_ping = Some((walked_since, overdue_at));
+        (self.unheard_since).take_if(|_| walked_since.is_some() || !is_walked);
+    }
+
+    /// Notes that a walk wants to begin. Returns whether it must wait, because this node may have got
+    /// slots that it does not know of, from a master that will not say so.
+    pub fn must_wait(&mut self, map_version: u64, now: Time) -> bool {
+        self.last_step = Some(now);
+        match self.last_ping.filter(|&(_, overdue_at)| now < overdue_at) {
+            Some((Some(since), _)) => map_version + 1 < since,
+            Some((None, _)) => now < *self.unheard_since.get_or_insert(now) + COORDINATOR_WAIT,
+            None => false,
+        }
+    }
+
     /// Notes a step of a walk. Returns whether the client must be told to begin again, because it may
     /// have visited other masters before they got slots of this one.
     pub fn step(&mut self, session: &Session, now: Time) -> bool {
@@ -127,7 +156,7 @@ impl Walks {
         if loss.version < since || now >= until {
             return false;
         }
-        if self.is_handing_over {
+        if self.is_handing_over || self.may_be_recovering {
             return true;
         }
         let address = session.origin.addr.map(|it| it.ip());

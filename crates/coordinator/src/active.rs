@@ -125,7 +125,12 @@ impl Active {
             } => {
                 self.newcomers.ponged(node, counter);
                 let incarnation = incarnation.map(|boxed| *boxed);
+                let was_walked = self.detector.reports_walks(node);
                 self.detector.ponged(node, incarnation, figures, turn);
+                // The walk waits for this.
+                if !was_walked && self.detector.reports_walks(node) {
+                    self.detector.ping(node, store.committed(), turn);
+                }
             }
             ToCoordinator::Clock(reading) => self.clocks.heard(reading),
             ToCoordinator::ClockJumped { log } => self.clocks.jumped(log, from, turn),

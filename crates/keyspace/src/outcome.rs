@@ -47,6 +47,8 @@ pub enum Cause {
     Cleaner,
     /// The client may have closed the connection, which a reset would soon show.
     Reset,
+    /// A scan or flush is to begin, and the map may lack slots that this node has got.
+    OldMap,
     /// `CLUSTER NEXTMAP` waits for the map to change.
     SameMap,
     /// A new subscription is not known to the other nodes yet.

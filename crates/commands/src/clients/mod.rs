@@ -198,6 +198,11 @@ impl Clients {
         self.shared.walks.hear(version, now, until);
     }
 
+    /// What the active coordinator's ping says of that version. The next is due before `overdue_at`.
+    pub fn hear_ping(&mut self, walked_since: Option<u64>, is_walked: bool, overdue_at: Time) {
+        (self.shared.walks).hear_ping(walked_since, is_walked, overdue_at);
+    }
+
     /// When a write was last refused for lack of memory.
     pub fn last_out_of_memory(&self) -> Option<Time> {
         self.shared.last_out_of_memory

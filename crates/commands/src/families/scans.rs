@@ -5,7 +5,7 @@
 use super::cluster::my_slots;
 use crate::arguments::{Args, Keyword, excerpt, integer};
 use crate::glob;
-use crate::outcome::{NO_MAP, Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from};
+use crate::outcome::{Cause, NO_MAP, Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from};
 use crate::request::Request;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, check_work};
 use bumpalo::Bump;
@@ -395,8 +395,12 @@ fn begin_step(request: &mut Request, cursor: u64) -> Outcome<Option<u64>> {
     if request.scope.is_some() {
         return Ok(Some(cursor));
     }
-    request.host.map().ok_or(NO_MAP)?;
-    let walks = &mut request.shared.walks;
+    let version = request.host.map().ok_or(NO_MAP)?.version;
+    let (walks, session) = (&mut request.shared.walks, &request.session);
+    let is_first = cursor == 0 && session.flush_cursor.is_none() && session.listing.is_none();
+    if is_first && walks.must_wait(version, request.clock.now) {
+        return Err(Stop::Held(Slot::default(), Cause::OldMap));
+    }
     let is_outrun = walks.step(request.session, request.clock.now);
     Ok(walks.take_back(cursor).filter(|_| !is_outrun))
 }

@@ -258,6 +258,24 @@ fn after_a_loss_of_slots_during_walks_each_address_and_each_older_connection_is_
     }
 }
 
+/// A job that deletes what it scans may be what makes room for that recovery.
+#[test]
+fn a_recovery_of_other_slots_does_not_keep_a_master_from_being_scanned() {
+    let mut rig = Rig::new();
+    let others = [2, 3].map(|it| MapChange::Member(member(it)));
+    change(&mut rig, others);
+    change(&mut rig, [assignment(3, 10, 19)]);
+    rig.serve();
+    hear_of_walks(&mut rig);
+    let dead = Member {
+        up: false,
+        ..member(3)
+    };
+    change(&mut rig, [MapChange::Member(dead), assignment(2, 0, 9)]);
+    assert!(is_outrun(&mut rig, 0, "SCAN 0"));
+    assert!(!is_outrun(&mut rig, 0, "SCAN 0"));
+}
+
 #[test]
 fn nobody_is_told_of_a_gain_or_of_a_loss_before_the_walks() {
     let mut rig = Rig::new();

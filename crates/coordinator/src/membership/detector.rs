@@ -98,6 +98,11 @@ impl Detector {
         contacts.all(|contact| contact.health.is_some() || contact.is_overdue)
     }
 
+    pub fn reports_walks(&self, node: NodeId) -> bool {
+        let health = self.contacts.get(&node).and_then(|it| it.health);
+        health.is_some_and(|it| it.is_walked)
+    }
+
     /// From which version of the map on a client may have been scanning or flushing the masters one
     /// by one. `next_version` is the first that no node has been sent yet.
     pub fn walked_since(&mut self, next_version: u64, turn: &Turn) -> Option<u64> {

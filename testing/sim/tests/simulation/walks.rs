@@ -267,19 +267,54 @@ fn known_bug_a_scan_that_pauses_for_long_misses_a_drained_masters_keys() {
     });
 }
 
-/// The move is made just before the scan, but the first master hears of it only afterwards.
+/// The first master gets slots just before a scan, and no map for 10 s.
+fn move_slots_unheard(world: &mut World) {
+    world.run_for(SECOND * 20);
+    let (last, before) = (world.nodes().end - 1, slots_of(world, 0));
+    world.obstruct(Fate::Lost, SECOND * 10, |it| {
+        it.to == 0 && matches!(it.message, Message::Node(ToNode::Map { .. }))
+    });
+    world.operator().drain(last, false);
+    assert!(world.run_until(SECOND * 5, |world| slots_of(world, 0) > before));
+    world.run_for(SECOND);
+}
+
 #[test]
-#[should_panic(expected = "a scan of each master has missed keys")]
-fn known_bug_a_scan_that_begins_just_as_slots_move_misses_their_keys() {
+fn a_scan_that_begins_just_as_slots_move_misses_no_keys() {
+    play_with(setup, |world| {
+        move_slots_unheard(world);
+        let is_ready = |it: Reply| !it.is_error("TRYAGAIN");
+        assert!((0..10).any(|_| ask(world, 0, "SCAN 0").is_some_and(is_ready)));
+        if try_each_master(world, |_, _, _| {}).is_none() {
+            world.run_for(SECOND * 20);
+            assert!((0..2).any(|_| try_each_master(world, |_, _, _| {}).is_some()));
+        }
+    });
+}
+
+#[test]
+fn a_first_scan_waits_for_one_round_trip_and_goes_ahead_without_a_coordinator() {
     play_with(setup, |world| {
         world.run_for(SECOND * 20);
-        let (last, before) = (world.nodes().end - 1, slots_of(world, 0));
-        world.obstruct(Fate::Lost, SECOND * 10, |it| {
-            it.to == 0 && matches!(it.message, Message::Node(ToNode::Map { .. }))
+        for node in world.nodes() {
+            let began = world.now;
+            assert!(matches!(ask(world, node, "SCAN 0"), Some(Reply::Array(_))));
+            assert!(world.now < began + SECOND / 10);
+        }
+        world.run_for(SECOND * 40);
+        world.coordinators().for_each(|it| world.kill(it));
+        scan_each_master(world, |_, _, _| {});
+    });
+}
+
+#[test]
+#[should_panic(expected = "a scan of each master has missed keys")]
+fn known_bug_a_scan_misses_slots_that_have_just_moved_to_a_master_that_hears_no_coordinator() {
+    play_with(setup, |world| {
+        move_slots_unheard(world);
+        world.obstruct(Fate::Lost, SECOND * 2, |it| {
+            it.to == 0 && matches!(it.message, Message::Node(ToNode::Ping { .. }))
         });
-        world.operator().drain(last, false);
-        assert!(world.run_until(SECOND * 5, |world| slots_of(world, 0) > before));
-        world.run_for(SECOND);
         try_each_master(world, |_, _, _| {});
     });
 }
