@@ -244,7 +244,13 @@ The close behind 64 kB has the same steps and assertion, in a function that the 
 
 ## A dead node's last message
 
-Not yet reviewed. The expected failure has a new name, and the same steps and assertion. Its second publisher says nothing of the death, which is now true only of a proxy that has not heard of it. A new test has the same faults, with a publisher that names the map as the proxy does.
+Reviewed, by someone who did not write it: as strict. I compared the old and new steps. The faults, times, seeds and expected message were the same, and the new retry loop ran only after `-TRYAGAIN`, which that publisher could not get. The new test fails without the node's refusal.
+The expected failure had a new name, and the same steps and assertion. Its second publisher says nothing of the death, which is true only of a proxy that has not heard of it. A new test has the same faults, with a publisher that names the map as the proxy does.
+
+## A scan that begins as slots move, and a dead node's message through two proxies
+
+Not yet reviewed. Two expected failures became ordinary tests, with the same faults. The scan now waits while the first master holds its step or says `-TRYAGAIN`, and then must find every key. The old steps remain in a new expected failure, which also loses that master's pings.
+The second message is now published once every node shows the death, since the first proxy no longer answers sooner. The simulator has no proxy, so a test of the proxy checks that it waits.
 
 ## A client that gives up at the proxy closes its connection
 

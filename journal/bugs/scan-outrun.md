@@ -6,18 +6,21 @@
 
 **Cause.** The masters that the job had cleaned were the emptiest, so the balancer moved slots to them from masters that it had yet to visit. Each step of a scan took the node's slots as they were at that moment.
 
-**Fix.** There are three parts ([`walks.rs`](../../crates/commands/src/walks.rs)).
+**Fix.** There are four parts ([`walks.rs`](../../crates/commands/src/walks.rs)).
 
 1. A node tells the coordinator at once when a client uses `SCAN`, `KEYS` or `FLUSHALL` outside `INSLOTS`. Until 30 s after the last such step on any node, the coordinator makes no move for balance, and no failback.
    Drains, clean stops and recoveries go ahead. So does balancing while some node refuses writes for lack of memory, or a takeover has no room, because a client that scans for ever must not keep the cluster in that state.
 2. A cursor holds only for the slots that the node had when it gave it out. If they have changed, the next step gets an error. It names its slot by a number that the process never uses again.
 3. The coordinator says with each change of the map, and in its pings, whether any node has lately been walked. A node that loses slots at such a time, or begins a new log, gives that error once to each client address, and once to each
    connection that was open then. It stops a minute after the last step of a walk on any node. The client's next try passes, so a scan can always be finished, and no move waits for it.
+4. A move that was made before the coordinator knew of the walk gives no error. So a walk's first step on a node waits until a ping says that the coordinator knows, and from which version on, and until the node has all earlier maps.
+   The coordinator answers a node's first report with a ping at once. A node waits for that for 500 ms at most, and not at all once pings have stopped.
 
 **Tests.** `walks.rs` in the simulator's scripts, among them `a_drain_between_the_visits_to_two_masters_hides_no_keys_from_a_scan`, and `maps.rs` in the tests of the client port.
 
 **Cost.** A direct client that scans more often than every 30 s keeps new and returned nodes empty, and busy slots where they are, until memory runs short. `status` says so. A scan gets an error
 for any change of the node's slots, even one that would have hidden nothing. After a loss, a scan that began later gets the error too, if walks have not paused since.
+A first step costs a round trip to the coordinator, or 500 ms on each node if that has just failed or is of the last release.
 A node's report has three new fields, and the map's message and the ping have one each, all of which the last release ignores.
 
 **What remains, and why.** Master B loses slots to A. In one history, client X is told so at B, begins again at A, and comes to B on a new connection. In the other, X is told and goes away, another process of its machine starts a scan at A,
@@ -28,7 +31,7 @@ No other rule for errors helps. Whatever the rule, X's retries end with a visit 
 But the same visit may come from an operator who asks B alone whether it is empty, and for whom those keys are a wrong answer. `KEYS` would show them twice to X, and `FLUSHALL` would delete what was written at A after its flush.
 
 Nor can a node tell a client that leaves it out, because it has read the map anew or has passed over a dead node. A client that pauses for over 30 s looks like one that has ended and another that begins.
-A move that is decided in the milliseconds before the coordinator hears of the first step is not marked, and the master that is visited first may not know of it yet. The three other `known_bug_a_scan_…` tests show these. The proxy's `SCAN` follows the slots, and has no such limits.
+A node that hears no coordinator cannot tell whether it is down, or has just given it slots. It answers, since clients are served while the coordinators are down. The three other `known_bug_a_scan_…` tests show these. The proxy's `SCAN` follows the slots, and has no such limits.
 
 A process begins its cursors' numbers at random, so a cursor of an earlier process passes with a chance of one in 260 million for each slot in which the new one has given out a cursor. The third part covers that too, unless the client has paused.
 
@@ -37,5 +40,10 @@ A process begins its cursors' numbers at random, so a cursor of an earlier proce
 The index stops a scan only at multiples of 256, which frees the bits for the numbers without repeating a key. The cost is that a cursor which the client has made up gets the error too, unless it falls in a slot for which one was given out.
 
 A second attack, in the simulator, found two holes in the third part. A new owner that was slow to get the map left out its new slots on the client's next try too, which passed at the old owner. The old owner now gives the error every time until the map shows that the slots have arrived
-(`the_next_try_misses_no_keys_at_a_new_owner_that_has_an_old_map`). So such a node cannot be scanned directly while any recovery is stuck. And a master that came back never gave the error if its first map was lost, since a map that is sent again says nothing of walks.
+(`the_next_try_misses_no_keys_at_a_new_owner_that_has_an_old_map`). And a master that came back never gave the error if its first map was lost, since a map that is sent again says nothing of walks.
 Pings now say from which version on the cluster has been walked (`nor_does_one_that_has_lost_the_first_map_after_its_return`). Both tests missed keys before.
+
+A third attack found that this refusal could last for ever. It went on while any recovery was stuck, and each try of the client renewed it. A job that deletes what it scans could thus not make the room that the recovery needed.
+A node now waits only for its own log's slots, and for the recoveries that have gone on since it joined, since it cannot tell which of them are of its last log (`a_recovery_of_other_slots_does_not_keep_a_master_from_being_scanned`).
+The fourth part came from that attack too (`a_scan_that_begins_just_as_slots_move_misses_no_keys`). We saw the tests of the third and fourth parts fail without them. We read the arguments for the other three cases, and found no hole.
+On seven real nodes, a client scanned each master through kills, pauses and a clean stop. It got no error before the first fault or after the last, and missed no key, also with three nodes of `8b5a952`. With that release's coordinator it missed keys once, as on that release alone.
