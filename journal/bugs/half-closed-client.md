@@ -58,3 +58,6 @@ The tests are `known_bug_a_write_runs_late_if_a_close_stays_on_the_clients_machi
 A close that comes at once looks like a half-close, whose requests must be served. So does any close to a server whose own process was paused. A reset or a withdrawal takes time to arrive.
 
 None of this breaks linearizability, under which a request without an answer may take effect at any later time. Valkey does the same: when we stopped its process, closed a client with 110 kB of `SET`s and wrote the key over another connection, the closed client's value was the one that stayed. Under `CLIENT PAUSE`, during which it reads on, the new one stayed.
+
+**The node's side, attacked.** On real processes with a paused backup, a client left up to 20 MB of replies unread, or read them late, and closed behind a deep pipeline. The next client's value stayed in all 12 cases, and in 5 on 3f21284.
+We took out the wait for a reset, the notice of a hang-up in the driver and in the port, and the exception for unread replies. A test failed for each.

@@ -26,10 +26,13 @@ The tests are `so_it_is_if_the_dead_node_has_returned_meanwhile` and the one aft
 
 That costs one command on each link after each death, and a few bytes for each node in the first batches after any change of the map. A node that is slow to get such a map holds up the proxy's messages, and the scripts and transactions that publish them, until it has it. A watched one is aborted.
 
-**What remains.** The next message may go through a proxy that has not heard of the death either, as when an application uses two. That proxy and both nodes then see just what they would see if the node lived and its message were concurrent, which must be delivered.
-So only the answer to the first publisher could wait. But the proxy that gives it cannot know the subscribers' nodes, and would have to wait for every node to have the map, which one broken link prevents. No timer will do either: a node that is cut off may get the request, and send the message, at any later time.
-`known_bug_a_dead_nodes_last_message_is_overtaken_through_a_proxy_that_has_no_new_map_either` shows it.
-Below feature level 4, nodes confirm nothing, since those of the last release cannot. Such a node neither waits before it answers nor tells when its message has arrived, so no proxy can know when the next may go.
+The next message may also go through a proxy that has not heard of the death, as when an application uses two. That proxy and both nodes then see just what they would see if the node lived and its message were concurrent.
+So the first proxy's answer waits until every node of its map shows that map's version, or has died too ([`last_message.rs`](../../crates/proxy/src/last_message.rs)). That holds for a `PUBLISH`, any script, and a transaction that publishes, if an attempt was lost.
+The test is the proxy's `a_message_that_a_dead_node_may_have_sent_is_answered_once_every_node_knows_of_the_death`.
+
+That costs each proxy one connection and one map from each node after a death. If a living node is out of the proxy's reach just then, the requests of those kinds that the dead node had wait for it, and get `-INDOUBT` at their timeout. Later requests do not wait.
+
+**What remains.** Below feature level 4, nodes confirm nothing, since those of the last release cannot. Such a node neither waits before it answers nor tells when its message has arrived, so no proxy can know when the next may go.
 Refusing messages for the whole upgrade would be worse. `known_bug_below_feature_level_4_a_message_through_another_node_overtakes` shows it.
 
 **Attacked.** With a subscriber's node paused, plain writes to healthy masters waited up to 450 ms behind other clients' transactions that publish. With links of their own for those, they waited no longer than writes to masters without publishers (`a_write_does_not_wait_behind_another_clients_message`).
@@ -37,3 +40,7 @@ A split transaction also sent its messages out of order: a `PUBLISH` came after 
 The fix for late messages judged a message when it left the inbox, so a long queue closed subscribers whose messages had all come in time. It is now judged on arrival (`messages_that_arrived_in_time_are_not_taken_for_overtaken_after_a_long_queue`).
 One overtaken message also closed the proxy's connection, and with it the subscribers of all its channels at that node. The node now names the subscription, and the proxy closes only its subscribers (`only_the_subscribers_that_have_missed_a_message_are_closed`).
 [The messages of scripts in several slots](split-script-messages.md) were fixed later.
+
+A later attack ran seven real nodes and two proxies through kills, pauses and a clean stop, while clients published by turns with commands, transactions and scripts. At feature level 4, no message through a new proxy changed places or came twice.
+Messages did change places through a proxy of `8b5a952`, and while nodes or a coordinator of that release remained. No subscriber got a stamp or a `missed`, and no transaction failed for the map's version, whichever releases were mixed.
+A script cannot catch that refusal. We took out the check for late messages, the list of the dead, the refusal and `missed`, and a test failed for each.

@@ -47,6 +47,9 @@ pub struct Cluster {
     map: RefCell<Rc<Map>>,
     maps: watch::Sender<Rc<Map>>,
     last_loss: Rc<Cell<i64>>,
+    /// When a node last left our map, and the last such time whose map every node is known to have.
+    pub last_loss_at: Cell<Option<tokio::time::Instant>>,
+    pub loss_told_to_all: tokio::sync::Mutex<Option<tokio::time::Instant>>,
     shared: RefCell<HashMap<(Node, Caller, Lane), Rc<Link>>>,
     spares: RefCell<HashMap<(Node, Caller), Vec<Link>>>,
 }
@@ -111,6 +114,8 @@ impl Cluster {
             map: RefCell::new(map.clone()),
             maps: watch::Sender::new(map),
             last_loss: Rc::default(),
+            last_loss_at: Cell::new(None),
+            loss_told_to_all: Default::default(),
             shared: RefCell::default(),
             spares: RefCell::default(),
         })
@@ -137,6 +142,7 @@ impl Cluster {
         for &node in old.nodes().iter().filter(|&&node| map.has_lost(node)) {
             self.departures.borrow_mut().note(node);
             self.last_loss.set(map.version);
+            self.last_loss_at.set(Some(tokio::time::Instant::now()));
         }
         // A cluster that is made anew begins its versions again.
         self.last_loss.update(|it| it.min(map.version));

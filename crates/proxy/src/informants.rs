@@ -131,7 +131,7 @@ impl Informants {
 }
 
 /// None if the map has stayed the same.
-async fn next_map(link: &Link, digest: i64) -> Result<Option<Map>, Error> {
+pub async fn next_map(link: &Link, digest: i64) -> Result<Option<Map>, Error> {
     let request = Command::keyless("CLUSTER").arg("NEXTMAP").number(digest);
     let reply = timeout(ANSWER_TIMEOUT, link.ask(&[request])).await;
     let reply = reply.map_err(|_| Error::NoEffect("it is silent".into()))??;

@@ -12,6 +12,7 @@
 //! | `batch` | writes to one slot that go together |
 //! | `commands` | whatever cannot simply be passed on |
 //! | `request` | one request's attempts, by the Rust client's rules |
+//! | `last_message` | keeping a dead node's last message from coming after later ones |
 //! | `fence`, `any_node` | requests that `ONCE` cannot guard, and those that need no particular node |
 //! | `cluster`, `link` | connections to nodes |
 //! | `map`, `informants` | who owns each slot, and how that is learned |
@@ -24,6 +25,7 @@ mod commands;
 mod fence;
 mod informants;
 mod input;
+mod last_message;
 mod link;
 mod listener;
 mod map;

@@ -4,6 +4,7 @@
 //! again even if an earlier attempt has taken effect.
 
 use crate::cluster::{Caller, Cluster, Lane};
+use crate::last_message::await_all_told;
 use crate::link::{Link, encode_all};
 use crate::map::Node;
 use crate::stats::Raised;
@@ -77,6 +78,7 @@ pub struct Attempts<'c> {
     cluster: &'c Cluster,
     slot: Slot,
     caller: Caller,
+    arrived: Instant,
     pub retries: Retries,
     pub losses: Losses<Node>,
     /// A redirection holds for one attempt, and never changes the map. So a node with an old map
@@ -129,6 +131,13 @@ impl<'a> Request<'a> {
             };
         }
         attempts
+    }
+
+    fn has_script(&self) -> bool {
+        match self.body {
+            Body::Command(command) => command.is_script(),
+            Body::Transaction(commands) => commands.iter().any(Command::is_script),
+        }
     }
 
     /// Makes one attempt. Its error has yet to be [weighed](Kind::weigh).
@@ -213,6 +222,7 @@ impl<'c> Attempts<'c> {
             cluster,
             slot,
             caller: origin.caller,
+            arrived: origin.arrived,
             retries: Retries::new(origin.arrived, cluster.timeout),
             losses: Losses::default(),
             redirected: None,
@@ -264,8 +274,15 @@ impl<'c> Attempts<'c> {
             let sent = request.send(&link, self.retries.ticket.as_ref());
             self.unanswered =
                 (self.retries.ticket.as_ref()).map(|it| Unanswered::new(node, self.caller, it));
-            let outcome = self.in_time(sent).await;
+            let mut outcome = self.in_time(sent).await;
             self.unanswered = None;
+            if self.retries.in_doubt
+                && outcome.is_ok()
+                && (self.caller.may_publish || request.has_script())
+            {
+                let told = await_all_told(self.cluster, self.arrived, Some(node));
+                outcome = self.in_time(Box::pin(told)).await.and(outcome);
+            }
             match outcome.and_then(|reply| self.unless_too_late(reply)) {
                 Ok(reply) => return Ok(reply),
                 Err(error) => {

@@ -10,6 +10,7 @@ use crate::any_node;
 use crate::clients::{Charge, Client};
 use crate::cluster::{Caller, Cluster, UserId};
 use crate::fence::{self, Fate};
+use crate::last_message::await_all_told;
 use crate::link::{Dial, Link, SILENCE_MAX, encode_all};
 use crate::map::Node;
 use crate::pipeline::Pipeline;
@@ -140,7 +141,12 @@ impl Hub {
             let node = attempts.next_node().await?;
             match fence::send(&self.cluster, &attempts, (node, origin.caller), &command).await {
                 Ok(Some(reply)) => break reply,
-                Ok(None) => return Ok(replies::integer(0)),
+                Ok(None) if family == Family::Shard => return Ok(replies::integer(0)),
+                Ok(None) => {
+                    let told = await_all_told(&self.cluster, origin.arrived, None);
+                    attempts.in_time(Box::pin(told)).await?;
+                    return Ok(replies::integer(0));
+                }
                 Err(error) => attempts.pause_after(error, node).await?,
             }
         };

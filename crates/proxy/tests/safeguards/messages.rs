@@ -93,6 +93,45 @@ fn a_node_is_told_of_the_map_that_shows_a_death_before_it_gets_the_next_message(
     }
 }
 
+/// The client could go on through a proxy that has not heard of the death.
+#[test]
+fn a_message_that_a_dead_node_may_have_sent_is_answered_once_every_node_knows_of_the_death() {
+    for (request, replies_before) in [
+        ("PUBLISH KEY lost", 0),
+        ("MULTI;SET KEY lost;PUBLISH KEY 1;EXEC", 3),
+        ("WATCH KEY;MULTI;SET KEY lost;PUBLISH KEY 1;EXEC", 4),
+        ("EVAL concealed 1 KEY lost", 0),
+    ] {
+        for does_laggard_die in [false, true] {
+            let rig = Rig::new(3, |it| match it.node {
+                0 if it.command.contains("lost") => stay_silent(),
+                // The watched transaction's receipt.
+                _ => (it.command.starts_with("EXISTS")).then(|| "*2\r\n+OK\r\n:1".into()),
+            });
+            let (mut client, request) = (rig.connect(), request.replace("KEY", &rig.name_at(0)));
+            let mut commands = request.split(';');
+            (commands.by_ref().take(replies_before)).for_each(|it| drop(client.ask(it, 1)));
+            client.ask(commands.next().unwrap(), 0);
+            rig.await_request("lost", 0);
+            rig.keep_behind(Some(2));
+            rig.declare_dead(0);
+            assert_eq!(
+                rig.connect().ask(&format!("SET {} 1", rig.name_at(0)), 1),
+                "+OK"
+            );
+            let patience = client.0.read_timeout().unwrap();
+            (client.0.set_read_timeout(Some(Duration::from_millis(300)))).unwrap();
+            assert!(client.0.peek(&mut [0]).is_err(), "{request}");
+            client.0.set_read_timeout(patience).unwrap();
+            match does_laggard_die {
+                true => rig.declare_dead(2),
+                false => rig.keep_behind(None),
+            }
+            assert!(!client.read(1).starts_with('-'), "{request}");
+        }
+    }
+}
+
 #[test]
 fn a_subscriber_is_closed_if_its_subscription_lapses_at_a_living_node() {
     let rig = Rig::new(1, |_| None);

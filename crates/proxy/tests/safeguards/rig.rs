@@ -28,6 +28,8 @@ pub struct Nodes {
     script: Box<Script>,
     /// Those that have left the map. The slots of each go to the next.
     dead: Mutex<Vec<usize>>,
+    /// This node shows the first map, whoever has died.
+    behind: Mutex<Option<usize>>,
     /// In the order in which they arrived.
     seen: Mutex<Vec<Request>>,
 }
@@ -64,6 +66,7 @@ impl Rig {
             addrs: Vec::from_iter(listeners.iter().map(|it| it.local_addr().unwrap())),
             script: Box::new(script),
             dead: Mutex::default(),
+            behind: Mutex::default(),
             seen: Mutex::default(),
         });
         for (node, listener) in listeners.into_iter().enumerate() {
@@ -130,6 +133,10 @@ impl Rig {
 
     pub fn declare_dead(&self, node: usize) {
         self.nodes.dead.lock().unwrap().push(node);
+    }
+
+    pub fn keep_behind(&self, node: Option<usize>) {
+        *self.nodes.behind.lock().unwrap() = node;
     }
 
     /// The requests so far that contain this text.
@@ -224,6 +231,9 @@ impl Nodes {
                 }
                 (read, None) if read.ends_with("-moving-") => "*0".into(),
                 (_, None) => match command.strip_prefix("CLUSTER NEXTMAP ") {
+                    Some("-1") if *self.behind.lock().unwrap() == Some(node) => {
+                        self.map_without(&[])
+                    }
                     Some(digest) => self.next_map(digest.parse().unwrap()),
                     None => self.answer(node, command, needs_new_node, &socket),
                 },

@@ -180,7 +180,8 @@ enum Informed {
     /// It has also heard that the dead node is back.
     HomeOfReturn,
     Publisher,
-    Nobody,
+    /// The first proxy, which answers only when every node has the map.
+    FirstProxy,
 }
 
 /// A node dies while its last message is delayed, and the next is published at the channel's home.
@@ -220,6 +221,18 @@ fn publish_after_a_death(world: &mut World, informed: Informed) {
         world.say(second, &format!("{ORDERED} {version}"));
         assert!(world.run_until(SECOND, |world| world.heard(second).len() == 2));
     }
+    if informed == Informed::FirstProxy {
+        let version = world.observer.map.version as i64;
+        for node in world.nodes().filter(|&it| it != other) {
+            let has_map = (0..100).any(|_| {
+                world.run_for(SECOND / 20);
+                let request = world.workload.text(0, "CLUSTER NEXTMAP -1");
+                matches!(world.try_at(node, request), Some(Reply::Array(map))
+                    if matches!(map[0], Reply::Integer(it) if it >= version))
+            });
+            assert!(has_map);
+        }
+    }
     publish(world, second, "news 2");
     for _ in 0..100 {
         if world.heard(second).last().unwrap().is_error("TRYAGAIN") {
@@ -230,7 +243,7 @@ fn publish_after_a_death(world: &mut World, informed: Informed) {
     world.run_for(SECOND);
     match informed {
         // The publisher has had to wait for longer than the message was delayed.
-        Informed::Publisher => expect_messages(world, listener, 0..=2),
+        Informed::Publisher | Informed::FirstProxy => expect_messages(world, listener, 0..=2),
         _ => expect_messages(world, listener, [0, 2]),
     }
 }
@@ -258,10 +271,9 @@ fn a_publisher_that_knows_of_the_death_does_not_overtake_it_between_nodes_that_h
 }
 
 #[test]
-#[should_panic(expected = "a subscriber heard [\"0\", \"2\", \"1\"]")]
-fn known_bug_a_dead_nodes_last_message_is_overtaken_through_a_proxy_that_has_no_new_map_either() {
+fn nor_does_one_that_knows_nothing_once_the_first_proxy_has_answered() {
     play_with(watched, |world| {
-        publish_after_a_death(world, Informed::Nobody)
+        publish_after_a_death(world, Informed::FirstProxy)
     });
 }
 
