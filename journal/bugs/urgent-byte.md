@@ -11,12 +11,15 @@ Clients that wrote and closed at once lost all of 50 writes in that outage. In a
 One that comes after a wait of 20 ms for a reply stops them. Between the two, or after a reset, they are stopped once one is held up for 250 ms. This also works behind a relay that passes on a close as a half-close.
 
 **Tests.** `a_client_that_half_closes_at_once_gets_every_reply_after_an_outage_and_nothing_else`, `a_client_that_writes_and_closes_at_once_rides_out_an_outage` and `a_client_can_give_up_straight_after_some_of_its_replies`, in [giving_up.rs](../../crates/proxy/tests/safeguards/giving_up.rs). Each was seen to fail.
-On real processes, the cases above now get their exact replies and lose no write. So do `redis-cli --pipe`, `CLIENT REPLY OFF`, a blocked pop and a half-closed pipeline of 20,000, with no fault, a pause and a crash. TLS and Unix sockets were not tried.
+On real processes, the cases above now get their exact replies and lose no write. So do `redis-cli --pipe`, `CLIENT REPLY OFF`, a blocked pop and a half-closed pipeline of 20,000, with no fault, a pause and a crash. TLS and Unix sockets were not tried there.
+
+**Two faults of the first version.** TLS sends data when it closes, so a client that timed out within 250 ms seemed to have closed at once. And a busy proxy that read a request and its close together never stopped that request.
+`the_farewell_of_tls_is_not_taken_for_a_last_request` and `a_client_can_give_up_before_a_busy_proxy_has_read_its_request` fail without their remedies. Over TLS, a half-close now counts as at once only if the proxy has never seen that client wait or pause.
 
 **What remains, and why.** A close and a half-close send the same packets. Only data tells them apart, and RESP2 has nothing that can be sent before a reply. So each moment of hanging up must count as one or the other, and both mistakes remain.
 
 - A client that half-closes after it has waited gets errors, as at a node. The test is `known_bug_a_client_that_shuts_down_its_sending_side_during_an_outage_gets_errors`.
-- A client that closes straight after its last request is not stopped. Later writes through the same proxy wait for it, but those through another do not. With `PATIENCE=0` and `PROXIES=2`, [the script](../../testing/reproductions/proxy/gone_client.py) had all 100 values replaced, and none with a patience of 30 ms.
+- A client that closes straight after its last request is not stopped. Later writes through the same proxy wait for those that it has taken, but those through another do not. With `PATIENCE=0` and `PROXIES=2`, [the script](../../testing/reproductions/proxy/gone_client.py) had all 100 values replaced, and none with a patience of 30 ms.
   The test is `known_bug_a_client_that_has_closed_at_once_cannot_go_on_at_another_proxy`.
 
 The byte had prevented both. We took it out because a reply must be exact, while a request without an answer may take effect at any later time.

@@ -53,6 +53,8 @@ pub struct Pipeline {
     pub seen_open_at: Cell<Option<Instant>>,
     /// It has hung up some time after its last request, as a client does at its timeout.
     pub has_left_late: Cell<bool>,
+    /// It speaks TLS, whose farewell the kernel cannot tell from a request.
+    pub closes_with_data: Cell<bool>,
     /// It reads no reply either. So its writes need not wait for others', since it gets no `OK`.
     pub is_client_gone: Latch,
 }
@@ -130,6 +132,7 @@ impl Pipeline {
             left_at: Cell::new(None),
             seen_open_at: Cell::new(None),
             has_left_late: Cell::new(false),
+            closes_with_data: Cell::new(false),
             is_client_gone: Latch::default(),
         })
     }

@@ -28,7 +28,7 @@ use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
-use scatterback_runtime::{has_gone, has_hung_up, last_arrivals, unacknowledged_bytes};
+use scatterback_runtime::{has_gone, has_hung_up, last_traffic, unacknowledged_bytes};
 use smallvec::SmallVec;
 use std::os::fd::RawFd;
 use std::pin::pin;
@@ -95,6 +95,8 @@ pub async fn serve(
     let linger_max = proxy.cluster.timeout;
     let (reader, mut writer) = tokio::io::split(stream);
     let pipeline = Pipeline::new(proxy.cluster.clone(), &client);
+    let is_tls = tcp.is_some() && proxy.config.client_tls.is_some();
+    pipeline.closes_with_data.set(is_tls);
     let mut session = Session {
         input: Input::new(reader, &client),
         socket,
@@ -182,14 +184,22 @@ fn look_for_hang_up(pipeline: &Pipeline, socket: RawFd) -> bool {
     is_found
 }
 
-/// Only the first sight of a hang-up tells anything. The kernel's time of the close may be that of a
-/// later acknowledgement, so the connection must also have been seen open after its last request.
+/// Only the first sight of a hang-up tells anything. If a reply has followed the last request, the kernel's
+/// time of the close may be that of its acknowledgement. The connection must then have been seen open.
 fn note_hang_up(pipeline: &Pipeline, socket: RawFd, has_waited: bool) {
     if !pipeline.has_client_left.is_set() {
-        let [since_data, since_close] = last_arrivals(socket);
-        let is_late =
-            |open: Instant| since_data >= since_close.max(open.elapsed()) + PATIENCE_MIN / 2;
-        (pipeline.has_left_late).set(pipeline.seen_open_at.get().is_some_and(is_late));
+        let [since_reply, since_data, since_close] = last_traffic(socket);
+        let since_open = pipeline.seen_open_at.get().map(|it| it.elapsed());
+        let is_after_pause = |since| since_data >= since + PATIENCE_MIN / 2;
+        pipeline
+            .has_left_late
+            .set(match pipeline.closes_with_data.get() {
+                true => since_open.is_some(),
+                false => {
+                    is_after_pause(since_close)
+                        && (since_reply > since_data || since_open.is_some_and(is_after_pause))
+                }
+            });
         if has_waited {
             pipeline.suspect();
         }
@@ -286,7 +296,7 @@ impl Session {
             idle_since = Instant::now();
         }
         // If the last read had to wait, the close has only just come.
-        if idle_since.elapsed() >= Duration::from_millis(1) {
+        if idle_since.elapsed() >= PATIENCE_MIN / 2 {
             self.pipeline.seen_open_at.set(Some(Instant::now()));
         }
         if !self.client.ending.is_set() {
@@ -297,9 +307,10 @@ impl Session {
     /// `waited` is for how long it may have waited for a reply before that. The kernel knows better when
     /// the close came. One that follows a request at once only ends the input, unless there is an outage.
     fn note_hang_up(&self, mut waited: Duration) {
-        if let Some([since_data, since_close]) = self.tcp.map(last_arrivals) {
+        if let Some([_, since_data, since_close]) = self.tcp.map(last_traffic) {
             waited = waited.min(self.pipeline.output.silence().saturating_sub(since_close));
-            if waited < GIVEN_UP_AFTER && since_data < since_close + PATIENCE_MIN / 2 {
+            let is_at_once = since_data < since_close + PATIENCE_MIN / 2;
+            if waited < GIVEN_UP_AFTER && is_at_once && !self.pipeline.closes_with_data.get() {
                 waited = Duration::ZERO;
             }
         }

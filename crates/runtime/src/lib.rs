@@ -39,7 +39,7 @@ pub use live::Live;
 pub use notes::Notes;
 pub use spin::Spin;
 pub use sys::{
-    has_gone, has_hung_up, last_arrivals, raise_file_limit, take_short_turns, unacknowledged_bytes,
+    has_gone, has_hung_up, last_traffic, raise_file_limit, take_short_turns, unacknowledged_bytes,
     yield_cpu,
 };
 

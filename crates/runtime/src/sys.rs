@@ -149,17 +149,17 @@ pub fn has_gone(socket: std::os::fd::RawFd) -> bool {
     has_event(socket, libc::POLLHUP)
 }
 
-/// How long ago a TCP socket last got data, and how long ago it last got anything, such as a close.
+/// How long ago a TCP socket last sent data, last got data, and last got anything, such as a close.
 /// The kernel counts that in ticks of a few milliseconds.
 #[expect(unsafe_code)]
-pub fn last_arrivals(socket: std::os::fd::RawFd) -> [std::time::Duration; 2] {
-    // The start of `struct tcp_info`, up to `tcpi_last_data_recv` and `tcpi_last_ack_recv`.
+pub fn last_traffic(socket: std::os::fd::RawFd) -> [std::time::Duration; 3] {
+    // The start of `struct tcp_info`, up to `tcpi_last_ack_recv`.
     let mut info = [0u32; 15];
     let mut length = size_of_val(&info) as libc::socklen_t;
     let (level, value) = (libc::IPPROTO_TCP, info.as_mut_ptr().cast());
     // SAFETY: the call writes at most `length` bytes, or nothing if it fails.
     unsafe { libc::getsockopt(socket, level, libc::TCP_INFO, value, &raw mut length) };
-    [info[13], info[14]].map(|ms| std::time::Duration::from_millis(ms.into()))
+    [info[11], info[13], info[14]].map(|ms| std::time::Duration::from_millis(ms.into()))
 }
 
 #[expect(unsafe_code)]

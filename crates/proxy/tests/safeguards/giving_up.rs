@@ -175,6 +175,61 @@ fn no_write_follows_a_watch_that_is_answered_just_after_its_client_has_given_up(
     assert!(rig.seen("old").is_empty());
 }
 
+#[test]
+fn a_client_can_give_up_before_a_busy_proxy_has_read_its_request() {
+    let (rig, _) = with_outage();
+    let mut client = rig.connect();
+    client.ask("PING", 1);
+    rig.while_paused(|| {
+        client.ask("SET slow old", 0);
+        sleep(PATIENCE / 10);
+        drop(client);
+    });
+    assert!(await_clients(&rig, 0, 20), "its write goes on");
+}
+
+#[test]
+fn the_farewell_of_tls_is_not_taken_for_a_last_request() {
+    use std::io::Write;
+    use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+    let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let folder = std::path::Path::new(env!("CARGO_TARGET_TMPDIR"))
+        .join(format!("farewell-{}", std::process::id()));
+    std::fs::create_dir_all(&folder).unwrap();
+    std::fs::write(folder.join("client.pem"), identity.cert.pem()).unwrap();
+    let key = folder.join("client.key");
+    std::fs::write(&key, identity.signing_key.serialize_pem()).unwrap();
+    std::fs::set_permissions(key, std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
+    let adjust = |it: &mut Config| {
+        it.timeout *= 10;
+        it.client_tls = Some(scatterback_runtime::tls::Acceptor::for_clients(&folder).unwrap());
+    };
+    let rig = Rig::with(1, adjust, |it| {
+        it.command.contains("old").then(|| "-TRYAGAIN later".into())
+    });
+    let mut roots = RootCertStore::empty();
+    roots.add(identity.cert.der().clone()).unwrap();
+    let provider = tokio_rustls::rustls::crypto::aws_lc_rs::default_provider();
+    let config = ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let session = ClientConnection::new(config.into(), "localhost".try_into().unwrap());
+    let mut client = StreamOwned::new(session.unwrap(), rig.connect().0);
+    // Whatever is left unread would turn the close into a reset.
+    client.write_all(b"PING\r\n").unwrap();
+    std::io::Read::read_exact(&mut client, &mut [0; 7]).unwrap();
+    client.write_all(b"SET k old\r\n").unwrap();
+    rig.await_request("old", 0);
+    sleep(PATIENCE / 20);
+    client.conn.send_close_notify();
+    client.flush().unwrap();
+    drop(client);
+    std::fs::remove_dir_all(folder).unwrap();
+    assert!(await_clients(&rig, 0, 20), "its write goes on");
+}
+
 /// A node that holds back the requests with `old` in them, and notes each write of `k` that it runs.
 struct Overwriting {
     rig: Rig,

@@ -18,6 +18,8 @@ pub struct Rig {
     proxy: SocketAddr,
     pub nodes: Arc<Nodes>,
     stats: mpsc::UnboundedSender<oneshot::Sender<Stats>>,
+    /// The proxy's thread takes it before it gives its stats.
+    brake: Arc<Mutex<()>>,
 }
 
 /// Returns the answer, or None for that of a healthy node that has nothing to say.
@@ -58,7 +60,7 @@ impl Rig {
 
     pub fn with(
         nodes: usize,
-        adjust: fn(&mut Config),
+        adjust: impl FnOnce(&mut Config),
         script: impl Fn(&Request) -> Option<String> + Send + Sync + 'static,
     ) -> Rig {
         let listeners = Vec::from_iter((0..nodes).map(|_| bind()));
@@ -86,7 +88,7 @@ impl Rig {
         Rig::before(self.nodes.clone(), |_| {})
     }
 
-    fn before(nodes: Arc<Nodes>, adjust: fn(&mut Config)) -> Rig {
+    fn before(nodes: Arc<Nodes>, adjust: impl FnOnce(&mut Config)) -> Rig {
         let proxy = bind();
         let mut config = Config {
             seeds: nodes.addrs.clone(),
@@ -99,11 +101,14 @@ impl Rig {
         };
         adjust(&mut config);
         let (addr, (stats, questions)) = (proxy.local_addr().unwrap(), mpsc::unbounded_channel());
-        std::thread::spawn(move || run_proxy(proxy, config, questions));
+        let brake = Arc::<Mutex<()>>::default();
+        let shared = brake.clone();
+        std::thread::spawn(move || run_proxy(proxy, config, questions, shared));
         Rig {
             proxy: addr,
             nodes,
             stats,
+            brake,
         }
     }
 
@@ -122,6 +127,14 @@ impl Rig {
         let (question, answer) = oneshot::channel();
         self.stats.send(question).unwrap();
         answer.blocking_recv().unwrap()
+    }
+
+    /// The proxy gets no turn on a core meanwhile.
+    pub fn while_paused(&self, act: impl FnOnce()) {
+        let _brake = self.brake.lock().unwrap();
+        self.stats.send(oneshot::channel().0).unwrap();
+        std::thread::sleep(Duration::from_millis(100));
+        act()
     }
 
     /// A name whose slot is at this node, while all live.
@@ -306,6 +319,7 @@ fn run_proxy(
     listener: TcpListener,
     config: Config,
     mut questions: mpsc::UnboundedReceiver<oneshot::Sender<Stats>>,
+    brake: Arc<Mutex<()>>,
 ) {
     listener.set_nonblocking(true).unwrap();
     let mut runtime = tokio::runtime::Builder::new_current_thread();
@@ -315,6 +329,7 @@ fn run_proxy(
         let proxy = Proxy::new(config).unwrap();
         let until_the_test_ends = async {
             while let Some(question) = questions.recv().await {
+                drop(brake.lock());
                 let _ = question.send(proxy.stats());
             }
         };
