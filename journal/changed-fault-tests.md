@@ -334,7 +334,11 @@ Elsewhere `-TORN` still counts as a reply, which no history allows. `accept-loss
 The test of the older page keeps its assertions. What it no longer demands, that the partner of a collection with a sum be withheld, was never promised, and the new test shows that no half is served.
 
 Two tests in the client port's `torn.rs` showed that the check writes nothing by comparing the log's last number, which the check now moves. They now forbid it to write, and demand that it ends. The expected failure for a second loss is an ordinary test with the same steps.
-Not yet reviewed.
+Reviewed by someone who did not write it, by reading: as strict. The check writes in two places, and without leave each makes it wait, which fails the test. Seeds, steps and how often the check runs are the same.
+It now runs in one turn, but the other tests of that file still run it in small steps.
+
+Not yet reviewed. `known_bug_a_loss_leaves_no_trace_if_the_new_owner_dies_before_any_write` ran in the client port, which has no digests, and so cannot show the fix.
+The simulator's `a_loss_is_remembered_although_its_new_owners_die_before_any_write` replaces it. It has the same two losses with a death between them, and demands `-TORN`. Without the fix it is served the half.
 
 ## The time of a single machine
 

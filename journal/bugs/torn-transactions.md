@@ -55,13 +55,22 @@ The proxy's ledger of moves across slots has ties too. If it is withheld, such m
 - *The marker held.* A client can send `PING batched-writes` itself, also through the proxy, and so gives up the ties of its own transaction and nothing else. Pipelines of small and large writes ran through the proxy to nodes of `8b5a952` and to a mixed cluster.
   That every role may send `PING`, and that a batch is retried within `ONCE` with the same marker, were only read.
 
+**The eras were attacked.**
+- *An era was saved only with a write.* If an owner died before any, its successor was in the old era. A second loss could then bring back a replaced value whose partner a client had made anew.
+  A digest now names its log's era, and the coordinator counts that into the dead log's highest number. An owner whose source has a gap saves a new digest before it lets the source go.
+  The test is `a_loss_is_remembered_although_its_new_owners_die_before_any_write`. The cost is a new field in the digest, which is set only at level 4 and after a loss, and at most one more change of head for each assignment with a gap.
+- *Each lost log could use up an era.* The check went past the era of its own log, which an earlier check may just have raised. One power cut of nine masters used four eras, so a few in a large cluster could have used all 512.
+  It now goes past the era of its sources, and that power cut uses one (`the_losses_of_one_power_cut_use_one_era`). An owner that dies between its check and its copies can still cost one more.
+- *The large numbers harm no ordinary write,* as far as reading shows. Entries and ties have 56 bits for a number, and messages, records and the ids of collections have 64. None is subtracted from another, or becomes a float, a metric or a reply.
+  Receipts, `WATCH`, cursors, the index and key directories use none of them. Every takeover already made a log's numbers jump, and this jump uses the same code, which only ever raises them.
+
 **What remains.**
 - *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value, and the transaction's entries are lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.
   So no check can find it. Keeping tombstones would not help, since they can be lost too. The test is `known_bug_a_deletion_outlasts_the_rest_of_its_transaction`.
   A tombstone that survives alone has the same effect, since it has no ties (`known_bug_a_tombstone_outlasts_the_rest_of_its_transaction`). Ties on tombstones could find that case until the cleaner drops them, and have not been tried.
   In both cases clients see what they would if the whole transaction were lost and the key had vanished, which an accepted loss allows.
-- *A new owner that dies before any write.* The new era is saved only with a write, such as a mark. Without one, the next owner is in the old era, and a second loss can bring back a replaced value whose partner a client has made anew.
-  The check could always write an entry, but then no loss could be checked with too few machines. The test is `known_bug_a_loss_leaves_no_trace_if_the_new_owner_dies_before_any_write`.
+- *The 513th loss.* No era is begun after the 512th, so that 2^55 numbers are left for writes. A loss then leaves no trace for the next one (`known_bug_a_loss_leaves_no_trace_after_512_others`).
+  Any fixed width of numbers has such an end. Shorter eras would put it off, but a busy master would then outlast them, and a loss would withhold its sound keys.
 - *Transactions from below level 4.* No fix is possible. After a copy, the entry of `y` has the same bytes whether `MSET x y` or two `SET`s wrote it, which `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` shows.
   Once `x` is lost, nothing tells the two histories apart. The test is `known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied`.
 - *Collections that became large below level 4* have no sum, so a write to several of their pages can be left half applied.

@@ -29,8 +29,6 @@ const WAS_DELETED: u8 = 1 << 7;
 const HAS_AFTER: u8 = 1 << 6;
 const MIDDLE_BYTES_MAX: u8 = HAS_AFTER - 1;
 const SEQ_BYTES: usize = 7;
-/// Sequence numbers that differ only in so many low bits are of one *era*.
-const ERA_BITS: u32 = 46;
 /// Half of all numbers are kept for writes, however many losses there are.
 const ERAS_MAX: u64 = 512;
 /// The value of the tombstone of a torn collection, which no client has asked to delete.
@@ -227,13 +225,9 @@ fn decode<'v>(own: &'v [u8], ties: Ties<'v>) -> Option<Vec<Tie<'v>>> {
 /// Gives later writes a later era than this number's. They may be made from values that a loss has
 /// set back, so at the next loss they must not vouch for a transaction from before this one.
 pub(crate) fn end_era(log: &mut Log, seq: Seq) {
-    if era(seq) < ERAS_MAX {
-        log.skip_past(Seq((era(seq) + 1) << ERA_BITS));
+    if seq.era() < ERAS_MAX {
+        log.skip_past(Seq::first_of_era(seq.era() + 1));
     }
-}
-
-fn era(seq: Seq) -> u64 {
-    seq.0 >> ERA_BITS
 }
 
 /// Whether every write that the entry is tied to is shown to have survived, or to have been
@@ -246,7 +240,7 @@ pub(crate) fn are_whole(entry: Entry, log: &Log, began: Seq, work: &mut usize) -
         *work += LOOKUP_WORK + partner.as_ref().map_or(0, check_work);
         // A page that is gone is for its collection's check to judge.
         let may_be_gone = tie.was_deleted || key.starts_with(&hidden_tag(entry.slot));
-        let follows = |seq| seq > tie.after && (era(seq) == era(tie.after) || seq > began);
+        let follows = |seq: Seq| seq > tie.after && (seq.era() == tie.after.era() || seq > began);
         match partner {
             None => may_be_gone,
             Some(it) if it.kind != Kind::Tombstone => follows(it.seq),

@@ -51,6 +51,19 @@ id! {
     Seq(u64)
 }
 
+impl Seq {
+    const ERA_BITS: u32 = 46;
+
+    /// The check after an accepted loss begins a new era (rule: no-torn-transactions).
+    pub fn era(self) -> u64 {
+        self.0 >> Self::ERA_BITS
+    }
+
+    pub fn first_of_era(era: u64) -> Seq {
+        Seq(era << Self::ERA_BITS)
+    }
+}
+
 impl ClusterId {
     /// Stands for the cluster of a process that has not joined one yet.
     pub const UNKNOWN: Self = Self(0);

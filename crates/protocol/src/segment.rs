@@ -81,6 +81,10 @@ pub struct Digest {
     /// The slots that held anything, in order, for dividing them evenly in a recovery.
     #[n(1)]
     pub slots: Vec<(Slot, Size)>,
+    /// The log's numbers have passed this, although no entry may show it
+    /// (rule: no-torn-transactions). It is set from feature level 4 on.
+    #[n(2)]
+    pub era_start: Option<Seq>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]

@@ -646,8 +646,9 @@ fn known_bug_a_tombstone_outlasts_the_rest_of_its_transaction() {
 }
 
 /// `{t}x` is replaced, so the first loss withholds nothing. The second brings its older entry back.
-fn lose_a_partner_and_then_a_replacement(is_era_saved: bool) {
+fn lose_a_partner_and_then_a_replacement(era: u64) {
     let mut rig = rig_with_ties();
+    rig.host.log.skip_past(Seq::first_of_era(era));
     rig.ask("MSET {t}x 10 {t}y 10");
     let older = rig.host.log.export_key(Slot::of(b"t"), b"{t}x").unwrap();
     let older = older.to_vec();
@@ -655,9 +656,8 @@ fn lose_a_partner_and_then_a_replacement(is_era_saved: bool) {
     assert_eq!(lose_copies(&mut rig, |key| key == b"{t}y"), [""; 0]);
     let replacement = 0..rig.saved.len();
     rig.saved.extend(older);
-    if is_era_saved {
-        rig.ask("SET {t}other 1");
-    }
+    // The rig has no digests, so only a write saves the era.
+    rig.ask("SET {t}other 1");
     rig.recover();
     assert_eq!(rig.ask("INCR {t}y"), ":1");
     lose(&mut rig, replacement);
@@ -670,13 +670,14 @@ fn lose_a_partner_and_then_a_replacement(is_era_saved: bool) {
 
 #[test]
 fn a_key_that_a_second_loss_sets_back_is_withheld_if_the_first_took_its_partner() {
-    lose_a_partner_and_then_a_replacement(true);
+    lose_a_partner_and_then_a_replacement(0);
+    lose_a_partner_and_then_a_replacement(511);
 }
 
 #[test]
 #[should_panic(expected = "half of a transaction is served")]
-fn known_bug_a_loss_leaves_no_trace_if_the_new_owner_dies_before_any_write() {
-    lose_a_partner_and_then_a_replacement(false);
+fn known_bug_a_loss_leaves_no_trace_after_512_others() {
+    lose_a_partner_and_then_a_replacement(512);
 }
 
 #[test]

@@ -193,7 +193,8 @@ impl Recovery {
         let head = (end.head).filter(|_| !Mutant::EndWithoutHighestNumber.is_on())?;
         let known = self.digests.latest().filter(|it| it.head == head.id)?;
         let segments = known.digest.segments.iter().chain([&head]);
-        segments.map(|it| it.highest_seq).max()
+        let highest = segments.map(|it| it.highest_seq).max();
+        highest.max(known.digest.era_start)
     }
 
     /// Why the end that would replace the recorded one might outrank what new owners have written,

@@ -605,6 +605,11 @@ impl Log {
         (self.replay).finish(self.store.buffers_mut(), &mut self.disk_log, pinned)
     }
 
+    /// Offers a revision that changes nothing. When it is done, a digest from after now is saved.
+    pub fn renew_digest(&mut self) -> RevisionId {
+        (self.disk_log).offer_replayed(self.store.buffers_mut(), Vec::new())
+    }
+
     /// As [`Self::finish_replay`], but later, so that buffers which held only dropped slots are
     /// never copied.
     pub fn finish_replay_once_dropped(&mut self) {

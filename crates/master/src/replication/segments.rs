@@ -13,8 +13,8 @@ use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Fetch, Purpose, ToBackup};
-use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
-use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Seq, Slot};
+use scatterback_protocol::segment::{Digest, SegmentInfo};
+use scatterback_protocol::{Addr, COPIES, FeatureLevel, LogId, NodeId, SegmentId, Seq};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// A buffer that has been cut into so many segments is written anew as one. Each ended head keeps a
@@ -122,11 +122,15 @@ impl Segments {
         self.last_id
     }
 
-    pub fn digest(&self, slots: Vec<(Slot, Size)>) -> Digest {
+    pub fn digest(&self, log: &Log, map: &ClusterMap) -> Digest {
+        // A new owner of the last release would number its writes below the era.
+        let era = log.last_seq().era();
+        let has_era = era > 0 && map.feature_level >= FeatureLevel::SAFEGUARDS;
         let in_log = self.all.values().filter(|segment| segment.is_in_log());
         Digest {
             segments: in_log.map(|segment| segment.info).collect(),
-            slots,
+            slots: log.slot_sizes(),
+            era_start: has_era.then(|| Seq::first_of_era(era)),
         }
     }
 
@@ -414,6 +418,7 @@ impl Segment {
 mod tests {
     use super::*;
     use scatterback_log::{Config, SlotState, Ties, Write};
+    use scatterback_protocol::Slot;
     use scatterback_protocol::{AssignmentId, SlotRange};
 
     #[test]

@@ -46,6 +46,7 @@ impl DeadLog {
         let bytes = scenario.live_bytes / slots.count() as u64;
         let entries = bytes / u64::from(scenario.entry_bytes);
         let digest = Digest {
+            era_start: None,
             segments: (1..=full).map(segment).collect(),
             slots: slots
                 .iter()

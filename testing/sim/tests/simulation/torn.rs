@@ -348,6 +348,101 @@ fn a_key_is_withheld_again_if_a_second_loss_takes_its_mark() {
     });
 }
 
+/// `@x` has been replaced, so the first loss withholds nothing, and its new owner writes nothing.
+/// The second loss brings the older entry back, which each recovery has copied.
+#[test]
+fn a_loss_is_remembered_although_its_new_owners_die_before_any_write() {
+    for (deaths, is_copied_before_check) in [(1, false), (2, false), (1, true)] {
+        play_with(races::setup, |world| {
+            let first = world.subject();
+            write_in_own_segment(world, first, "MSET @x half- @y a-transfer");
+            write_in_own_segment(world, first, "APPEND @x of-it");
+            write_in_own_segment(world, first, "SET @x replacement");
+            let lost = segment_with(world, first.log, "a-transfer");
+            destroy_segment(world, first.log, lost);
+            let owner = recover_older_entry_first(world, first);
+            await_missing(world, lost);
+            if is_copied_before_check {
+                // The end of any replay has all that was replayed so far copied.
+                let others = world.observer.map.assignments().map(|it| it.slots.first);
+                let others = others.filter_map(|slot| world.observer.owner(slot));
+                let other = others.filter(|&it| it != owner).min();
+                world.kill(other.expect("there are several masters"));
+                world.run_for(SECOND * 10);
+            }
+            accept_loss(world, first);
+            world.run_for(SECOND * 10);
+            for _ in 0..deaths {
+                let subject = world.subject_of(first.key);
+                recover_older_entry_first(world, subject);
+                world.run_for(SECOND * 10);
+            }
+            let last = world.subject_of(first.key);
+            expect(world, last.master, "INCR @y", "1");
+            let lost = segment_with(world, last.log, "replacement");
+            destroy_segment(world, last.log, lost);
+            world.kill(last.master);
+            let owner = world.await_recovery_master(last);
+            await_missing(world, lost);
+            accept_loss(world, last);
+            world.run_for(SECOND * 5);
+            expect(world, owner, "GET @y", "1");
+            expect(world, owner, "GET @x", "-TORN");
+        });
+    }
+}
+
+/// Kills the master. Its successor reads the two entries of `@x` far apart, and so keeps both.
+fn recover_older_entry_first(world: &mut World, subject: Subject) -> Id {
+    let [older, newer] =
+        ["half-of-it", "replacement"].map(|it| segment_with(world, subject.log, it));
+    world.lose_reads(move |it| matches!(it.part, ReadPart::Entries(_)) && it.segment.id != older);
+    world.kill(subject.master);
+    let owner = world.await_recovery_master(subject);
+    world.run_for(SECOND);
+    world.heal_network();
+    world.lose_reads(move |it| matches!(it.part, ReadPart::Entries(_)) && it.segment.id == newer);
+    world.run_for(SECOND);
+    world.heal_network();
+    owner
+}
+
+/// There are only 512 eras, and a cluster may have as many logs.
+#[test]
+fn the_losses_of_one_power_cut_use_one_era() {
+    let setup = |seed| Setup {
+        slots_used: 30,
+        ..races::setup_in_memory(seed)
+    };
+    play_with(setup, |world| {
+        let keys = world.keys(|_| true);
+        keys.iter().for_each(|&it| world.forfeit(it));
+        world.cut_all_power();
+        world.end_faults();
+        world.run_for(SECOND * 20);
+        // Those that are left get the slots of several logs each.
+        for node in Vec::from_iter(world.nodes().take(4)) {
+            world.kill(node);
+            world.run_for(SECOND * 5);
+            world.end_faults();
+        }
+        let status = world.operator().status().expect("a coordinator answers");
+        assert!(status.incomplete.len() > 2);
+        for lost in status.incomplete {
+            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true)));
+            world.operator().ask(&request);
+            world.run_for(SECOND * 5);
+        }
+        for key in keys {
+            let subject = world.subject_of(key);
+            world.fill_heads(subject, 2);
+            let digest = world.observer.digest(subject.log).expect("it has a head");
+            let eras = digest.segments.iter().map(|it| it.highest_seq.era());
+            assert_eq!(eras.max(), Some(1));
+        }
+    });
+}
+
 /// The record of a transfer is destroyed, but a later change of the payee is not.
 fn tear_transfer(world: &mut World) -> (Subject, Id) {
     let subject @ Subject { master, .. } = world.subject();
