@@ -249,8 +249,13 @@ The expected failure had a new name, and the same steps and assertion. Its secon
 
 ## A scan that begins as slots move, and a dead node's message through two proxies
 
-Not yet reviewed. Two expected failures became ordinary tests, with the same faults. The scan now waits while the first master holds its step or says `-TRYAGAIN`, and then must find every key. The old steps remain in a new expected failure, which also loses that master's pings.
+Two expected failures became ordinary tests, with the same faults. The scan now waits while the first master holds its step or says `-TRYAGAIN`, and then must find every key. The old steps remain in a new expected failure, which also loses that master's pings.
 The second message is now published once every node shows the death, since the first proxy no longer answers sooner. The simulator has no proxy, so a test of the proxy checks that it waits.
+
+Reviewed by someone who did not write it, by comparing the steps and running the tests. The scan's test is as strict: the faults, times and seeds are the same, and some scan must end with every key.
+The message's test alone is not. It does the waiting itself, so no change of the proxy can make it fail. It fails without that wait, and those steps are an expected failure again, since the proxy does not always wait. Only the proxy's test guards the fix.
+
+Not yet reviewed. That test's script now names `PUBLISH`. It had demanded the wait of every script, which was [a new bug](bugs/message-order.md). Its other cases, its times and its assertions are the same.
 
 ## A client that gives up at the proxy closes its connection
 

@@ -27,12 +27,15 @@ The tests are `so_it_is_if_the_dead_node_has_returned_meanwhile` and the one aft
 That costs one command on each link after each death, and a few bytes for each node in the first batches after any change of the map. A node that is slow to get such a map holds up the proxy's messages, and the scripts and transactions that publish them, until it has it. A watched one is aborted.
 
 The next message may also go through a proxy that has not heard of the death, as when an application uses two. That proxy and both nodes then see just what they would see if the node lived and its message were concurrent.
-So the first proxy's answer waits until every node of its map shows that map's version, or has died too ([`last_message.rs`](../../crates/proxy/src/last_message.rs)). That holds for a `PUBLISH`, any script, and a transaction that publishes, if an attempt was lost.
+So the first proxy's answer waits until every node of its map shows that map's version, or has died too ([`last_message.rs`](../../crates/proxy/src/last_message.rs)). That holds for a `PUBLISH`, and for a script or transaction that names it, if an attempt was lost. It also holds for a transaction with a script, if it is watched or spans slots.
 The test is the proxy's `a_message_that_a_dead_node_may_have_sent_is_answered_once_every_node_knows_of_the_death`.
 
-That costs each proxy one connection and one map from each node after a death. If a living node is out of the proxy's reach just then, the requests of those kinds that the dead node had wait for it, and get `-INDOUBT` at their timeout. Later requests do not wait.
+That costs each proxy one connection and one map from each node after a death. If a living node is out of the proxy's reach just then, the requests of those kinds that the dead node had wait for it until their timeout. A `PUBLISH` then gets `-INDOUBT`, and the others get their results. Later requests do not wait.
 
-**What remains.** Below feature level 4, nodes confirm nothing, since those of the last release cannot. Such a node neither waits before it answers nor tells when its message has arrived, so no proxy can know when the next may go.
+**What remains.** The answer comes before every node knows if a script hides its `PUBLISH`, or if a script or transaction has reached its timeout. We tried to cover both, which was worse, as the last paragraph shows.
+`known_bug_a_dead_nodes_last_message_is_overtaken_if_the_first_proxy_does_not_wait` shows what can follow.
+
+Below feature level 4, nodes confirm nothing, since those of the last release cannot. Such a node neither waits before it answers nor tells when its message has arrived, so no proxy can know when the next may go.
 Refusing messages for the whole upgrade would be worse. `known_bug_below_feature_level_4_a_message_through_another_node_overtakes` shows it.
 
 **Attacked.** With a subscriber's node paused, plain writes to healthy masters waited up to 450 ms behind other clients' transactions that publish. With links of their own for those, they waited no longer than writes to masters without publishers (`a_write_does_not_wait_behind_another_clients_message`).
@@ -44,3 +47,8 @@ One overtaken message also closed the proxy's connection, and with it the subscr
 A later attack ran seven real nodes and two proxies through kills, pauses and a clean stop, while clients published by turns with commands, transactions and scripts. At feature level 4, no message through a new proxy changed places or came twice.
 Messages did change places through a proxy of `8b5a952`, and while nodes or a coordinator of that release remained. No subscriber got a stamp or a `missed`, and no transaction failed for the map's version, whichever releases were mixed.
 A script cannot catch that refusal. We took out the check for late messages, the list of the dead, the refusal and `missed`, and a test failed for each.
+
+At first every script waited for all nodes, and got `-INDOUBT` at the timeout. On seven real nodes we killed a master while the proxy could not reach one other node. Plain writes were answered in 140 ms.
+Scripts that published nothing waited for the whole timeout, and then got `-INDOUBT`, although their new master had answered. That broke the promise that keys are back within 2 s, with far fewer faults than the wrong order needs.
+Such scripts no longer wait, and a known result is given at the timeout. `a_script_that_does_not_name_publish_waits_for_no_other_node_after_a_death` and `one_that_does_gets_its_result_at_the_timeout` failed before.
+With one crash among seven or 20 nodes, an absent node, nodes of `8b5a952`, or a second node silent, every request was answered within 0.5 s. Only a `PUBLISH` that an old node had lost got `-INDOUBT`, since such a node cannot fence.

@@ -31,7 +31,7 @@ No other rule for errors helps. Whatever the rule, X's retries end with a visit 
 But the same visit may come from an operator who asks B alone whether it is empty, and for whom those keys are a wrong answer. `KEYS` would show them twice to X, and `FLUSHALL` would delete what was written at A after its flush.
 
 Nor can a node tell a client that leaves it out, because it has read the map anew or has passed over a dead node. A client that pauses for over 30 s looks like one that has ended and another that begins.
-A node that hears no coordinator cannot tell whether it is down, or has just given it slots. It answers, since clients are served while the coordinators are down. The three other `known_bug_a_scan_…` tests show these. The proxy's `SCAN` follows the slots, and has no such limits.
+A node that hears no coordinator cannot tell whether it is down, or has just given it slots. It answers, since clients are served while the coordinators are down. Three more `known_bug_a_scan_…` tests show these. A coordinator of the last release says nothing of walks, which the one in the real `upgrades.rs` shows. The proxy's `SCAN` follows the slots, and has no such limits.
 
 A process begins its cursors' numbers at random, so a cursor of an earlier process passes with a chance of one in 260 million for each slot in which the new one has given out a cursor. The third part covers that too, unless the client has paused.
 
@@ -47,3 +47,7 @@ A third attack found that this refusal could last for ever. It went on while any
 A node now waits only for its own log's slots, and for the recoveries that have gone on since it joined, since it cannot tell which of them are of its last log (`a_recovery_of_other_slots_does_not_keep_a_master_from_being_scanned`).
 The fourth part came from that attack too (`a_scan_that_begins_just_as_slots_move_misses_no_keys`). We saw the tests of the third and fourth parts fail without them. We read the arguments for the other three cases, and found no hole.
 On seven real nodes, a client scanned each master through kills, pauses and a clean stop. It got no error before the first fault or after the last, and missed no key, also with three nodes of `8b5a952`. With that release's coordinator it missed keys once, as on that release alone.
+
+A fourth attack tried the wait of the first step on five real nodes: with the coordinator just killed, long dead or of `8b5a952`, during a takeover, and with the store down. `SCAN`, `KEYS`, `DBSIZE`, `FLUSHALL` and `snapshot` all worked, also in pipelines and through redis-py's cluster client.
+No step waited for over 0.6 s. Transactions and scripts refuse `SCAN` at once. 3,000 connections that began together got no error, and a `GET` beside them took at most 200 ms. A waiting `FLUSHALL` whose client had closed deleted nothing.
+One cost showed: a client that shuts down its sending side behind a step that waits for 500 ms gets `-TRYAGAIN` for its writes. We did not try a read-only user.

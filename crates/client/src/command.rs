@@ -106,12 +106,6 @@ impl Command {
         next().is_some_and(is_script) && next().is_some() && next() == Some(b"0")
     }
 
-    #[doc(hidden)]
-    pub fn is_script(&self) -> bool {
-        let name = self.words.split(|&byte| byte == b'\n').nth(1);
-        (name.and_then(|it| it.get(..4))).is_some_and(|it| it.eq_ignore_ascii_case(b"eval"))
-    }
-
     /// The length of its words as they are sent.
     pub fn bytes(&self) -> usize {
         self.words.len()

@@ -1,6 +1,6 @@
 //! A dead node's last message may still be on its way, and a node drops it only if it knows of the
 //! death. The client's next message may go through a proxy that knows nothing. So a request whose
-//! lost attempt may have published is answered only when every living node knows.
+//! lost attempt may have published waits until every living node knows.
 
 use crate::cluster::Cluster;
 use crate::informants::next_map;

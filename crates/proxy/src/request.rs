@@ -133,13 +133,6 @@ impl<'a> Request<'a> {
         attempts
     }
 
-    fn has_script(&self) -> bool {
-        match self.body {
-            Body::Command(command) => command.is_script(),
-            Body::Transaction(commands) => commands.iter().any(Command::is_script),
-        }
-    }
-
     /// Makes one attempt. Its error has yet to be [weighed](Kind::weigh).
     pub async fn send(&self, link: &Link, ticket: Option<&Ticket>) -> Result<Vec<u8>, Error> {
         let replies = link.call(|wire| self.encode(ticket, wire)).await;
@@ -276,12 +269,12 @@ impl<'c> Attempts<'c> {
                 (self.retries.ticket.as_ref()).map(|it| Unanswered::new(node, self.caller, it));
             let mut outcome = self.in_time(sent).await;
             self.unanswered = None;
-            if self.retries.in_doubt
-                && outcome.is_ok()
-                && (self.caller.may_publish || request.has_script())
-            {
+            if self.retries.in_doubt && outcome.is_ok() && self.caller.may_publish {
                 let told = await_all_told(self.cluster, self.arrived, Some(node));
-                outcome = self.in_time(Box::pin(told)).await.and(outcome);
+                // At the deadline, a known result is worth more than the order of its messages.
+                if let Ok(told) = timeout_at(self.retries.deadline, Box::pin(told)).await {
+                    outcome = told.and(outcome);
+                }
             }
             match outcome.and_then(|reply| self.unless_too_late(reply)) {
                 Ok(reply) => return Ok(reply),

@@ -1,6 +1,6 @@
 //! Commands that cannot go inside `ONCE`, and subscriptions.
 
-use crate::rig::{Request, Rig, stay_silent};
+use crate::rig::{Connection, Request, Rig, stay_silent};
 use scatterback_client::routing::UNKNOWN_WORD;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -93,6 +93,38 @@ fn a_node_is_told_of_the_map_that_shows_a_death_before_it_gets_the_next_message(
     }
 }
 
+/// Node 0 dies with the request, and node 2 does not hear of that. Returns the request's client.
+fn lose_with_a_laggard(rig: &Rig, request: &str, replies_before: usize) -> Connection {
+    let (mut client, request) = (rig.connect(), request.replace("KEY", &rig.name_at(0)));
+    let mut commands = request.split(';');
+    (commands.by_ref().take(replies_before)).for_each(|it| drop(client.ask(it, 1)));
+    client.ask(commands.next().unwrap(), 0);
+    rig.await_request("lost", 0);
+    rig.keep_behind(Some(2));
+    rig.declare_dead(0);
+    assert_eq!(
+        rig.connect().ask(&format!("SET {} 1", rig.name_at(0)), 1),
+        "+OK"
+    );
+    client
+}
+
+fn lose_at_first_node(request: &Request) -> Option<String> {
+    match request.node {
+        0 if request.command.contains("lost") => stay_silent(),
+        // The watched transaction's receipt.
+        _ => (request.command.starts_with("EXISTS")).then(|| "*2\r\n+OK\r\n:1".into()),
+    }
+}
+
+fn is_answered_within(client: &Connection, time: Duration) -> bool {
+    let patience = client.0.read_timeout().unwrap();
+    client.0.set_read_timeout(Some(time)).unwrap();
+    let is_answered = client.0.peek(&mut [0]).is_ok();
+    client.0.set_read_timeout(patience).unwrap();
+    is_answered
+}
+
 /// The client could go on through a proxy that has not heard of the death.
 #[test]
 fn a_message_that_a_dead_node_may_have_sent_is_answered_once_every_node_knows_of_the_death() {
@@ -100,29 +132,13 @@ fn a_message_that_a_dead_node_may_have_sent_is_answered_once_every_node_knows_of
         ("PUBLISH KEY lost", 0),
         ("MULTI;SET KEY lost;PUBLISH KEY 1;EXEC", 3),
         ("WATCH KEY;MULTI;SET KEY lost;PUBLISH KEY 1;EXEC", 4),
-        ("EVAL concealed 1 KEY lost", 0),
+        ("EVAL publish 1 KEY lost", 0),
     ] {
         for does_laggard_die in [false, true] {
-            let rig = Rig::new(3, |it| match it.node {
-                0 if it.command.contains("lost") => stay_silent(),
-                // The watched transaction's receipt.
-                _ => (it.command.starts_with("EXISTS")).then(|| "*2\r\n+OK\r\n:1".into()),
-            });
-            let (mut client, request) = (rig.connect(), request.replace("KEY", &rig.name_at(0)));
-            let mut commands = request.split(';');
-            (commands.by_ref().take(replies_before)).for_each(|it| drop(client.ask(it, 1)));
-            client.ask(commands.next().unwrap(), 0);
-            rig.await_request("lost", 0);
-            rig.keep_behind(Some(2));
-            rig.declare_dead(0);
-            assert_eq!(
-                rig.connect().ask(&format!("SET {} 1", rig.name_at(0)), 1),
-                "+OK"
-            );
-            let patience = client.0.read_timeout().unwrap();
-            (client.0.set_read_timeout(Some(Duration::from_millis(300)))).unwrap();
-            assert!(client.0.peek(&mut [0]).is_err(), "{request}");
-            client.0.set_read_timeout(patience).unwrap();
+            let rig = Rig::new(3, lose_at_first_node);
+            let mut client = lose_with_a_laggard(&rig, request, replies_before);
+            let time = Duration::from_millis(300);
+            assert!(!is_answered_within(&client, time), "{request}");
             match does_laggard_die {
                 true => rig.declare_dead(2),
                 false => rig.keep_behind(None),
@@ -130,6 +146,22 @@ fn a_message_that_a_dead_node_may_have_sent_is_answered_once_every_node_knows_of
             assert!(!client.read(1).starts_with('-'), "{request}");
         }
     }
+}
+
+#[test]
+fn a_script_that_does_not_name_publish_waits_for_no_other_node_after_a_death() {
+    let rig = Rig::new(3, lose_at_first_node);
+    let mut client = lose_with_a_laggard(&rig, "EVAL plain 1 KEY lost", 0);
+    assert!(is_answered_within(&client, Duration::from_secs(5)));
+    assert!(!client.read(1).starts_with('-'));
+}
+
+#[test]
+fn one_that_does_gets_its_result_at_the_timeout() {
+    let timeout = Duration::from_secs(3);
+    let rig = Rig::with(3, |it| it.timeout = timeout, lose_at_first_node);
+    let reply = lose_with_a_laggard(&rig, "EVAL publish 1 KEY lost", 0).read(1);
+    assert!(!reply.starts_with('-'), "{reply}");
 }
 
 #[test]

@@ -115,6 +115,28 @@ fn the_files_and_the_store_of_every_release_give_the_same_answers() {
     }
 }
 
+/// That coordinator does not tell the drained master that others are being scanned.
+#[test]
+#[should_panic(expected = "a scan of each master has missed keys")]
+fn known_bug_a_scan_misses_a_drained_masters_keys_under_the_last_releases_coordinator() {
+    let mut upgrade = Upgrade::start(&release_script("build").pop().unwrap(), None);
+    let mut others = upgrade.fixture.names(Role::Node);
+    let last = others.pop().unwrap();
+    upgrade.replace(&[&last], Build::New);
+    let fixture = &upgrade.fixture;
+    let list = |node: &str| fixture.ask::<Vec<String>>(node, redis::cmd("KEYS").arg("key:*"));
+    let (key, _) = fixture.key_on(&last);
+    let visit = |node: &String| eventually("a master lists its keys", || list(node));
+    let mut met = Vec::from_iter(others.iter().flat_map(visit));
+    let (code, text) = fixture.home.run(&format!("drain {last}"), "");
+    assert_eq!(code, 0, "{text}");
+    match list(&last) {
+        Err(error) if error.to_string().contains("slots have changed") => return,
+        keys => met.extend(keys.unwrap()),
+    }
+    assert!(met.contains(&key), "a scan of each master has missed keys");
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Build {
     Old,

@@ -182,6 +182,7 @@ enum Informed {
     Publisher,
     /// The first proxy, which answers only when every node has the map.
     FirstProxy,
+    Nobody,
 }
 
 /// A node dies while its last message is delayed, and the next is published at the channel's home.
@@ -274,6 +275,15 @@ fn a_publisher_that_knows_of_the_death_does_not_overtake_it_between_nodes_that_h
 fn nor_does_one_that_knows_nothing_once_the_first_proxy_has_answered() {
     play_with(watched, |world| {
         publish_after_a_death(world, Informed::FirstProxy)
+    });
+}
+
+/// As after a script that hides its `PUBLISH`, or whose timeout has passed.
+#[test]
+#[should_panic(expected = "a subscriber heard [\"0\", \"2\", \"1\"]")]
+fn known_bug_a_dead_nodes_last_message_is_overtaken_if_the_first_proxy_does_not_wait() {
+    play_with(watched, |world| {
+        publish_after_a_death(world, Informed::Nobody)
     });
 }
 
