@@ -42,3 +42,5 @@ But nearly every median is worse, so there is probably a smaller cost to the oth
 | Through the proxy: pipelined `SET`s | 245 (176–274) | 192 (190–232) |
 
 An `MSET` now [ties its keys together](bugs/torn-transactions.md). Each bug's own file gives its cost in availability and formats.
+
+On nodes that are 70% full, writes under `--durability memory` [pay much more](workloads-after-the-fixes.md#churn).
