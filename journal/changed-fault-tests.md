@@ -254,6 +254,7 @@ The second message is now published once every node shows the death, since the f
 
 Reviewed by someone who did not write it, by comparing the steps and running the tests. The scan's test is as strict: the faults, times and seeds are the same, and some scan must end with every key.
 The message's test alone is not. It does the waiting itself, so no change of the proxy can make it fail. It fails without that wait, and those steps are an expected failure again, since the proxy does not always wait. Only the proxy's test guards the fix.
+That test and the scan's failed with their fixes taken out.
 
 Not yet reviewed. That test's script now names `PUBLISH`. It had demanded the wait of every script, which was [a new bug](bugs/message-order.md). Its other cases, its times and its assertions are the same.
 

@@ -31,7 +31,7 @@ No other rule for errors helps. Whatever the rule, X's retries end with a visit 
 But the same visit may come from an operator who asks B alone whether it is empty, and for whom those keys are a wrong answer. `KEYS` would show them twice to X, and `FLUSHALL` would delete what was written at A after its flush.
 
 Nor can a node tell a client that leaves it out, because it has read the map anew or has passed over a dead node. A client that pauses for over 30 s looks like one that has ended and another that begins.
-A node that hears no coordinator cannot tell whether it is down, or has just given it slots. It answers, since clients are served while the coordinators are down. Three more `known_bug_a_scan_…` tests show these. A coordinator of the last release says nothing of walks, which the one in the real `upgrades.rs` shows. The proxy's `SCAN` follows the slots, and has no such limits.
+A node that hears no coordinator cannot tell whether it is down, or has just given it slots. It answers, since clients are served while the coordinators are down. Three more `known_bug_a_scan_…` tests show these. A coordinator of the last release says nothing of walks, which the one in the real `upgrades.rs` shows. That one turns red with this build's coordinator. The proxy's `SCAN` follows the slots, and has no such limits.
 
 A process begins its cursors' numbers at random, so a cursor of an earlier process passes with a chance of one in 260 million for each slot in which the new one has given out a cursor. The third part covers that too, unless the client has paused.
 
