@@ -377,6 +377,14 @@ impl Connection {
         }
     }
 
+    /// A busy node takes many turns over a deep pipeline. If the replies are kept back, the client's
+    /// wait has begun with the first.
+    pub fn note_turn_ended(&mut self, now: Time) {
+        if self.output.first_gate().is_some() && !self.session.has_hung_up {
+            self.input.note_turn_ended(now);
+        }
+    }
+
     pub fn note_socket_full(&mut self) {
         self.is_socket_full = true;
     }

@@ -264,6 +264,13 @@ impl Input {
         }
     }
 
+    /// Notes that what is left waits for the connection's next turn.
+    pub fn note_turn_ended(&mut self, now: Time) {
+        if self.len() > 0 {
+            (self.arrivals.get_or_insert_default().stall).note_turn_ended(now);
+        }
+    }
+
     /// None if no request has had to wait.
     pub fn stall(&mut self) -> Option<&mut Stall> {
         self.arrivals.as_mut().map(|it| &mut it.stall)

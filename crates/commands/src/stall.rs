@@ -44,6 +44,11 @@ impl Stall {
         self.may_hide_close |= is_input_full;
     }
 
+    /// The requests can run, but other connections go first.
+    pub fn note_turn_ended(&mut self, now: Time) {
+        self.since.get_or_insert(now);
+    }
+
     pub fn note_request_done(&mut self) {
         self.is_waiting = false;
     }

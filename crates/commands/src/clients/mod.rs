@@ -525,6 +525,7 @@ impl Clients {
                 Step::Worked(more) if work + more < work_max && may_go_on => work += more,
                 Step::Worked(more) => {
                     work += more;
+                    connection.note_turn_ended(clock.now);
                     self.schedule(client);
                     break;
                 }

@@ -3,6 +3,7 @@
 use crate::rig::{Rig, START_MS, addr, encode};
 use scatterback_commands::{Access, Writes};
 use scatterback_protocol::machine::{ClientId, ClientPort};
+use std::time::Duration;
 
 #[test]
 fn waiting_clients_are_served_in_order_and_before_later_requests() {
@@ -214,6 +215,33 @@ fn close_behind_waiting_requests(backlog_ms: u64) {
     read_on(&mut rig);
     let is_kept = rig.ask("GET k") == "$3 new";
     assert!(is_kept, "a closed client's write has replaced a later one");
+}
+
+#[test]
+fn a_wait_counts_although_a_busy_node_was_still_running_the_pipeline() {
+    assert_eq!(value_after_closing_at_a_busy_node(0, 100), "$3 new");
+    // One that has not waited may only have ended its input.
+    assert_eq!(value_after_closing_at_a_busy_node(0, 99), "$3 old");
+}
+
+#[test]
+#[should_panic(expected = "a closed client's write has replaced a later one")]
+fn known_bug_a_wait_does_not_count_while_a_node_has_not_begun_the_pipeline() {
+    let is_kept = value_after_closing_at_a_busy_node(200, 0) == "$3 new";
+    assert!(is_kept, "a closed client's write has replaced a later one");
+}
+
+/// The node gets to a pipeline after `before_ms`, and has one turn. After `after_ms` more, the client
+/// has closed and writes anew.
+fn value_after_closing_at_a_busy_node(before_ms: u64, after_ms: u64) -> String {
+    let mut rig = Rig::new();
+    (rig.clients).receive(ClientId(1), &b"SET k old\r\n".repeat(4000));
+    rig.clock.now = rig.clock.now + Duration::from_millis(before_ms);
+    rig.clients.serve(rig.clock, &mut rig.host);
+    rig.clock.now = rig.clock.now + Duration::from_millis(after_ms);
+    rig.clients.hang_up(ClientId(1));
+    assert_eq!(rig.ask("SET k new"), "+OK");
+    rig.ask("GET k")
 }
 
 /// Client 1 sends more writes than the port reads ahead, and they wait for so long.

@@ -1,0 +1,19 @@
+# A busy node ran a closed client's pipeline over a newer value
+
+**State:** partly fixed.
+
+**How it showed.** On a very busy machine, the audit's `gone-clients` broke P81 in three of five runs. While the backups' disks hung, a client sent 6,200 `SET`s to a node, and closed after 200 ms without a reply. Its next value was acknowledged, and then replaced.
+It is not the known issue of a close that cannot leave its machine, since the audit leaves out clients with unsent data.
+
+**Cause.** A node refuses the remaining writes of a client that hangs up after [waiting 100 ms](half-closed-client.md). But it counted that wait only from when a request could not run, here the 4,097th.
+A connection gets a few hundred writes in each turn, so a busy node took over 100 ms to get that far. It then took the close for the end of a script's input, and ran the rest by turns with the newer write.
+The audit's logs do not show the turns. On real processes, with paused backups and a second client whose scripts made each turn last 2 to 8 ms, the value was replaced in 8 of 8 tries.
+
+**Fix.** The wait also begins when a connection's turn ends with requests left, while its replies are kept back. The same script then kept the value in 8 of 8 tries.
+
+**Test.** `a_wait_counts_although_a_busy_node_was_still_running_the_pipeline`, which fails without the fix.
+
+**Cost.** A client that half-closes a deep pipeline gets `-TRYAGAIN` for the rest a little sooner, if none of its writes is saved for 100 ms.
+
+**What remains.** The time before a node first runs a client's requests is not counted. A node that was paused finds the requests and the close together, as it would those of `nc -N`.
+The kernel's time of the last data does not settle it, since a deep pipeline's data arrives only as the node reads. The test is `known_bug_a_wait_does_not_count_while_a_node_has_not_begun_the_pipeline`.
