@@ -373,11 +373,14 @@ The second test keeps its demand that the newest value stays. In the case withou
 
 ## Clients that hang up, without the urgent byte
 
-Not yet reviewed. [Taking out the byte](bugs/urgent-byte.md) brought back two bugs, so two tests that passed now have expected failures in their place.
+[Taking out the byte](bugs/urgent-byte.md) brought back two bugs, so two tests that passed now have expected failures in their place.
 
 - `a_client_that_shuts_down_only_its_sending_side_during_an_outage_gets_every_reply` is now an expected failure, with the same steps. A new test makes its demand for a client that shuts down at once, and so does the test of three such clients, which waited 100 ms before.
 - `the_writes_of_a_client_that_has_closed_at_once_do_not_outlast_an_outage` now sends a `PING` first, whose reply brings a reset. Without one, the writes go on, which `known_bug_a_client_that_has_closed_at_once_cannot_go_on_at_another_proxy` shows.
 - The expected failure of the crowd demanded `OK`, and that the value stay. Its replacement has the same crowd, and demands `-INDOUBT`, since the crowd is held up for longer than the client waits.
+
+Reviewed by someone who did not write it, by reading the changes and running the tests. The first two are weaker because the proxy is, and the old tests were not wrong. What they no longer demand is kept in two expected failures, which fail for their own reasons and are in the README.
+The first of those stops at its lone `SET`, so its script and its deep pipeline do not run for now. The crowd's test is as strict about safety, since it forbids the `OK` that could be undone. It does not check that the write runs.
 
 ## A journal that was damaged before a head was opened
 

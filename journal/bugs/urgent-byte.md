@@ -23,3 +23,13 @@ On real processes, the cases above now get their exact replies and lose no write
   The test is `known_bug_a_client_that_has_closed_at_once_cannot_go_on_at_another_proxy`.
 
 The byte had prevented both. We took it out because a reply must be exact, while a request without an answer may take effect at any later time.
+
+**Attacked.** On real processes, clients half-closed behind seven kinds of pipeline, at four moments, over TCP, TLS and a Unix socket. The master was healthy, paused for 0.1 or 1.5 s, or killed. Every `OK` had its key, and no write that was refused had run.
+No client hung or stayed counted, and those on the Unix socket got a reply to every request. On SIGTERM during an outage, open and half-closed clients of all three kinds got their replies, idle ones were closed, and the proxy exited with 0.
+We found two faults. Each has a test that fails without its remedy.
+
+- The kernel does not record when a reset came, so a client that waited and then reset its connection seemed to have left at once. Its writes went on for up to 250 ms. A reset now counts from when it is read (`a_client_that_resets_its_connection_after_a_short_wait_has_given_up`).
+  So a proxy that stalls for 20 ms may drop the unanswered writes of a client that resets at once.
+- While a command such as `WATCH` or `FLUSHALL` ran alone, any hang-up after 20 ms counted as giving up, even straight after a request. The requests behind it were dropped without a reply. The usual rule now applies there too (`a_client_can_end_its_input_while_a_command_runs_alone`).
+
+Over TLS, a client that has waited 20 ms gives up by any half-close, even straight after a request. The documents did not say so. `a_flush_that_was_stopped_is_in_doubt` checks the error of a stopped flush again.

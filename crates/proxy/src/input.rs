@@ -2,6 +2,7 @@
 
 use crate::clients::{Charge, Client};
 use crate::link::read_more;
+use std::io::ErrorKind;
 use std::rc::Rc;
 use tokio::io::AsyncRead;
 
@@ -10,6 +11,8 @@ pub struct Input {
     /// What has arrived while a command was blocked.
     ahead: Vec<u8>,
     charge: Charge,
+    /// A reset has ended it, with no close before that.
+    pub was_reset: bool,
 }
 
 impl Input {
@@ -18,6 +21,7 @@ impl Input {
             reader: Box::new(reader),
             ahead: Vec::new(),
             charge: Charge::new(client, 0),
+            was_reset: false,
         }
     }
 
@@ -30,7 +34,10 @@ impl Input {
         }
         tokio::select! {
             biased;
-            read = read_more(&mut self.reader, buffer) => read.is_ok(),
+            read = read_more(&mut self.reader, buffer) => {
+                self.was_reset |= matches!(&read, Err(it) if it.kind() == ErrorKind::ConnectionReset);
+                read.is_ok()
+            }
             () = client.ending.wait() => false,
         }
     }

@@ -23,6 +23,7 @@ mod clients;
 mod cluster;
 mod commands;
 mod fence;
+mod hang_up;
 mod informants;
 mod input;
 mod last_message;

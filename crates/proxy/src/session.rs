@@ -13,6 +13,10 @@ use crate::commands::pubsub::{Family, Subscriptions, may_publish};
 use crate::commands::rename::Rename;
 use crate::commands::watch::Watch;
 use crate::commands::{info, queues, whole};
+use crate::hang_up::{
+    GIVEN_UP_AFTER, HANG_UP_POLL, PATIENCE_MIN, give_up_if_held_up, give_up_once_gone,
+    look_for_hang_up, note_hang_up, only_ends_input, suspect_late_hang_up,
+};
 use crate::input::Input;
 use crate::output::{Output, Wanted};
 use crate::pipeline::Pipeline;
@@ -46,13 +50,6 @@ pub const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(10);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a connection that has ended is checked for replies that have not arrived.
 const LINGER_POLL: Duration = Duration::from_millis(20);
-/// How often a connection that is not being read is checked for a close.
-const HANG_UP_POLL: Duration = Duration::from_millis(50);
-/// A client that hangs up after so long without a reply has given up.
-pub const PATIENCE_MIN: Duration = Duration::from_millis(20);
-/// One that hangs up sooner may never have wanted a reply, or may still be reading. Its requests go on,
-/// unless one takes so long and it has sent a reset, or did not hang up straight after its last request.
-pub const GIVEN_UP_AFTER: Duration = Duration::from_millis(250);
 /// After so long without a reply, a close that is behind unread requests is looked for.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// How long a reset may take to come back.
@@ -156,71 +153,6 @@ pub async fn serve(
     }
 }
 
-/// Over TCP, a close looks like a shutdown of the sending side until a reply is sent. Nothing else may be
-/// sent to tell them apart: urgent data ends up in the stream at some clients, and stops some relays.
-async fn give_up_once_gone<T>(pipeline: &Pipeline, socket: RawFd, is_tcp: bool) -> T {
-    let is_suspected = &pipeline.output.client().is_suspected;
-    pipeline.has_client_left.wait().await;
-    loop {
-        if has_gone(socket) || is_tcp && is_suspected.is_set() {
-            pipeline.is_client_gone.set();
-        }
-        let may_be_gone = pipeline.is_client_gone.is_set() || pipeline.has_left_late.get();
-        if may_be_gone && (is_suspected.is_set() || is_held_up(&pipeline.output)) {
-            break;
-        }
-        sleep(HANG_UP_POLL).await;
-    }
-    pipeline.is_client_gone.set();
-    pipeline.give_up();
-    std::future::pending().await
-}
-
-fn look_for_hang_up(pipeline: &Pipeline, socket: RawFd) -> bool {
-    let is_found = has_hung_up(socket);
-    if !is_found {
-        pipeline.seen_open_at.set(Some(Instant::now()));
-    }
-    is_found
-}
-
-/// Only the first sight of a hang-up tells anything. If a reply has followed the last request, the kernel's
-/// time of the close may be that of its acknowledgement. The connection must then have been seen open.
-fn note_hang_up(pipeline: &Pipeline, socket: RawFd, has_waited: bool) {
-    if !pipeline.has_client_left.is_set() {
-        let [since_reply, since_data, since_close] = last_traffic(socket);
-        let since_open = pipeline.seen_open_at.get().map(|it| it.elapsed());
-        let is_after_pause = |since| since_data >= since + PATIENCE_MIN / 2;
-        pipeline
-            .has_left_late
-            .set(match pipeline.closes_with_data.get() {
-                true => since_open.is_some(),
-                false => {
-                    is_after_pause(since_close)
-                        && (since_reply > since_data || since_open.is_some_and(is_after_pause))
-                }
-            });
-        if has_waited {
-            pipeline.suspect();
-        }
-        pipeline.leave_behind();
-    }
-}
-
-/// For the requests that outlive their connection.
-async fn give_up_if_held_up(pipeline: Rc<Pipeline>) {
-    let output = &pipeline.output;
-    while (timeout(HANG_UP_POLL, output.await_earlier(output.next_place())).await).is_err() {
-        if is_held_up(output) {
-            return pipeline.give_up();
-        }
-    }
-}
-
-fn is_held_up(output: &Output) -> bool {
-    output.silence() >= GIVEN_UP_AFTER && output.is_awaited()
-}
-
 impl Session {
     /// Ends its subscriptions and its watch.
     fn into_input(self) -> Input {
@@ -308,6 +240,11 @@ impl Session {
     /// the close came. One that follows a request at once only ends the input, unless there is an outage.
     fn note_hang_up(&self, mut waited: Duration) {
         if let Some([_, since_data, since_close]) = self.tcp.map(last_traffic) {
+            // The kernel does not record when a reset came.
+            let since_close = match self.input.was_reset {
+                true => Duration::ZERO,
+                false => since_close,
+            };
             waited = waited.min(self.pipeline.output.silence().saturating_sub(since_close));
             let is_at_once = since_data < since_close + PATIENCE_MIN / 2;
             if waited < GIVEN_UP_AFTER && is_at_once && !self.pipeline.closes_with_data.get() {
@@ -606,7 +543,7 @@ impl Session {
             dispatched = self.run_in_turn(entry, name, args, origin) => {
                 // The next command must not begin if the client has given up since the last look.
                 if pipeline.seen_open_at.get() > Some(began) && has_hung_up(socket) {
-                    note_hang_up(&pipeline, socket, true);
+                    note_hang_up(&pipeline, socket, !only_ends_input(&pipeline, socket, began));
                     if self.client.is_suspected.is_set() && (self.tcp.is_some() || has_gone(socket)) {
                         pipeline.give_up();
                     }
@@ -870,25 +807,6 @@ impl Session {
         self.authenticate_by = Instant::now() + UNAUTHENTICATED_TIMEOUT;
         b"+RESET\r\n".to_vec()
     }
-}
-
-/// For a command that runs alone, while nothing is read. A client that has hung up by the first look
-/// may not have waited at all.
-async fn suspect_late_hang_up<T>(pipeline: &Pipeline, socket: RawFd) -> T {
-    sleep(PATIENCE_MIN).await;
-    if look_for_hang_up(pipeline, socket) {
-        note_hang_up(pipeline, socket, false);
-        sleep(GIVEN_UP_AFTER).await;
-        while !has_gone(socket) && !pipeline.has_left_late.get() {
-            sleep(HANG_UP_POLL).await;
-        }
-        pipeline.suspect();
-    }
-    while !look_for_hang_up(pipeline, socket) {
-        sleep(HANG_UP_POLL).await;
-    }
-    note_hang_up(pipeline, socket, true);
-    std::future::pending().await
 }
 
 fn not_available(name: &str) -> Error {

@@ -175,6 +175,53 @@ fn no_write_follows_a_watch_that_is_answered_just_after_its_client_has_given_up(
     assert!(rig.seen("old").is_empty());
 }
 
+/// A node that answers this command once the barrier is passed.
+fn holding(command: &'static str) -> (Rig, Arc<Barrier>) {
+    let barrier = Arc::new(Barrier::new(2));
+    let passed = barrier.clone();
+    let rig = Rig::new(1, move |it| {
+        (it.command == command).then(|| passed.wait());
+        None
+    });
+    (rig, barrier)
+}
+
+#[test]
+fn a_client_that_resets_its_connection_after_a_short_wait_has_given_up() {
+    let (rig, barrier) = holding("GET k");
+    let mut client = rig.connect();
+    client.ask("GET k;SET k old", 0);
+    rig.await_request("GET k", 0);
+    sleep(PATIENCE / 20);
+    (SockRef::from(&client.0).set_linger(Some(Duration::ZERO))).unwrap();
+    drop(client);
+    sleep(PATIENCE / 10);
+    barrier.wait();
+    assert!(await_clients(&rig, 0, 60));
+    assert!(rig.seen("old").is_empty());
+}
+
+#[test]
+fn a_client_can_end_its_input_while_a_command_runs_alone() {
+    // The proxy finds the close when that command ends, or before.
+    for pause in [Duration::ZERO, PATIENCE / 10] {
+        // On a busy machine, a client may take so long that it has given up.
+        let replies = (0..20).find_map(|_| {
+            let (rig, barrier) = holding("WATCH k");
+            let (mut client, began) = (rig.connect(), Instant::now());
+            client.ask("WATCH k", 0);
+            rig.await_request("WATCH", 0);
+            sleep(PATIENCE / 25);
+            let mut client = half_close(client, "SET a 1");
+            let is_in_time = began.elapsed() < PATIENCE / 5;
+            sleep(pause);
+            barrier.wait();
+            is_in_time.then(|| std::io::read_to_string(&mut client.0).unwrap())
+        });
+        assert_eq!(replies.as_deref(), Some("+OK\r\n+OK\r\n"));
+    }
+}
+
 #[test]
 fn a_client_can_give_up_before_a_busy_proxy_has_read_its_request() {
     let (rig, _) = with_outage();

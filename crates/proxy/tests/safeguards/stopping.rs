@@ -112,6 +112,24 @@ fn a_flush_is_stopped_once_its_client_has_given_up() {
     assert_eq!(end, Err(ErrorKind::ConnectionReset));
 }
 
+/// It may have deleted some keys, so no error may say that it had no effect.
+#[test]
+fn a_flush_that_was_stopped_is_in_doubt() {
+    let rig = Rig::with(
+        1,
+        |it| it.timeout *= 10,
+        |it| it.command.contains("FLUSHALL").then(|| stay_silent()),
+    );
+    let mut client = rig.connect();
+    client.ask("FLUSHALL", 0);
+    rig.await_request("FLUSHALL", 0);
+    sleep(Duration::from_millis(500));
+    client.0.shutdown(Shutdown::Write).unwrap();
+    let reply = client.read(1);
+    assert!(reply.starts_with("-INDOUBT"), "{reply}");
+    assert!(reply.contains("its client has hung up"), "{reply}");
+}
+
 #[test]
 fn nor_are_more_writes_than_the_proxy_reads_ahead() {
     assert_eq!(writes_after_giving_up(&["SET k old"; 3000].join(";")), 0);

@@ -1,0 +1,110 @@
+//! Judges whether a client that has hung up has given up, or has only ended its input.
+
+use crate::output::Output;
+use crate::pipeline::Pipeline;
+use scatterback_runtime::{has_gone, has_hung_up, last_traffic};
+use std::os::fd::RawFd;
+use std::rc::Rc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+/// How often a connection that is not being read is checked for a close.
+pub const HANG_UP_POLL: Duration = Duration::from_millis(50);
+/// A client that hangs up after so long without a reply has given up.
+pub const PATIENCE_MIN: Duration = Duration::from_millis(20);
+/// One that hangs up sooner may never have wanted a reply, or may still be reading. Its requests go on,
+/// unless one takes so long and it has sent a reset, or did not hang up straight after its last request.
+pub const GIVEN_UP_AFTER: Duration = Duration::from_millis(250);
+
+/// Over TCP, a close looks like a shutdown of the sending side until a reply is sent. Nothing else may be
+/// sent to tell them apart: urgent data ends up in the stream at some clients, and stops some relays.
+pub async fn give_up_once_gone<T>(pipeline: &Pipeline, socket: RawFd, is_tcp: bool) -> T {
+    let is_suspected = &pipeline.output.client().is_suspected;
+    pipeline.has_client_left.wait().await;
+    loop {
+        if has_gone(socket) || is_tcp && is_suspected.is_set() {
+            pipeline.is_client_gone.set();
+        }
+        let may_be_gone = pipeline.is_client_gone.is_set() || pipeline.has_left_late.get();
+        if may_be_gone && (is_suspected.is_set() || is_held_up(&pipeline.output)) {
+            break;
+        }
+        sleep(HANG_UP_POLL).await;
+    }
+    pipeline.is_client_gone.set();
+    pipeline.give_up();
+    std::future::pending().await
+}
+
+pub fn look_for_hang_up(pipeline: &Pipeline, socket: RawFd) -> bool {
+    let is_found = has_hung_up(socket);
+    if !is_found {
+        pipeline.seen_open_at.set(Some(Instant::now()));
+    }
+    is_found
+}
+
+/// Only the first sight of a hang-up tells anything. If a reply has followed the last request, the kernel's
+/// time of the close may be that of its acknowledgement. The connection must then have been seen open.
+pub fn note_hang_up(pipeline: &Pipeline, socket: RawFd, has_waited: bool) {
+    if !pipeline.has_client_left.is_set() {
+        let [since_reply, since_data, since_close] = last_traffic(socket);
+        let since_open = pipeline.seen_open_at.get().map(|it| it.elapsed());
+        let is_after_pause = |since| since_data >= since + PATIENCE_MIN / 2;
+        pipeline
+            .has_left_late
+            .set(match pipeline.closes_with_data.get() {
+                true => since_open.is_some(),
+                false => {
+                    is_after_pause(since_close)
+                        && (since_reply > since_data || since_open.is_some_and(is_after_pause))
+                }
+            });
+        if has_waited {
+            pipeline.suspect();
+        }
+        pipeline.leave_behind();
+    }
+}
+
+/// For the requests that outlive their connection.
+pub async fn give_up_if_held_up(pipeline: Rc<Pipeline>) {
+    let output = &pipeline.output;
+    while (timeout(HANG_UP_POLL, output.await_earlier(output.next_place())).await).is_err() {
+        if is_held_up(output) {
+            return pipeline.give_up();
+        }
+    }
+}
+
+fn is_held_up(output: &Output) -> bool {
+    output.silence() >= GIVEN_UP_AFTER && output.is_awaited()
+}
+
+/// Whether the client has hung up straight after its last request, and not long after `began`.
+pub fn only_ends_input(pipeline: &Pipeline, socket: RawFd, began: Instant) -> bool {
+    let [_, since_data, since_close] = last_traffic(socket);
+    since_data < since_close + PATIENCE_MIN / 2
+        && began.elapsed() < since_close + GIVEN_UP_AFTER
+        && !pipeline.closes_with_data.get()
+        && !has_gone(socket)
+}
+
+/// For a command that runs alone, while nothing is read. A client that has hung up by the first look
+/// may not have waited at all.
+pub async fn suspect_late_hang_up<T>(pipeline: &Pipeline, socket: RawFd) -> T {
+    let (began, mut was_open) = (Instant::now(), false);
+    sleep(PATIENCE_MIN).await;
+    while !look_for_hang_up(pipeline, socket) {
+        was_open = true;
+        sleep(HANG_UP_POLL).await;
+    }
+    let has_waited = was_open && !only_ends_input(pipeline, socket, began);
+    note_hang_up(pipeline, socket, has_waited);
+    sleep(GIVEN_UP_AFTER).await;
+    while !has_gone(socket) && !pipeline.has_left_late.get() {
+        sleep(HANG_UP_POLL).await;
+    }
+    pipeline.suspect();
+    std::future::pending().await
+}
