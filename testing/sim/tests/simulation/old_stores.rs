@@ -4,6 +4,7 @@ use crate::ends::{by_default, start_all_but};
 use crate::on_demand::show;
 use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use scatterback_format::replica::IDENTITY_FILE;
+use scatterback_protocol::ClusterId;
 use scatterback_protocol::admin::{AdminReply, AdminRequest};
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToMaster, ToNode};
 use scatterback_sim::world::Id;
@@ -273,6 +274,68 @@ fn coordinators_that_wake_from_a_long_pause_need_no_operator() {
             assert_eq!(down.count(), deaths);
         });
     }
+}
+
+/// The map is the one that its own cluster would send, so it has the node's own nonce.
+#[test]
+fn a_map_of_another_cluster_does_not_claim_a_node_that_it_calls_dead() {
+    play_with(by_default, |world| {
+        let (node, coordinators) = (world.subject().master, world.coordinators());
+        let is_up = |world: &World| {
+            let mut up = world.observer.map.up();
+            up.any(|it| it.profile.name == world.processes[node].name)
+        };
+        world.kill(node);
+        assert!(world.run_until(SECOND * 5, |world| !is_up(world)));
+        world.obstruct(Fate::Lost, FOREVER, move |it| it.to == node);
+        world.start(node);
+        // It learns of its predecessor, but not of its admission.
+        let is_map = move |it: &Packet| {
+            let is_whole = matches!(it.message, Message::Node(ToNode::Map { since: 0, .. }));
+            is_whole && it.to == node && coordinators.contains(&it.from)
+        };
+        let map = world.await_sent(&is_map);
+        deliver(world, map);
+        assert!(world.run_until(SECOND * 5, is_up));
+        assert!(world.run_until(SECOND * 5, |world| !is_up(world)));
+        let mut map = world.await_sent(&is_map);
+        let ours = std::mem::replace(&mut map.cluster, ClusterId(7));
+        deliver(world, map);
+        world.run_for(SECOND / 10);
+        assert_eq!(world.await_sent(|it| it.from == node).cluster, ours);
+        world.heal_network();
+    });
+}
+
+/// Lets only this packet through to its recipient.
+fn deliver(world: &mut World, packet: Packet) {
+    let (to, message, cluster) = (packet.to, packet.message.clone(), packet.cluster);
+    world.heal_network();
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        it.to == to && (it.cluster != cluster || it.message != message)
+    });
+    world.transmit(Box::new(packet));
+}
+
+#[test]
+fn a_slow_store_does_not_stop_coordinators_that_were_paused_during_a_write() {
+    play_with(by_default, |world| {
+        world.run_for(SECOND * 2);
+        let (victim, counter) = (world.subject().master, world.store.counter);
+        let latency = std::mem::replace(&mut world.setup.store_latency, SECOND);
+        world.kill(victim);
+        assert!(world.run_until(SECOND * 5, |world| world.store.counter > counter));
+        for id in world.coordinators() {
+            world.pause(id, Step::Receive, SECOND * 6);
+        }
+        world.run_for(SECOND * 60);
+        let status = world.operator().status().expect("a coordinator is active");
+        assert_eq!(status.slots_served, 16384);
+        let active = world.active_coordinator();
+        let has_changed = |world: &World| world.active_coordinator() != active;
+        assert!(!world.run_until(SECOND * 20, has_changed));
+        world.setup.store_latency = latency;
+    });
 }
 
 fn is_leading(packet: &Packet) -> bool {
