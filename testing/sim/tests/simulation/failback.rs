@@ -48,6 +48,31 @@ fn a_node_that_returns_soon_makes_the_cluster_write_at_most_four_times_its_data(
 }
 
 #[test]
+fn slots_that_go_home_in_two_commits_are_not_copied_for_nothing() {
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        let victim = world.subject().master;
+        world.kill(victim);
+        world.start_after(victim, SECOND * 3);
+        let drops = move |packet: &Packet, parity| match packet.message {
+            Message::Coordinator(ToCoordinator::DropSources { assignment, .. }) => {
+                packet.from == victim && assignment.0 % 2 == parity
+            }
+            _ => false,
+        };
+        world.obstruct(Fate::Lost, FOREVER, move |it| drops(it, 0));
+        world.await_sent(|it| drops(it, 1));
+        let copy = world.run_until_sent(SECOND / 2, |packet| match &packet.message {
+            Message::Backup(ToBackup::Copy(order)) => {
+                packet.from != victim && order.purpose == Purpose::Replayed
+            }
+            _ => false,
+        });
+        assert!(copy.is_none(), "{copy:?}");
+    });
+}
+
+#[test]
 fn delays_are_shown_and_end_although_the_node_stays_away() {
     play_with(setup, |world| {
         let victim = world.subject();
