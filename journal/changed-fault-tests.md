@@ -392,3 +392,15 @@ This applies only to an end that cannot be proven, and two harmed disks are stil
 
 Reviewed by reading, by someone who did not write it. The old check was wrong, but the new one excused too much: each record can be mended of one bit, so two bits in two records, or in unused space, harm nothing.
 The disk now counts as harmed only if the backup's own reader also finds a record that it cannot mend. That only takes excuses away. The seed was not run again, since it needs the code of its trial.
+
+That narrowing was reviewed by someone who did not write it: it is stricter. It adds one condition to the only place that sets `journal_lost`, and only `is_known_limit` reads that. The condition uses the backup's own reader, so a fault in that reader could
+still be excused, but only where it was before. Seeds 770000 to 770199 pass with it. They do not show that the excuse is ever given.
+
+## The simulated operator gives up later writes in mixed builds
+
+Since [`f184c72`](bugs/second-end-outranks.md), a coordinator refuses to give up a recorded end below feature level 4, unless the operator also gives up the new owners' writes. The simulated operator now gives that consent in seeds with mixed builds, and in no others.
+Without it, such a seed would wait for ever for a recovery that is refused on purpose. No fault, limit or seed has changed.
+
+Reviewed by someone who did not write it: it excuses no loss that was checked before. The consent is read only by the refusal, so with it the coordinator does just what it did before. The operator still accepts only losses that `is_excused` or the story allows,
+and forfeits the same keys as before, which are those in the incomplete log's slots. In other seeds, a needless refusal now fails the run. Seeds 770000 to 770199 pass, and accept 111 losses.
+Random seeds never checked later writes to forfeited keys, and those with mixed builds never meet the refusal. The scripts in `second_ends.rs` check both, and the two for the refusal fail without it.

@@ -25,3 +25,8 @@ Nor can a loss be mended that a coordinator of the last release has itself accep
 
 **Attacked,** in the simulator, with both kinds of second end, and with a key that the new owner had set or deleted. Afterwards two owners died in a row, or the coordinator and the owner died, or all nodes restarted, or the owner was stopped.
 Nothing was undone (`a_second_end_undoes_no_write_whatever_fails_next`). The first test fails if the number is not recorded (the mutant `EndWithoutHighestNumber`). Look-ups, damaged segments and the cleaner were checked only by reading.
+
+**The refusal was attacked** on seven real nodes, of which a master had died and all replicas of its recorded end were then deleted. A new cluster needed no flag. With an end that `8b5a952` had recorded, or below feature level 4 with three nodes of that release,
+the command was refused, and worked with `--later-writes-too`. In the second case it also worked without the flag once the level was raised, for which the dead node had to be drained or started with this build. The key that the new owner had written stayed in every run.
+The manual now says how to finish the upgrade, since `fleet roll` waits for the recovery. It also says that a coordinator of `8b5a952` takes the command without the flag, as one did.
+The review's seven scripts that accept a loss pass unchanged, and both tests fail without the refusal. No test in the repo covers the flag's way from the command line to the request.

@@ -23,3 +23,4 @@ Both are fixed (`a_move_leaves_the_coordinator_alone_once_the_direct_route_works
 
 **Attacked again.** If the last chunk had come directly and no further one came, keys were never asked for through the coordinator, so a split froze them. After three tries, every other request for a key now takes the other route
 (`keys_of_a_direct_move_are_served_after_a_clean_split`, which fails without that).
+Someone else saw that test fail without the change, and found nothing by reading it.

@@ -63,6 +63,11 @@ The tests of harmed disks, of silent machines and of a forming cluster each fail
 The dead nodes' adoption of the cluster was only read.
 By reading, a coordinator that was paused with a write under way acted on that write before it started anew, although an old store might have taken it. It now ignores the reply (`a_write_that_was_under_way_during_a_long_pause_is_not_acted_on`, which fails without that).
 
+**Attacked a fifth time.** With two real coordinators, etcd was stopped for 3 and 6 s at a time, and no coordinator took that for a pause of its own. Both were then paused for 6 s just after a node's death, three times. Each time there was one takeover, and all slots were served within 2 s.
+With a store that takes up to 2 s to answer, one also takes over and stays (`a_slow_store_does_not_stop_coordinators_that_were_paused_during_a_write`, which fails if they keep starting anew).
+A real node that had been declared dead as its cluster formed was refused by another cluster. Nor does another cluster's map claim a node, even if it has the node's own nonce
+(`a_map_of_another_cluster_does_not_claim_a_node_that_it_calls_dead`, which fails without the check of the sender). The test of the dead nodes' adoption fails without it.
+
 **What was rejected.** A time limit on the wait for three machines would have left the hole open in just the partitions that lead to it. Counting every dead member as silent would have made a large cluster need an operator at each restart, and would still miss new nodes.
 
 **What cannot be told.** If the store and the witnesses' disks go back together to a clean stop, every byte that a coordinator can read is as it would be had the cluster not run since.
