@@ -315,6 +315,7 @@ Its delay, fault, seeds, limit and expected message are the same. The new check 
 
 The unit test `a_backup_is_given_many_trips_if_even_the_quickest_is_slow` now has three slow writes where it had one, and expects the same wait. The long wait after a single one was [a bug](bugs/slow-syncs-long-freeze.md), and its old input is now the first row of `a_passing_delay_does_not_make_writes_wait_long_for_a_hung_disk`.
 Reviewed by someone who did not write it: **it was weaker, and has been mended.** That row has only an upper limit, so no unit test showed any more that a single slow write counts at all. The test now also demands the exact wait after one, and fails if that is ignored or counts in full.
+The mend was reviewed by a third person: stricter, since it only adds an assertion. It expects 51,150 ms, and got 50,305 with the single trip ignored and 52,390 with it counted in full.
 
 ## Torn transactions and the owner that has not heard of a loss
 

@@ -11,3 +11,7 @@
 **Test.** `a_member_that_has_served_after_each_start_does_not_hold_back`.
 
 **Cost.** None. A member that is needed for the quorum and is killed twice in a row, each time within 20 s of its start, still cannot be told from one whose etcd fails.
+
+**Attacked.** Nothing was found. The test fails without the fix, and the three tests of damaged databases pass with it. The rest was only read.
+The count only decides who goes first, and the shown logs still guard commits. The age is that of the file, which is read before this start rewrites it. A clock that has gone back gives the old behaviour, and one that jumps ahead forgets starts once.
+A start that has left the log as it was still counts at any age, so a damaged database holds back however slowly it is restarted.

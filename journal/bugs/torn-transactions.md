@@ -59,15 +59,19 @@ The proxy's ledger of moves across slots has ties too. If it is withheld, such m
 - *An era was saved only with a write.* If an owner died before any, its successor was in the old era. A second loss could then bring back a replaced value whose partner a client had made anew.
   A digest now names its log's era, and the coordinator counts that into the dead log's highest number. An owner whose source has a gap saves a new digest before it lets the source go.
   The test is `a_loss_is_remembered_although_its_new_owners_die_before_any_write`. The cost is a new field in the digest, which is set only at level 4 and after a loss, and at most one more change of head for each assignment with a gap.
+  The further digest is for an owner whose copies were all made before its check. No test fails without it, since we could not bring the simulator to that state.
 - *Each lost log could use up an era.* The check went past the era of its own log, which an earlier check may just have raised. One power cut of nine masters used four eras, so a few in a large cluster could have used all 512.
   It now goes past the era of its sources, and that power cut uses one (`the_losses_of_one_power_cut_use_one_era`). An owner that dies between its check and its copies can still cost one more.
-- *The large numbers harm no ordinary write,* as far as reading shows. Entries and ties have 56 bits for a number, and messages, records and the ids of collections have 64. None is subtracted from another, or becomes a float, a metric or a reply.
+- *The large numbers harm no ordinary write,* By reading, entries and ties have 56 bits for a number, and messages, records and the ids of collections have 64. None is subtracted from another, or becomes a float, a metric or a reply.
   Receipts, `WATCH`, cursors, the index and key directories use none of them. Every takeover already made a log's numbers jump, and this jump uses the same code, which only ever raises them.
+  For a trial, every takeover began a new era, above 2^53. The simulator's random seeds passed, and so did 340 of its other tests. The one that counts eras failed, as it must, and the rest were not run to their end. The last release was not run again.
 
 **What remains.**
 - *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value, and the transaction's entries are lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.
   So no check can find it. Keeping tombstones would not help, since they can be lost too. The test is `known_bug_a_deletion_outlasts_the_rest_of_its_transaction`.
-  A tombstone that survives alone has the same effect, since it has no ties (`known_bug_a_tombstone_outlasts_the_rest_of_its_transaction`). Ties on tombstones could find that case until the cleaner drops them, and have not been tried.
+  A tombstone that survives alone has the same effect, since it has no ties (`known_bug_a_tombstone_outlasts_the_rest_of_its_transaction`). We built that: a tombstone listed its partners, the check marked it, and reads of its key got `-TORN`. That test's case was then refused.
+  But after a move the sweeper dropped the mark, since it hid no value, and the half was served again. `DEL` also no longer freed a withheld key. A lasting mark needs a new kind of entry, for a key that is neither there nor absent, and ties would enlarge deletions.
+  Even that would miss a tombstone that was dropped before the loss, which is the first case. So it was not kept.
   In both cases clients see what they would if the whole transaction were lost and the key had vanished, which an accepted loss allows.
 - *The 513th loss.* No era is begun after the 512th, so that 2^55 numbers are left for writes. A loss then leaves no trace for the next one (`known_bug_a_loss_leaves_no_trace_after_512_others`).
   Any fixed width of numbers has such an end. Shorter eras would put it off, but a busy master would then outlast them, and a loss would withhold its sound keys.

@@ -352,7 +352,7 @@ fn a_key_is_withheld_again_if_a_second_loss_takes_its_mark() {
 /// The second loss brings the older entry back, which each recovery has copied.
 #[test]
 fn a_loss_is_remembered_although_its_new_owners_die_before_any_write() {
-    for (deaths, is_copied_before_check) in [(1, false), (2, false), (1, true)] {
+    for deaths in [1, 2] {
         play_with(races::setup, |world| {
             let first = world.subject();
             write_in_own_segment(world, first, "MSET @x half- @y a-transfer");
@@ -360,18 +360,18 @@ fn a_loss_is_remembered_although_its_new_owners_die_before_any_write() {
             write_in_own_segment(world, first, "SET @x replacement");
             let lost = segment_with(world, first.log, "a-transfer");
             destroy_segment(world, first.log, lost);
-            let owner = recover_older_entry_first(world, first);
+            recover_older_entry_first(world, first);
             await_missing(world, lost);
-            if is_copied_before_check {
-                // The end of any replay has all that was replayed so far copied.
-                let others = world.observer.map.assignments().map(|it| it.slots.first);
-                let others = others.filter_map(|slot| world.observer.owner(slot));
-                let other = others.filter(|&it| it != owner).min();
-                world.kill(other.expect("there are several masters"));
-                world.run_for(SECOND * 10);
-            }
+            let taken_over = (world.observer.map.assignments()).filter(|it| !it.sources.is_empty());
+            let logs = Vec::from_iter(taken_over.map(|it| it.log));
             accept_loss(world, first);
             world.run_for(SECOND * 10);
+            // Also the owners of empty slots save the era.
+            assert!(logs.len() > 1);
+            for log in logs {
+                let digest = world.observer.digest(log).expect("it has a head");
+                assert_eq!(digest.era_start.map(|it| it.era()), Some(1));
+            }
             for _ in 0..deaths {
                 let subject = world.subject_of(first.key);
                 recover_older_entry_first(world, subject);
@@ -393,18 +393,17 @@ fn a_loss_is_remembered_although_its_new_owners_die_before_any_write() {
 }
 
 /// Kills the master. Its successor reads the two entries of `@x` far apart, and so keeps both.
-fn recover_older_entry_first(world: &mut World, subject: Subject) -> Id {
+fn recover_older_entry_first(world: &mut World, subject: Subject) {
     let [older, newer] =
         ["half-of-it", "replacement"].map(|it| segment_with(world, subject.log, it));
     world.lose_reads(move |it| matches!(it.part, ReadPart::Entries(_)) && it.segment.id != older);
     world.kill(subject.master);
-    let owner = world.await_recovery_master(subject);
+    world.await_recovery_master(subject);
     world.run_for(SECOND);
     world.heal_network();
     world.lose_reads(move |it| matches!(it.part, ReadPart::Entries(_)) && it.segment.id == newer);
     world.run_for(SECOND);
     world.heal_network();
-    owner
 }
 
 /// There are only 512 eras, and a cluster may have as many logs.
