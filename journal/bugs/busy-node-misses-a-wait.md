@@ -11,7 +11,7 @@ The audit's logs do not show the turns. On real processes, with paused backups a
 
 **Fix.** The wait also begins when a connection's turn ends with requests left, while its replies are kept back. The same script then kept the value in 8 of 8 tries.
 
-**Test.** `a_wait_counts_although_a_busy_node_was_still_running_the_pipeline`, which fails without the fix.
+**Test.** `a_wait_counts_although_a_busy_node_was_still_running_the_pipeline`, which fails without the fix. Four further runs of the scenario had no value replaced at a node, though the machine was less busy.
 
 **Cost.** A client that half-closes a deep pipeline gets `-TRYAGAIN` for the rest a little sooner, if none of its writes is saved for 100 ms.
 

@@ -42,3 +42,7 @@ On real processes, 3,000 half-closing clients incremented one key, 64 at a time.
 
 **Attacked again.** The audit's `gone-clients` found two values replaced by a watched `SET`. The likely cause is a `WATCH` that was answered after the close, but before the proxy's next look, so that the transaction began.
 The proxy now looks once more after a slow command that ran alone (`no_write_follows_a_watch_that_is_answered_just_after_its_client_has_given_up`, which fails without that).
+
+**Seen again.** With 379a7fa, one of four runs of `gone-clients` had two values replaced at a proxy. One client had a pipeline of 2,000 writes and went on at the same proxy. The other had a `GET` and a `SET`, and went on at another.
+Both closed within about 10 ms of when the dead master's keys came back. That fits the write that is on its way, above, since a connection that is not being read is checked only every 50 ms. We judged that from the times in the logs, and did not trace the requests.
+The scenario does not leave out such clients, so it can report P81 as broken whenever a timeout meets the end of a failover.
