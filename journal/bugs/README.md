@@ -7,6 +7,7 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 ## Partly fixed
 
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
+- [busy-node-misses-a-wait](busy-node-misses-a-wait.md): A busy node ran a closed client's pipeline over a newer value
 - [doubled-message](doubled-message.md): A subscriber behind the proxy got a message twice
 - [drain-under-overload](drain-under-overload.md): A drain during an overload made reads of the moving slots wait for seconds
 - [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
@@ -21,12 +22,12 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [old-node-cannot-settle](old-node-cannot-settle.md): During an upgrade, a write that was sent again got `-INDOUBT` in place of its error
 - [paused-clock](paused-clock.md): A master whose clocks stand still while it is paused serves a stale read
 - [scan-outrun](scan-outrun.md): A `SCAN` of each master silently missed keys that were there throughout
-- [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
 - [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
 - [torn-transactions](torn-transactions.md): After `accept-loss`, transactions were left half applied
+- [urgent-byte](urgent-byte.md): The proxy's byte of urgent data corrupted replies, or lost them
 
 ## Fixed
 
@@ -120,7 +121,9 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [script-error](script-error.md): A script's own error passed for a refusal by the cluster
 - [script-twice](script-twice.md): A script without declared keys could run twice
 - [scrubs-hold-up-writes](scrubs-hold-up-writes.md): On a slow disk without a limit, scrubbing held writes up
+- [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 - [second-manifest](second-manifest.md): After a change of coordinator, `accept-loss` of a head lost other segments too
+- [served-starts-count](served-starts-count.md): A sound member of the store held back for 20 s because of starts that had succeeded
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
 - [slots-moved-twice](slots-moved-twice.md): Slots that had just come back were moved on in the midst of an overload
 - [slow-clock-dies](slow-clock-dies.md): Keys that were written by a slow clock vanished at their master's next crash
