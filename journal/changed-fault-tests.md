@@ -344,8 +344,10 @@ Two tests in the client port's `torn.rs` showed that the check writes nothing by
 Reviewed by someone who did not write it, by reading: as strict. The check writes in two places, and without leave each makes it wait, which fails the test. Seeds, steps and how often the check runs are the same.
 It now runs in one turn, but the other tests of that file still run it in small steps.
 
-Not yet reviewed. `known_bug_a_loss_leaves_no_trace_if_the_new_owner_dies_before_any_write` ran in the client port, which has no digests, and so cannot show the fix.
+`known_bug_a_loss_leaves_no_trace_if_the_new_owner_dies_before_any_write` ran in the client port, which has no digests, and so cannot show the fix.
 The simulator's `a_loss_is_remembered_although_its_new_owners_die_before_any_write` replaces it. It has the same two losses with a death between them, and demands `-TORN`. Without the fix it is served the half.
+Reviewed by someone who did not write it, by reading both and running the new one: as strict. The old test forbade one reply, and the new one allows only `-TORN`, after one death and after two.
+With no era in digests it fails at its check of the digests. With that check taken out too, it is served the older entry, which is the old test's failure.
 
 ## The time of a single machine
 

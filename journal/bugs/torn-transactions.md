@@ -59,12 +59,19 @@ The proxy's ledger of moves across slots has ties too. If it is withheld, such m
 - *An era was saved only with a write.* If an owner died before any, its successor was in the old era. A second loss could then bring back a replaced value whose partner a client had made anew.
   A digest now names its log's era, and the coordinator counts that into the dead log's highest number. An owner whose source has a gap saves a new digest before it lets the source go.
   The test is `a_loss_is_remembered_although_its_new_owners_die_before_any_write`. The cost is a new field in the digest, which is set only at level 4 and after a loss, and at most one more change of head for each assignment with a gap.
-  The further digest is for an owner whose copies were all made before its check. No test fails without it, since we could not bring the simulator to that state.
+  The further digest is for an owner whose copies were all made before its check. `an_owner_that_made_its_copies_before_the_check_saves_the_new_era` fails without it.
 - *Each lost log could use up an era.* The check went past the era of its own log, which an earlier check may just have raised. One power cut of nine masters used four eras, so a few in a large cluster could have used all 512.
   It now goes past the era of its sources, and that power cut uses one (`the_losses_of_one_power_cut_use_one_era`). An owner that dies between its check and its copies can still cost one more.
 - *The large numbers harm no ordinary write,* By reading, entries and ties have 56 bits for a number, and messages, records and the ids of collections have 64. None is subtracted from another, or becomes a float, a metric or a reply.
   Receipts, `WATCH`, cursors, the index and key directories use none of them. Every takeover already made a log's numbers jump, and this jump uses the same code, which only ever raises them.
   For a trial, every takeover began a new era, above 2^53. The simulator's random seeds passed, and so did 340 of its other tests. The one that counts eras failed, as it must, and the rest were not run to their end. The last release was not run again.
+
+**Attacked:** the era in the digest (`89212ff`), by someone who did not write it. No bug was found.
+- On real processes, a slot had two losses, with three crashes of its new owners between them and three after. Two of those owners had written nothing to it. Forty counters in other slots were right at each step.
+- A cluster rolled from `8b5a952` and had a loss while it was mixed. It was then rolled back, or in another run raised to level 4 and given a second loss. The counters were right after further crashes.
+  In all three runs no process panicked, and no new segment appeared once the cluster was idle.
+- Nine of the ten `loss/*` scripts behave. `paused_clock` fails, which is [a known issue](paused-clock.md).
+- Only the simulator has a second loss bring back an older entry. That the era cannot raise a dead log's highest number above its new owners' writes was only read.
 
 **What remains.**
 - *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value, and the transaction's entries are lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.

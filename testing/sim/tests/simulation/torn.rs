@@ -392,6 +392,32 @@ fn a_loss_is_remembered_although_its_new_owners_die_before_any_write() {
     }
 }
 
+/// The end of the other master's replay has all that was replayed so far copied. So an owner of
+/// slots from both has nothing left to copy when the loss is accepted.
+#[test]
+fn an_owner_that_made_its_copies_before_the_check_saves_the_new_era() {
+    play_with(races::setup, |world| {
+        let subject = world.subject();
+        write_in_own_segment(world, subject, "MSET @x half @y a-transfer");
+        let lost = segment_with(world, subject.log, "a-transfer");
+        destroy_segment(world, subject.log, lost);
+        let other = world.nodes().find(|&it| it != subject.master);
+        world.kill(other.expect("there are several masters"));
+        world.kill(subject.master);
+        await_missing(world, lost);
+        world.run_for(SECOND * 10);
+        let taken_over = (world.observer.map.assignments()).filter(|it| !it.sources.is_empty());
+        let logs = Vec::from_iter(taken_over.map(|it| it.log));
+        accept_loss(world, subject);
+        world.run_for(SECOND * 10);
+        assert!(!logs.is_empty());
+        for log in logs {
+            let digest = world.observer.digest(log).expect("it has a head");
+            assert_eq!(digest.era_start.map(|it| it.era()), Some(1));
+        }
+    });
+}
+
 /// Kills the master. Its successor reads the two entries of `@x` far apart, and so keeps both.
 fn recover_older_entry_first(world: &mut World, subject: Subject) {
     let [older, newer] =
