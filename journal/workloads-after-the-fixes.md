@@ -48,8 +48,9 @@ So [those syncs](bugs/memory-mode-loses-old-keys.md) cause most of the slow writ
 The three later runs failed too: two missed the limit for every key, with 161 and 178 ms, and one had a false death.
 
 - **The waits of seconds** began some seconds after the crash, while the heirs were still making copies. They hit 3 to 5 masters. Only writes waited, and nothing was logged.
-  We suspect that they waited for memory, which is now freed only after a sync. We did not prove that.
+  The simulator shows such waits when [the syncs starve the cleaner's copies](bugs/syncs-starve-copies.md), which has since been fixed.
 - **The false death is not explained.** One node's main thread was held up for 394 ms, of which it ran for 2 and waited 3 for a core. So it was blocked in the kernel.
+  We read what the fixes added to that thread. Its only new work on a file is to write a backup's notes, 64 bytes at a time, to `/dev/shm`. That touches no disk, and we have no sign that it was the call. The new check of the data folder runs on the disk's threads.
 
 *Spinning* has the same setting, and fewer writes. It was much the same with both programs.
 

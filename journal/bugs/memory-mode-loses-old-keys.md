@@ -11,6 +11,8 @@
 **The tests.** `a_power_cut_without_syncs_loses_only_recent_writes` cuts the power at three such moments. It loses keys with the mutant `FreeBeforeSynced`.
 
 **The cost.** Only under that setting: two more background syncs for each head, and a change of head waits for one of them or else for the coordinator. If no backup ever confirms a head's close, the master waits 9.6 s, in which backups sync four times, and then goes on.
+Heavy writes to nearly full nodes are much slower. In [the workload *churn*](../workloads-after-the-fixes.md#churn), about 670,000 writes took over 20 ms before any fault, against 10,298 with 3f21284, and 62,165 with these syncs switched off.
+The writes' p99 rose from 17 ms to 73 and 689 ms in two runs, and all keys were back after 165 ms, not 78. All 20 nodes shared one file system. The syncs also [starved the cleaner's copies](syncs-starve-copies.md), which was fixed after those runs.
 
 **What else was tried.** Syncing opens and closes on the lane of the heads would hold up all other masters' writes for as long as a whole segment takes. Keeping a short head's prefix while the log goes on would leave a hole in its middle.
 

@@ -20,7 +20,7 @@ use crate::spares::Spares;
 use crate::{Config, Identity};
 use scatterback_format::replica::{BLOCKS_BYTES, Block, IDENTITY_FILE, Key, Unread};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, FileName};
+use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, Durability, FileName};
 use scatterback_protocol::halves::{BackupOrder, BackupStatus, DiskStats};
 use scatterback_protocol::level::FeatureLevel;
 use scatterback_protocol::machine::Outbox;
@@ -56,6 +56,9 @@ pub struct Backup {
     dead_logs: DeadLogs,
     inventories: Inventories,
     housekeeping: Housekeeping,
+    /// A chunk of a copy that is ready goes before the next chores. Under `Durability::Memory` each
+    /// open and close demands a checkpoint, so a busy backup always has chores.
+    is_turn_of_copies: bool,
     scheduler: Scheduler,
     /// The heads that are gone, and whose notes have yet to be cleared.
     unwanted_notes: Vec<Key>,
@@ -82,6 +85,7 @@ impl Backup {
             directories: Directories::default(),
             dead_logs: DeadLogs::new(config.memory_bytes, config.segment_bytes, timing),
             inventories: Inventories::new(timing.inventory()),
+            is_turn_of_copies: false,
             housekeeping: Housekeeping::new(&config),
             scheduler: Scheduler::new(config.disk_rate, config.disk_seek),
             unwanted_notes: Vec::new(),
@@ -249,6 +253,7 @@ impl Backup {
                     self.mark_damaged(key);
                 }
                 self.heads.follow_checkpoints(&self.checkpoints);
+                self.is_turn_of_copies = self.config.durability == Durability::Memory;
             }
             DiskLane::Background => {
                 let ended = self.copies.written(now, &done.results, &mut self.scheduler);
@@ -313,10 +318,17 @@ impl Backup {
         heads.report_silent_masters(coordinator, &mut cx, out)
     }
 
-    /// Housekeeping and copies share one lane, and housekeeping goes first.
+    /// Housekeeping and copies share one lane. Housekeeping goes first, unless it is the copies' turn.
     fn fill_background_lane(&mut self, now: Time, out: &mut Outbox) -> Time {
         if self.housekeeping.is_running() || self.copies.is_writing() {
             return Time::NEVER;
+        }
+        if std::mem::take(&mut self.is_turn_of_copies) {
+            let scheduler = &mut self.scheduler;
+            self.copies.write(now, &self.catalog, scheduler, out);
+            if self.copies.is_writing() {
+                return Time::NEVER;
+            }
         }
         let (housekeeping, mut cx) = self.housekeeping(now);
         let chores_at = housekeeping.start(&mut cx, out);

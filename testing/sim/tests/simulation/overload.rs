@@ -2,6 +2,7 @@
 //! reading, declares no live node dead, still recovers a real death, and soon is itself again.
 
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use scatterback_protocol::disk::Durability;
 use scatterback_protocol::message::{Message, Origin, ToBackup, ToMaster, ToNode};
 use scatterback_sim::clients::{Command, KeyKind, Request};
 use scatterback_sim::world::costs::Costs;
@@ -367,4 +368,48 @@ pub fn slots_are_due_to_move(world: &mut World) {
     world.costs = Costs::default();
     assert!(world.run_until(SECOND * 20, |world| is_back(world, hot)));
     assert_eq!(world.observer.deaths, [victim.log]);
+}
+
+/// Heads change so often that each backup always has one to sync. If the cleaner's copies wait for
+/// all of those syncs, the logs on disk reach their bound, and writes stop.
+#[test]
+fn the_syncs_of_heads_do_not_starve_the_cleaners_copies() {
+    let setup = |seed| Setup {
+        durability: Durability::Memory,
+        cold_keys: 1200,
+        slots_used: 200,
+        value_bytes_max: 8,
+        segment_bytes: 8 << 10,
+        ..Setup::plain(seed, NODES)
+    };
+    play_with(setup, |world| {
+        let cold = world.keys(|key| key.kind == KeyKind::Cold);
+        let write = |world: &mut World, key| Request {
+            key,
+            command: Command::Set(world.workload.values.issue(700)),
+        };
+        for &key in &cold {
+            let request = write(world, key);
+            time_of(world, request);
+        }
+        world.costs.disk_trip = MS * 2;
+        let (began, mut writers) = (world.now, [None; 100]);
+        while world.now - began < SECOND * 8 {
+            for writer in &mut writers {
+                if let Some((client, since)) = *writer {
+                    let waited = world.now - since;
+                    assert!(waited < SECOND, "a write has waited {waited:?}");
+                    if !world.is_done(client) {
+                        continue;
+                    }
+                }
+                let key = cold[world.rng.usize(..cold.len())];
+                let request = write(world, key);
+                *writer = Some((world.begin_patiently(&[request]), world.now));
+            }
+            world.run_for(MS * 2);
+        }
+        world.costs = Costs::default();
+        world.finish_all(SECOND * 30);
+    });
 }

@@ -1,0 +1,19 @@
+# With `--durability memory`, the syncs of heads starved the cleaner, and writes waited for seconds
+
+**State:** fixed.
+
+**How it showed.** In the workload *churn*, writes at healthy masters waited up to 3.9 s, some seconds after a crash ([the runs](../workloads-after-the-fixes.md#churn)). The [fix for old keys](memory-mode-loses-old-keys.md) had brought this in.
+
+**The cause.** Checkpoints and copies share a backup's background lane, and checkpoints went first. Since that fix, each open and each close demands one at once. On a busy backup the next was due before the last had ended, so no copy was written.
+The cleaner's merges then stayed pending, the log on disk reached its bound, and its master held all writes. A crash adds the copies of the recovery to the same lane.
+In the simulator, the writes were held by that bound, and never for memory. No master sat out the 9.6 s for a close.
+
+**The fix.** Under that setting the two take turns: after a job of housekeeping, one chunk of a copy goes first if it is ready. What must be synced before anything is freed has not changed.
+
+**The test.** `the_syncs_of_heads_do_not_starve_the_cleaners_copies` overwrites keys from 100 clients, and allows no write 1 s. Without the fix the longest wait was over that with 6 of its 12 seeds, and up to 1.7 s. With it, the longest was 0.4 s.
+With 200 clients and slower disks, the longest fell from 2.3 s to 1.2 s.
+
+**The cost.** Under that setting, a checkpoint can wait for one more chunk of a copy, and a change of head with it. In the simulator, runs that had not starved made up to 8% fewer writes.
+
+**What we did not show.** The cause was found in the simulator. Two more runs of *churn* without the fix, on a real disk and a busy machine, reached only two thirds of the load, and had no wait of seconds.
+Their masters had merges pending for seconds, but no log reached its bound, and no write waited for memory. So it is likely, and not proven, that the 3.9 s had this cause.
