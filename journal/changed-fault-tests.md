@@ -256,7 +256,9 @@ Reviewed by someone who did not write it, by comparing the steps and running the
 The message's test alone is not. It does the waiting itself, so no change of the proxy can make it fail. It fails without that wait, and those steps are an expected failure again, since the proxy does not always wait. Only the proxy's test guards the fix.
 That test and the scan's failed with their fixes taken out.
 
-Not yet reviewed. That test's script now names `PUBLISH`. It had demanded the wait of every script, which was [a new bug](bugs/message-order.md). Its other cases, its times and its assertions are the same.
+That test's script now names `PUBLISH`. It had demanded the wait of every script, which was [a new bug](bugs/message-order.md). Its other cases, its times and its assertions are the same.
+Reviewed by someone who did not write it, by comparing the steps and running it. It still fails without the wait. It is weaker for a script that hides its `PUBLISH`, because the proxy is.
+That case is in the README, and has an expected failure in the simulator. A new test of the proxy demands that such a script does not wait.
 
 ## A client that gives up at the proxy closes its connection
 
@@ -332,13 +334,14 @@ For any other key, and at any other time, it is still a wrong answer. `accept-lo
 
 Reviewed by someone who did not write it, by reading and by running `accept-loss` and `power-cut-memory`: as strict. Only histories that could be illegal before are affected.
 
-Not yet reviewed. `a_key_is_withheld_if_the_page_that_was_written_with_it_is_older` now makes its hash below feature level 4. Only such a collection's pages are still partners. The fault and the assertions are the same.
+`a_key_is_withheld_if_the_page_that_was_written_with_it_is_older` now makes its hash below feature level 4. Only such a collection's pages are still partners. The fault and the assertions are the same.
 With a sum, the collection is withheld and so no half is served, but its partner is served. `whatever_entries_are_lost_a_large_collection_agrees_with_the_keys_that_were_written_with_it` checks that case.
 The proxy's `writes_that_are_refused_together_are_tried_one_by_one` now expects `PING batched-writes` at the end of the batch, and is otherwise the same.
 
 Reviewed, by reading `a9b45da` with the code that judges histories, and the two tests with their old texts. The audit is as strict. A refusal is checked as a request without effect, and only in groups whose histories were never held against the system.
 Elsewhere `-TORN` still counts as a reply, which no history allows. `accept-loss` must now find a real loss, which is stricter. No fault, load or limit has changed. The audit was not run for this review.
 The test of the older page keeps its assertions. What it no longer demands, that the partner of a collection with a sum be withheld, was never promised, and the new test shows that no half is served.
+A second reviewer compared the proxy's test with its old text: as strict. It demands the same replies, and still compares the whole batch.
 
 Two tests in the client port's `torn.rs` showed that the check writes nothing by comparing the log's last number, which the check now moves. They now forbid it to write, and demand that it ends. The expected failure for a second loss is an ordinary test with the same steps.
 Reviewed by someone who did not write it, by reading: as strict. The check writes in two places, and without leave each makes it wait, which fails the test. Seeds, steps and how often the check runs are the same.

@@ -17,3 +17,8 @@ The audit's logs do not show the turns. On real processes, with paused backups a
 
 **What remains.** The time before a node first runs a client's requests is not counted. A node that was paused finds the requests and the close together, as it would those of `nc -N`.
 The kernel's time of the last data does not settle it, since a deep pipeline's data arrives only as the node reads. The test is `known_bug_a_wait_does_not_count_while_a_node_has_not_begun_the_pipeline`.
+
+**Attacked.** Nothing was found, and the test fails without the fix. On five real nodes, loaders sent up to 20,000 `INCR`s and shut down their sending side, also after an earlier pipeline and a pause. Every write ran and was answered.
+So it did with up to 1,000, while other clients' scripts delayed each reply by up to 300 ms, and behind a slow script of the loader's own.
+A client that resets its connection can lose the requests that have not run, as [documented](../../docs/commands.md). So can one that closes without reading, since a reply brings a reset. At a busy node, 4 of 20 such clients did.
+By reading, each reply that is sent ends the wait, and a node has no way to turn replies off.

@@ -52,3 +52,6 @@ At first every script waited for all nodes, and got `-INDOUBT` at the timeout. O
 Scripts that published nothing waited for the whole timeout, and then got `-INDOUBT`, although their new master had answered. That broke the promise that keys are back within 2 s, with far fewer faults than the wrong order needs.
 Such scripts no longer wait, and a known result is given at the timeout. `a_script_that_does_not_name_publish_waits_for_no_other_node_after_a_death` and `one_that_does_gets_its_result_at_the_timeout` failed before.
 With one crash among seven or 20 nodes, an absent node, nodes of `8b5a952`, or a second node silent, every request was answered within 0.5 s. Only a `PUBLISH` that an old node had lost got `-INDOUBT`, since such a node cannot fence.
+
+That change was attacked on seven real nodes, with the same faults, and nothing was found. `EVALSHA` is judged by its script's text. A plain one was answered in 60 ms.
+One that publishes got its result at the timeout, also in a transaction, and one that wrote and then failed got its own error. Each had run exactly once. Only `PUBLISH` got `-INDOUBT`, and no error claimed that there was no effect. Both new tests fail without the change.

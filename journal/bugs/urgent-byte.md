@@ -33,3 +33,6 @@ We found two faults. Each has a test that fails without its remedy.
 - While a command such as `WATCH` or `FLUSHALL` ran alone, any hang-up after 20 ms counted as giving up, even straight after a request. The requests behind it were dropped without a reply. The usual rule now applies there too (`a_client_can_end_its_input_while_a_command_runs_alone`).
 
 Over TLS, a client that has waited 20 ms gives up by any half-close, even straight after a request. The documents did not say so. `a_flush_that_was_stopped_is_in_doubt` checks the error of a stopped flush again.
+
+Those two remedies were attacked in turn, and nothing was found. Each test fails without its remedy. On real processes, half-closing loaders lost none of up to 20,000 writes, with a calm or a busy master.
+Clients that had turned their replies off lost none by a close or a reset, also behind a `WATCH` and while the master was paused or died. One that wants replies and resets at once can lose what the proxy has not yet read, with or without the remedies. We used only plain TCP.
