@@ -15,5 +15,8 @@ With 200 clients and slower disks, the longest fell from 2.3 s to 1.2 s.
 
 **The cost.** Under that setting, a checkpoint can wait for one more chunk of a copy, and a change of head with it. In the simulator, runs that had not starved made up to 8% fewer writes.
 
+**The workload again.** One run with the fix, with the same seed but on a real disk, passed at the full load. Other keys waited at most 283 ms, and all keys were back after 101 ms. Still 683,739 writes took over 20 ms before the crash, so that cost remains.
+
 **What we did not show.** The cause was found in the simulator. Two more runs of *churn* without the fix, on a real disk and a busy machine, reached only two thirds of the load, and had no wait of seconds.
 Their masters had merges pending for seconds, but no log reached its bound, and no write waited for memory. So it is likely, and not proven, that the 3.9 s had this cause.
+A third run reached only 28% of the load, and reads too waited for seconds, even before the crash. No log reached its bound there either. A run with 10 nodes and half the load had waits of 5 s after its crash, but with `-OOM`: its survivors were full.
