@@ -139,6 +139,7 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [stranger-chain](stranger-chain.md): One connection of a stranger froze a node or a coordinator for 7 s
 - [stranger-waiting-member](stranger-waiting-member.md): A stranger's slow connection made a waiting member of the store look silent
 - [subscriptions-stall-node](subscriptions-stall-node.md): A few hundred subscribers with the same patterns could have a node declared dead
+- [syncs-starve-copies](syncs-starve-copies.md): With `--durability memory`, the syncs of heads starved the cleaner, and writes waited for seconds
 - [three-silent-nodes](three-silent-nodes.md): A login at the proxy took seconds if three nodes of its map were silent
 - [timeout-used-up](timeout-used-up.md): A command that was pipelined behind a long blocking pop got no retries
 - [tls-evicted-client-crash](tls-evicted-client-crash.md): A read-only client over TLS could make a node abort
