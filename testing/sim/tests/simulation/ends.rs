@@ -344,6 +344,13 @@ fn overwrite_one_key(world: &mut World) -> Subject {
 }
 
 fn lose_only_recent_writes(world: &mut World, subject: Subject, unsynced: &[Id]) {
+    cut_power_and_accept_losses(world, unsynced);
+    world.forfeit(subject.key);
+    world.read_keys(|_| true);
+}
+
+/// These nodes lose all that they have not synced, and the others lose nothing.
+pub fn cut_power_and_accept_losses(world: &mut World, unsynced: &[Id]) {
     for node in world.nodes() {
         let mut disk = world.processes[node].disk.clone();
         disk.lose_unsynced(
@@ -363,8 +370,6 @@ fn lose_only_recent_writes(world: &mut World, subject: Subject, unsynced: &[Id])
         }
     }
     world.finish_all(SECOND * 60);
-    world.forfeit(subject.key);
-    world.read_keys(|_| true);
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! A cluster that is offered more than its disks or processors can do slows its writers, goes on
 //! reading, declares no live node dead, still recovers a real death, and soon is itself again.
 
+use crate::ends::cut_power_and_accept_losses;
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
 use scatterback_protocol::disk::Durability;
 use scatterback_protocol::message::{Message, Origin, ToBackup, ToMaster, ToNode};
-use scatterback_sim::clients::{Command, KeyKind, Request};
+use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::costs::Costs;
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
@@ -370,19 +371,22 @@ pub fn slots_are_due_to_move(world: &mut World) {
     assert_eq!(world.observer.deaths, [victim.log]);
 }
 
-/// Heads change so often that each backup always has one to sync. If the cleaner's copies wait for
-/// all of those syncs, the logs on disk reach their bound, and writes stop.
-#[test]
-fn the_syncs_of_heads_do_not_starve_the_cleaners_copies() {
-    let setup = |seed| Setup {
+fn churning(seed: u64) -> Setup {
+    Setup {
         durability: Durability::Memory,
         cold_keys: 1200,
         slots_used: 200,
         value_bytes_max: 8,
         segment_bytes: 8 << 10,
         ..Setup::plain(seed, NODES)
-    };
-    play_with(setup, |world| {
+    }
+}
+
+/// Heads change so often that each backup always has one to sync. If the cleaner's copies wait for
+/// all of those syncs, the logs on disk reach their bound, and writes stop.
+#[test]
+fn the_syncs_of_heads_do_not_starve_the_cleaners_copies() {
+    play_with(churning, |world| {
         let cold = world.keys(|key| key.kind == KeyKind::Cold);
         let write = |world: &mut World, key| Request {
             key,
@@ -411,5 +415,60 @@ fn the_syncs_of_heads_do_not_starve_the_cleaners_copies() {
         }
         world.costs = Costs::default();
         world.finish_all(SECOND * 30);
+    });
+}
+
+/// The same load, under which copies and syncs take turns. In every other world a crash adds the
+/// copies of a recovery.
+#[test]
+fn a_power_cut_among_copies_and_syncs_loses_only_recent_writes() {
+    play_with(churning, |world| {
+        let cold = world.keys(|key| key.kind == KeyKind::Cold);
+        world.run_for(SECOND * 3);
+        world.costs.disk_trip = MS * 2;
+        let cut_at = world.now + SECOND * 5 + MS * world.rng.u32(..2000);
+        let crashes = world.setup.seed.is_multiple_of(2);
+        let mut crash_at = crashes.then(|| world.now + SECOND * 2);
+        // Each key has one writer, so its values rise.
+        let (mut writers, mut saved) = ([None; 100], Vec::new());
+        while world.now < cut_at {
+            for (writer, keys) in writers.iter_mut().zip(cold.chunks(12)) {
+                if let Some((client, key, value)) = *writer {
+                    if !world.is_done(client) {
+                        continue;
+                    }
+                    if matches!(world.last_reply(client), Some(Reply::Status(_))) {
+                        saved.push((world.now, key, value));
+                    }
+                }
+                let key = keys[world.rng.usize(..keys.len())];
+                let value = world.workload.values.issue(700);
+                let command = Command::Set(value);
+                let client = world.begin_patiently(&[Request { key, command }]);
+                *writer = Some((client, key, value));
+            }
+            if crash_at.take_if(|at| *at <= world.now).is_some() {
+                let master = world.subject_of(cold[0]).master;
+                world.kill(master);
+            }
+            world.run_for(MS * 2);
+        }
+        assert!(saved.len() > cold.len(), "{} writes", saved.len());
+        world.costs = Costs::default();
+        let nodes = Vec::from_iter(world.nodes());
+        cut_power_and_accept_losses(world, &nodes);
+        let mut window = Duration::ZERO;
+        for key in world.keys(|key| key.kind == KeyKind::Cold) {
+            world.forfeit(key);
+            let client = world.begin_patiently(&[world.workload.read(key)]);
+            let found = match world.finish(client, SECOND * 30) {
+                Some(Reply::Bulk(bytes)) => world.workload.values.number(&bytes),
+                other => panic!("key {key} has {other:?}"),
+            };
+            if let Some(&(at, ..)) = saved.iter().find(|it| it.1 == key && it.2 > found) {
+                window = window.max(cut_at - at.min(cut_at));
+            }
+        }
+        assert!(window <= MS * 2400, "{window:?} of writes were lost");
     });
 }
