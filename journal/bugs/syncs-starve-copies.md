@@ -21,6 +21,6 @@ With 200 clients and slower disks, the longest fell from 2.3 s to 1.2 s.
 Their masters had merges pending for seconds, but no log reached its bound, and no write waited for memory. So it is likely, and not proven, that the 3.9 s had this cause.
 A third run reached only 28% of the load, and reads too waited for seconds, even before the crash. No log reached its bound there either. A run with 10 nodes and half the load had waits of 5 s after its crash, but with `-OOM`: its survivors were full.
 
-**Attacked.** We found nothing. Without the fix, its test fails at the first seed. On real processes, `disk/memory_mode_loses_old_keys` lost none of 12,500 old keys, with and without `ONLY_CLEANER`, and `disk/hung_disk_stops_reads` behaves.
+**Attacked.** We found nothing. Without the fix, its test fails at the first seed. On real processes, `disk/memory_mode_loses_old_keys` lost none of 12,500 old keys, with and without `ONLY_CLEANER`. No other script in that folder uses this setting.
 `a_power_cut_among_copies_and_syncs_loses_only_recent_writes` cuts all power under the test's load, in half of its worlds after a crash. The oldest write that it lost was saved 8 ms before the cut, and the manual allows 2.4 s. It fails if checkpoints sync no file, but not with the mutant `FreeBeforeSynced`.
 The rest we only read. A chore waits for one chunk at most, as it already did if the chunk had just begun. A copy takes at least two jobs, and chores that are due go between them. A copy does not start while its file awaits deletion, and this setting makes no spare files.
