@@ -125,6 +125,7 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [second-manifest](second-manifest.md): After a change of coordinator, `accept-loss` of a head lost other segments too
 - [served-starts-count](served-starts-count.md): A sound member of the store held back for 20 s because of starts that had succeeded
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
+- [slot-outgrows-its-move](slot-outgrows-its-move.md): A slot could outgrow every node while it moved
 - [slots-moved-twice](slots-moved-twice.md): Slots that had just come back were moved on in the midst of an overload
 - [slow-clock-dies](slow-clock-dies.md): Keys that were written by a slow clock vanished at their master's next crash
 - [slow-handover](slow-handover.md): A node with large slots gave up its hand-over after 32 s

@@ -171,6 +171,9 @@ pub struct MigrationChunk {
     pub next: Option<Cursor>,
     #[cbor(n(5), with = "blob")]
     pub entries: Bytes,
+    /// In the first chunk, the memory that all of the slots need. The last release leaves it out.
+    #[n(6)]
+    pub total_bytes: Option<u64>,
 }
 
 /// What a new owner tells the coordinator about one dead source, again and again.

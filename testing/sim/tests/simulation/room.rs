@@ -517,3 +517,36 @@ fn the_balancer_makes_room_for_a_large_slot_that_fits_nowhere() {
         shrink(world, grown);
     });
 }
+
+#[test]
+fn a_slot_does_not_outgrow_its_new_owner_while_it_moves() {
+    for absorb in [0, 2] {
+        let setup = |seed| Setup {
+            absorb,
+            ..one_small_slot(seed)
+        };
+        play_with(setup, slot_is_filled_during_a_move);
+    }
+}
+
+/// One slot fills most of its master, which is drained. The new owner has had only the first of its
+/// entries when clients add what they can. Nothing fails.
+fn slot_is_filled_during_a_move(world: &mut World) {
+    let cold = world.keys(|key| key.kind == KeyKind::Cold);
+    let (first, second) = cold.split_at(90);
+    first.iter().for_each(|&key| assert!(grow(world, key)));
+    world.obstruct(Fate::Lost, FOREVER, |packet| {
+        matches!(&packet.message, Message::Master(ToMaster::MigrationChunk(chunk))
+            if chunk.start.position > 0)
+    });
+    let old_owner = master_of(world, cold[0]);
+    world.operator().drain(old_owner, false);
+    assert!(world.run_until(SECOND * 10, |world| master_of(world, cold[0]) != old_owner));
+    world.run_for(SECOND / 10);
+    let added = second.iter().take_while(|&&key| grow_at_once(world, key));
+    assert!(added.count() >= 20, "the room that is left may be used");
+    world.heal_network();
+    demand_restoration(world);
+    world.operator().drain(old_owner, true);
+    shrink(world, cold);
+}
