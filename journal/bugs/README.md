@@ -6,18 +6,24 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 
 ## Partly fixed
 
+Each of these still has a test that is expected to fail.
+
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [busy-node-misses-a-wait](busy-node-misses-a-wait.md): A busy node ran a closed client's pipeline over a newer value
+- [dead-disk-counts](dead-disk-counts.md): A disk that had died or hung under a running node went on counting as a copy
 - [doubled-message](doubled-message.md): A subscriber behind the proxy got a message twice
 - [drain-under-overload](drain-under-overload.md): A drain during an overload made reads of the moving slots wait for seconds
+- [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
 - [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
 - [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
+- [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 - [message-order](message-order.md): One channel's messages changed places through the proxy
+- [misplaced-entries](misplaced-entries.md): One misplaced write on one disk could win over two sound replicas
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [old-node-cannot-settle](old-node-cannot-settle.md): During an upgrade, a write that was sent again got `-INDOUBT` in place of its error
 - [paused-clock](paused-clock.md): A master whose clocks stand still while it is paused serves a stale read
@@ -37,7 +43,6 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [config-patterns](config-patterns.md): Pipelined `CONFIG GET` with long patterns had a node declared dead
 - [costly-pattern](costly-pattern.md): Other users' patterns, or a full inbox, made a node skip subscribers silently
 - [cut-off-master](cut-off-master.md): `accept-loss` gave a slot a second owner, and gave up more than it had shown
-- [dead-disk-counts](dead-disk-counts.md): A disk that had died or hung under a running node went on counting as a copy
 - [deaf-subscriber](deaf-subscriber.md): Subscribers of the proxy went deaf or missed messages, and were not told
 - [draft-names](draft-names.md): A file or folder whose name ended in `.new` was taken for a draft, and lost
 - [drain-stalls-giver](drain-stalls-giver.md): A drain while the backups were behind stalled the giving node for up to 1.3 s
@@ -47,7 +52,6 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [failback-copies-twice](failback-copies-twice.md): Slots that went home in two commits were copied for nothing
 - [failback-lost-write](failback-lost-write.md): Two plain crashes lost writes that were acknowledged after both
 - [failback-stalls-heir](failback-stalls-heir.md): A node that gave slots back uncopied stalled in proportion to their size
-- [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
 - [fatal-request-repeated](fatal-request-repeated.md): The proxy and the Rust client repeated a request that killed one master after another
 - [few-backups-keeps-slots](few-backups-keeps-slots.md): A master that reached too few backups kept its slots for about 3 s
 - [first-clock-decides](first-clock-decides.md): After a restart of everything, one wrong clock could set the cluster's time, and keys expired early
@@ -58,7 +62,6 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [foreign-counter](foreign-counter.md): A new node that had once asked another cluster stopped all coordinators of the right one
 - [full-delete](full-delete.md): At `-OOM`, commands that added nothing failed through the proxy
 - [full-disk-no-start](full-disk-no-start.md): A node whose disk had filled up could not restart
-- [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
 - [head-disks-go-back](head-disks-go-back.md): Disks that went back a moment passed for whole
 - [home-slot](home-slot.md): One node out of reach stopped all logins at some proxies
 - [hung-disk](hung-disk.md): Under `--durability memory`, a hung disk silenced its whole node
@@ -82,7 +85,6 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 - [lua-differences](lua-differences.md): Five scripts gave other results than in Valkey
 - [mass-hang-up](mass-hang-up.md): A node was declared dead when clients with many subscriptions, watches or blocked keys hung up
 - [memory-mode-loses-old-keys](memory-mode-loses-old-keys.md): With `--durability memory`, a power cut lost keys that had long been synced
-- [misplaced-entries](misplaced-entries.md): One misplaced write on one disk could win over two sound replicas
 - [needless-refusals](needless-refusals.md): Ordinary requests were refused as too large
 - [never-ready](never-ready.md): A proxy with a short timeout never said that it was ready
 - [new-writes-after-loss](new-writes-after-loss.md): After `accept-loss`, a new item was popped again and again, or never shown

@@ -16,7 +16,7 @@ The audit's logs do not show the turns. On real processes, with paused backups a
 **Cost.** A client that half-closes a deep pipeline gets `-TRYAGAIN` for the rest a little sooner, if none of its writes is saved for 100 ms.
 
 **What remains.** The time before a node first runs a client's requests is not counted. A node that was paused finds the requests and the close together, as it would those of `nc -N`.
-The kernel's time of the last data does not settle it, since a deep pipeline's data arrives only as the node reads. The test is `known_bug_a_wait_does_not_count_while_a_node_has_not_begun_the_pipeline`.
+The kernel's time of the last data does not settle it for a pipeline that overflows the node's socket, whose data arrives only as the node reads. For a shorter one it could, [as at the proxy](urgent-byte.md). We have not tried that. The test is `known_bug_a_wait_does_not_count_while_a_node_has_not_begun_the_pipeline`.
 
 **Attacked.** Nothing was found, and the test fails without the fix. On five real nodes, loaders sent up to 20,000 `INCR`s and shut down their sending side, also after an earlier pipeline and a pause. Every write ran and was answered.
 So it did with up to 1,000, while other clients' scripts delayed each reply by up to 300 ms, and behind a slow script of the loader's own.

@@ -10,6 +10,6 @@
 
 **Tests.** `a_flush_whose_slots_change_does_not_say_ok` in the tests of the client port, and `walks.rs` in the simulator's scripts for the moves that are put off.
 
-**Cost, and what remains.** As for [scans](scan-outrun.md).
+**Cost, and what remains.** As for [scans](scan-outrun.md). Only scans have expected failures for it.
 
 **Attacked.** By reading, the cursor of a flush had the same short stamp as [that of a scan](scan-outrun.md). It has the new one now.

@@ -1,6 +1,6 @@
 # Numbers that are slow to parse held a node for seconds
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** A read-only script of 186 bytes took 5.6 s, and through the proxy had five or six of six nodes
 declared dead (`security/hard_numbers`, `commands/poison_score_parsing`, and the audit's `costly-requests`).

@@ -1,6 +1,6 @@
 # One misplaced write on one disk could win over two sound replicas
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** `disk/misplaced_entries` and the audit's `misplaced-write`. After a power cut, a key had the value before its last saved `SET`.
 

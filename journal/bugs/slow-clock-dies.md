@@ -6,7 +6,7 @@
 
 **The cause.** A deadline was the writer's own wall time plus the lifetime.
 
-**The fix** and its cost are those of [the fast clock](fast-clock-joins.md): deadlines are set by the cluster's time.
+**The fix** and its cost are those of [the fast clock](fast-clock-joins.md): deadlines are set by the cluster's time, from feature level 4 on.
 
 **The tests** are `a_clock_that_jumps_expires_nothing_and_sets_no_deadlines` and `a_node_that_starts_with_a_wrong_clock_serves_only_once_it_knows_the_time`, which try both directions.
 
