@@ -84,4 +84,5 @@ The proxy's ledger of moves across slots has ties too. If it is withheld, such m
   Any fixed width of numbers has such an end. Shorter eras would put it off, but a busy master would then outlast them, and a loss would withhold its sound keys.
 - *Transactions from below level 4.* No fix is possible. After a copy, the entry of `y` has the same bytes whether `MSET x y` or two `SET`s wrote it, which `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` shows.
   Once `x` is lost, nothing tells the two histories apart. The test is `known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied`.
-- *Collections that became large below level 4* have no sum, so a write to several of their pages can be left half applied.
+- *Collections that became large below level 4* have no sum, so a write to several of their pages can be left half applied, even one that is made at level 4
+  (`known_bug_a_write_to_a_collection_from_below_feature_level_4_is_left_half_applied`). For such later writes, a sweep could add the sums once the level is raised. We have not tried that.

@@ -495,8 +495,20 @@ fn known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied() {
 
 #[test]
 fn a_write_to_several_pages_of_one_collection_is_not_left_half_applied() {
-    let mut rig = rig_with_ties();
+    lose_a_page_of_a_write(rig_with_ties());
+}
+
+/// The collection has no sum, and gets none when the level is raised.
+#[test]
+#[should_panic(expected = "half of a write is served")]
+fn known_bug_a_write_to_a_collection_from_below_feature_level_4_is_left_half_applied() {
+    lose_a_page_of_a_write(Rig::new());
+}
+
+/// The collection is made at the rig's feature level, and the write at level 4.
+fn lose_a_page_of_a_write(mut rig: Rig) {
     rig.ask(&large_hash("{t}hash"));
+    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::SAFEGUARDS;
     let fields = Vec::from_iter((100..130).map(|it| format!("field-{it}")));
     let record = write(
         &mut rig,
