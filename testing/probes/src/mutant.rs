@@ -29,8 +29,8 @@ listed_enum! {
         /// An owner serves slots although it will not become a source of theirs
         /// (rule: sources-are-bounded).
         ServeBeforeCopies,
-        /// A log's end is recorded without its highest number, as by the first releases
-        /// (rule: writes-outrank-sources).
+        /// A log's end is recorded without its highest number, and may be given up all the same, as
+        /// in release `8b5a952` (rule: writes-outrank-sources).
         EndWithoutHighestNumber,
         /// A dead node's slots wait until that node is back.
         AwaitTheDead,

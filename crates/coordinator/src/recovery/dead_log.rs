@@ -201,13 +201,14 @@ impl Recovery {
     /// if the operator has not accepted that (rule: writes-outrank-sources).
     pub fn risk_to_later_writes(&self, consent: &Consent, view: View) -> Option<&'static str> {
         let record = &view.state.logs[&self.log];
-        let head = record.end.as_ref()?.head?;
+        let head =
+            (record.end.as_ref()?.head).filter(|_| !Mutant::EndWithoutHighestNumber.is_on())?;
         if self.locator.is_some() || !consent.segments.contains(&head.id) || consent.later_writes {
             None
         } else if record.seq_max.is_none() {
-            Some("the last release recorded that end. If you can,")
+            Some("an earlier release recorded that end. If you can,")
         } else if view.state.map.feature_level < FeatureLevel::SAFEGUARDS {
-            Some("nodes of the last release may read it. Finish the upgrade, or")
+            Some("nodes of an earlier release may read it. Finish the upgrade, or")
         } else {
             None
         }

@@ -22,11 +22,16 @@ const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const LEVELS: FeatureLevels = FeatureLevels::OF_THIS_BUILD;
 const CAP: &str = "--feature-level-max";
 
-/// Until there is a release, this build stands in for it.
 #[test]
 fn the_last_release_rolls_to_this_build_and_back() {
-    let release = release_script("build").pop();
-    roll(Upgrade::start(release.as_deref().unwrap_or(PROGRAM), None));
+    let release = release_script("build").pop().unwrap();
+    roll(Upgrade::start(&release, None));
+}
+
+/// Clusters still run this release, which is the last one without feature level 4.
+#[test]
+fn release_8b5a952_rolls_to_this_build_and_back() {
+    roll(Upgrade::start(&program_of("8b5a952"), None));
 }
 
 #[test]
@@ -118,8 +123,8 @@ fn the_files_and_the_store_of_every_release_give_the_same_answers() {
 /// That coordinator does not tell the drained master that others are being scanned.
 #[test]
 #[should_panic(expected = "a scan of each master has missed keys")]
-fn known_bug_a_scan_misses_a_drained_masters_keys_under_the_last_releases_coordinator() {
-    let mut upgrade = Upgrade::start(&release_script("build").pop().unwrap(), None);
+fn known_bug_a_scan_misses_a_drained_masters_keys_under_a_coordinator_of_8b5a952() {
+    let mut upgrade = Upgrade::start(&program_of("8b5a952"), None);
     let mut others = upgrade.fixture.names(Role::Node);
     let last = others.pop().unwrap();
     upgrade.replace(&[&last], Build::New);
@@ -502,6 +507,12 @@ fn text_of(reply: Value) -> String {
         Value::Nil => "nil".into(),
         single => redis::from_redis_value(single).unwrap(),
     }
+}
+
+fn program_of(release: &str) -> String {
+    let folder = format!("/target/releases/{release}");
+    let mut programs = release_script("build").into_iter();
+    programs.find(|it| it.contains(&folder)).expect(release)
 }
 
 fn release_script(action: &str) -> Vec<String> {

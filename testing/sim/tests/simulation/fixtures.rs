@@ -25,6 +25,8 @@ use std::rc::Rc;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const FILE: &str = "messages.txt";
+/// Clusters still run this release, which is the last one without feature level 4.
+const STILL_IN_USE: &str = "8b5a952df2b29a5a0dca3c3877109f901f6be1df";
 const SEEDS: u64 = 40;
 /// Of each variant in each run, so many messages are looked at.
 const LOOKS_MAX: u32 = 200;
@@ -84,7 +86,8 @@ fn rare_messages() -> Vec<Message> {
     ]
 }
 
-/// Only the last release has to understand this build. But a store may keep a record of any.
+/// Only the last release and [`STILL_IN_USE`] have to understand this build. But a store may keep a
+/// record of any.
 #[test]
 fn nothing_that_a_release_wrote_is_misread() {
     let script = Command::new(format!("{ROOT}/scripts/release"))
@@ -93,10 +96,11 @@ fn nothing_that_a_release_wrote_is_misread() {
         .unwrap();
     assert!(script.status.success());
     let releases = String::from_utf8(script.stdout).unwrap();
+    assert!(releases.contains(STILL_IN_USE));
     for (age, hash) in releases.lines().rev().enumerate() {
         let path = format!("{ROOT}/testing/fixtures/{hash}/{FILE}");
         let fixtures = std::fs::read_to_string(&path).expect(&path);
-        let is_current = age == 0;
+        let is_current = age == 0 || hash == STILL_IN_USE;
         for line in fixtures
             .lines()
             .filter(|line| is_current || line.starts_with("record "))

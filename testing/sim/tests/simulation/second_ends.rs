@@ -130,12 +130,37 @@ fn an_end_that_the_last_release_recorded_is_given_up_only_together_with_later_wr
             let found = show(ask(world, owner, "GET @key").as_ref());
             assert_ne!(found, "unsaved", "the new owner's write was undone");
 
-            expect_refusal(world, "the last release recorded that end");
+            expect_refusal(world, "an earlier release recorded that end");
             accept(world, subject.log, true);
             world.run_for(SECOND * 5);
             expect_at_owner(world, "GET @earlier", "kept");
         });
     }
+}
+
+/// The mutant stands for a coordinator of release `8b5a952`, which also takes the operator's command.
+/// The cluster is below feature level 4, as it must be with that coordinator.
+#[test]
+#[should_panic(expected = "an unacknowledged write has replaced the new owner's")]
+fn known_bug_accept_loss_under_a_coordinator_of_8b5a952_undoes_a_later_write() {
+    let setup = |seed| Setup {
+        mixed_builds: true,
+        ..setup(seed)
+    };
+    play_with(setup, |world| {
+        Mutant::activate(Some(Mutant::EndWithoutHighestNumber));
+        let (subject, end) = die_with_an_emptier_head(world);
+        expect_at_owner(world, "SET @key new", "OK");
+        give_up(world, subject.log, end);
+        kill_owner(world);
+        world.heal_network();
+        world.run_for(SECOND * 5);
+        Mutant::activate(None);
+        let owner = world.observer.owner(world.workload.keys[0].slot).unwrap();
+        if show(ask(world, owner, "GET @key").as_ref()) == "unsaved" {
+            Promise::RightAnswers.fail("an unacknowledged write has replaced the new owner's");
+        }
+    });
 }
 
 /// An owner of the last release would replay the entries with higher numbers.
