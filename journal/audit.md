@@ -31,7 +31,7 @@ raised priority. Before 6737967, two timed scenarios ran at once, beside untimed
 |---|---|
 | P5, in `no-coordinator`, in all three whole runs: living masters' keys were still waiting after 8 s. | It is [a known issue](bugs/limit-backup-fails-without-coordinator.md). |
 | P37, in `partitions`, in one of the three runs up to f57d741: five plain writes through the proxy got `-INDOUBT` within 3 s. | Partitions in quick succession had eight nodes declared dead, though no process died. The proxy gave a request up once three masters had failed to answer it, in case it was what killed them. That rule came with a fix. This is [partly fixed](bugs/innocent-request-given-up.md): deaths of nodes that never had the request now excuse up to three of those. It remains a known issue if three of the request's own masters die in a row and no other node does, or if six die. |
-| P37, in `upgrade`: an `LSET` that was sent again after a crash got `-INDOUBT`, in place of `ERR no such key`. | Some nodes were of the last release, which cannot be asked for a receipt. This is [partly fixed](bugs/old-node-cannot-settle.md): the proxy now settles such a write with a script. It remains a known issue for scripts without declared keys, moves between slots, the Rust client, and errors that read like a node's refusals. |
+| P37, in `upgrade`: an `LSET` that was sent again after a crash got `-INDOUBT`, in place of `ERR no such key`. | Some nodes were of release `8b5a952`, which cannot be asked for a receipt. This is [partly fixed](bugs/old-node-cannot-settle.md): the proxy now settles such a write with a script. It remains a known issue for scripts without declared keys, moves between slots, the Rust client, and errors that read like a node's refusals. |
 | P21, P28 and P34, in `calm`, in the first two whole runs | Probably load. The master was declared dead during an endless script, and the later checks kept asking it. Its thread ran for 55 and 39 ms, and waited 564 and 390 ms for a core. |
 | P51, in `chaos`: the cluster had not healed after 90 s. | Probably load. All slots were served, and all segments had three copies, but the audit also waits until no slot moves. The balancer made about a move a second throughout. It is as restless at 3f21284. |
 | P72, in `snapshot`: the command had not ended after two minutes. | Probably load, as each job asks for 4,096 slots in turn. At a higher priority it took about 47 s, and 30 s at 3f21284. |

@@ -33,7 +33,7 @@ The rows for A and B alone were measured by switching the other off in the chose
 real nodes.
 
 A is in [`overload.rs`](../crates/master/src/overload.rs), and B is in [`offer.rs`](../crates/node/src/offer.rs). The
-report is an optional field of a node's health, so a node of an earlier release counts as never overloaded.
+report is an optional field of a node's health, so a node of release `8b5a952` counts as never overloaded.
 
 ## What it costs
 

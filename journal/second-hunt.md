@@ -15,7 +15,7 @@ Most runs used a private copy of [the audit](../testing/audit/README.md), on the
 
 | what we did | requests |
 |---|---|
-| Each start of a server drew 8b5a952 or this build: through stops, crashes and power cuts of a head's backups and of everything, `chaos`, `drain`, `blackout`, `snapshot`, and TLS with the old release's certificates. | 4.3 million |
+| Each start of a server drew 8b5a952 or this build: through stops, crashes and power cuts of a head's backups and of everything, `chaos`, `drain`, `blackout`, `snapshot`, and TLS with that release's certificates. | 4.3 million |
 | Coordinators of 8b5a952 led new nodes through `again-and-again` and three rounds of `old-disks`. | 1.8 million |
 | The level was raised to 4 at a random moment of `partitions`, `coordinators`, `clocks`, `on-demand` and `failing-disks`. | 2.5 million |
 | Up to all three disks of a head were slow or hung, or one failed, as their nodes crashed, stopped or lost power. Stops were cut short by crashes and power cuts. | 2.1 million |
@@ -24,7 +24,7 @@ Most runs used a private copy of [the audit](../testing/audit/README.md), on the
 | A store of three had one old, empty or damaged member, also across crashes of everything. | 0.7 million |
 | Links of 20 to 300 Mbit/s carried values of up to 1 MB through crashes. | 0.1 million |
 
-- **Old data in new builds.** 63,000 random commands on large values of every type got the same replies as from Valkey, across some 400 starts of nodes of either release and the raising of the level. Another 28 were refused for their size or for lack of memory.
+- **Old data in new builds.** 63,000 random commands on large values of every type got the same replies as from Valkey, across some 400 starts of nodes of either build and the raising of the level. Another 28 were refused for their size or for lack of memory.
 - **SIGTERM at the proxy.** Over TLS and a Unix socket, 30 stops under blocking pops and moves, 20 of them just after a master's crash or pause, neither lost nor doubled any of 11,981 elements.
 - **One slot of 4.5 GiB** was recovered twice, with overwrites and deletions during the first replay. All 3 million keys were then right.
 

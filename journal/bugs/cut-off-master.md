@@ -10,7 +10,7 @@
 
 **The tests.** `the_loss_of_a_master_that_may_be_running_is_not_accepted` and `only_what_the_operator_was_shown_is_given_up`.
 
-**The cost.** The operator has one more thing to check. The coordinators refuse the request from an earlier release's program. A log's record has a new field, whose loss is harmless.
+**The cost.** The operator has one more thing to check. The coordinators refuse the request from the program of release `8b5a952`. A log's record has a new field, whose loss is harmless.
 
 **What else was tried.** A node of the same name proves nothing by itself, since an operator may start one elsewhere while the old master runs.
 

@@ -12,7 +12,7 @@ which is the time in which every other master reports. A master whose probes are
 
 **Tests.** `a_master_that_reaches_too_few_backups_freezes_its_keys_for_under_2_s`, and `only_a_master_whose_probes_go_unanswered_dies_sooner`.
 
-**Cost.** A fault of one master's links that lasts from about 1 s to 3 s now costs a recovery. A node's health has one more optional field. While the node or the coordinator is of the last release, the wait is as long as before.
+**Cost.** A fault of one master's links that lasts from about 1 s to 3 s now costs a recovery. A node's health has one more optional field. While the node or the coordinator is of release `8b5a952`, the wait is as long as before.
 
 **Attacked,** in the simulator. A fault of 1 s was enough for the verdict, where this file said 1.3 s. Faults of one master's links for up to 0.8 s, and of all links between nodes for 1.5 or 5 s, cost no recovery
 (`no_master_is_declared_dead_for_links_that_return_in_time`).

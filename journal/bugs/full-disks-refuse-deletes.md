@@ -13,7 +13,7 @@ While the disks are full, the cleaner merges whatever garbage there is, without 
 
 On six real nodes with disks of 200 MB, a flood stopped at 29 to 43 segments of room. Deleting an eighth of the keys then succeeded, and writes resumed within 8 s.
 
-**Cost.** An acknowledgement has one more optional field. A backup of the last release does not send it, so deletes that need that backup are refused as before. On full disks the cleaner may rewrite much data to free little.
+**Cost.** An acknowledgement has one more optional field. A backup of release `8b5a952` does not send it, so deletes that need that backup are refused as before. On full disks the cleaner may rewrite much data to free little.
 
 **The limit.** A delete takes room, so it is still refused while one backup of its master's head has under 24 segments, for example because another program has filled that disk. The master does not look for other backups then (`known_bug_one_fuller_disk_among_full_disks_refuses_a_masters_deletes`).
 

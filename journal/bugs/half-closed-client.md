@@ -38,7 +38,7 @@ The tests are `no_write_runs_late_if_the_close_is_behind_many_waiting_requests` 
 With the fix, the new value was kept in all six cases.
 
 It costs a deep pipeline a pause of 100 ms after each stall of over a second, and at a node perhaps one `-TRYAGAIN`. A client that shuts down its sending side during a stall at a node has its remaining writes refused, and they may be megabytes.
-A node of the last release does not know `CLIENT WITHDRAW`, and may still run the one attempt that it holds.
+A node of release `8b5a952` does not know `CLIENT WITHDRAW`, and may still run the one attempt that it holds.
 
 **Attacked again.** That fix had brought in three bugs. Each has a test that fails without its remedy.
 

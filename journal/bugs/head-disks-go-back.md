@@ -10,10 +10,10 @@
 
 **The tests.** `by_default_disks_that_go_back_a_moment_are_not_believed`, `a_second_restart_does_not_make_an_old_disk_whole`, `a_head_that_was_closed_has_no_note` and `a_kill_of_everything_needs_no_confirmation`. The mutants `SkipConfirmation`, `AnyFinalHeadIsWhole` and `NoteOutlivesClose` each lose a write. Half of the random seeds use the new default, and half have notes.
 
-**The cost.** A power cut of all machines now lasts until a person acts. So does a crash of all nodes that left no notes, such as those of an earlier release. Each confirmation of a head costs one more write of 64 bytes to memory. Watermarks and inventories have a new field, which earlier releases skip.
+**The cost.** A power cut of all machines now lasts until a person acts. So does a crash of all nodes that left no notes, such as those of release `8b5a952`. Each confirmation of a head costs one more write of 64 bytes to memory. Watermarks and inventories have a new field, which releases up to `8b5a952` skip.
 
 **What else was tried.** The existing mark `is_final` cannot serve as the proof, because a restarted backup sets it on an old disk too. A mapped file would save the system call, but would kill the node when `/dev/shm` is full.
 
 **Attacked.** By reading, no note or mark proved a wrong end after a close in flight, a failed sync, a replay or loss of the journal, a reused spare file, a namesake or a copied folder. Each says only what the process that opened the head confirmed, and no later process confirms more.
-One fault was found, and shown by a unit test alone. A process that does not read the notes, as after going back to the last release, offers the unconfirmed records too, and an end may be recorded with them. After the next upgrade the old note cut the replica back for good, and that end could lose its holders.
+One fault was found, and shown by a unit test alone. A process that does not read the notes, as after going back to release `8b5a952`, offers the unconfirmed records too, and an end may be recorded with them. After the next upgrade the old note cut the replica back for good, and that end could lose its holders.
 A note now gives way to a longer final watermark (`a_note_takes_back_nothing_that_a_later_process_has_offered`).

@@ -11,6 +11,6 @@ After a lost attempt the proxy goes on only when that very node has answered a n
 
 **The tests.** The three tests of lost attempts in `crates/proxy/tests/safeguards`, the two of fences in `messages.rs` of the tests of `scatterback-commands`, and the client's `a_flush_whose_answer_is_lost_stays_in_doubt`.
 
-**The cost.** A new command, and one more connection to each node that gets such commands, with one round trip when it opens. At a node of the last release, every lost attempt ends in `-INDOUBT`. A `PUBLISH` whose node dies is answered only at the verdict.
+**The cost.** A new command, and one more connection to each node that gets such commands, with one round trip when it opens. At a node of release `8b5a952`, every lost attempt ends in `-INDOUBT`. A `PUBLISH` whose node dies is answered only at the verdict.
 
 **Attacked.** Only by reading, which found no way past a fence, also none at a node that has rejoined. `a_link_that_is_given_up_is_reset` now shows that the proxy resets a link that it gives up.

@@ -16,7 +16,7 @@ Damage to the last record of a pass, or to all of a pass's number, still cannot 
 
 **Tests.** `crates/backup/tests/restarts.rs`, and the unit tests in `journal.rs`.
 
-**Cost.** At most one more sync for each megabyte of journal. Two new fields in a head's blocks, which the last release ignores. Keys are unavailable where two such heads were believed before.
+**Cost.** At most one more sync for each megabyte of journal. Two new fields in a head's blocks, which release `8b5a952` ignores. Keys are unavailable where two such heads were believed before.
 
 **Attacked.** Only by reading: a crash at each step of start-up, a journal that is kept and replayed by a later process, a change of durability between starts, and a head that can be read only later. No way was found for a short head to pass for whole,
 beyond the cases above and damage to the very watermark that records the doubt.

@@ -35,7 +35,7 @@ That costs each proxy one connection and one map from each node after a death. I
 **What remains.** The answer comes before every node knows if a script hides its `PUBLISH`, or if a script or transaction has reached its timeout. We tried to cover both, which was worse, as the last paragraph shows.
 `known_bug_a_dead_nodes_last_message_is_overtaken_if_the_first_proxy_does_not_wait` shows what can follow.
 
-Below feature level 4, nodes confirm nothing, since those of the last release cannot. Such a node neither waits before it answers nor tells when its message has arrived, so no proxy can know when the next may go.
+Below feature level 4, nodes confirm nothing, since those of release `8b5a952` cannot. Such a node neither waits before it answers nor tells when its message has arrived, so no proxy can know when the next may go.
 Refusing messages for the whole upgrade would be worse. `known_bug_below_feature_level_4_a_message_through_another_node_overtakes` shows it.
 
 **Attacked.** With a subscriber's node paused, plain writes to healthy masters waited up to 450 ms behind other clients' transactions that publish. With links of their own for those, they waited no longer than writes to masters without publishers (`a_write_does_not_wait_behind_another_clients_message`).

@@ -10,7 +10,7 @@
 
 **The tests.** `disks_that_go_back_do_not_lose_a_takeover_unnoticed` loses keys with the mutant `DropSourcesUnmarked`.
 
-**The cost.** One more field in a message, which earlier releases skip.
+**The cost.** One more field in a message, which releases up to `8b5a952` skip.
 
 **What else was tried.** Sending the mark in a message of its own, just before, would fail whenever that message is lost.
 

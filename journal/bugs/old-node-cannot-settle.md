@@ -4,7 +4,7 @@
 
 **How it showed.** The audit's `upgrade` broke P37: an `LSET` that was sent again after a crash got `-INDOUBT (ERR no such key)`.
 
-**Cause.** After a lost reply, [an error holds only once the node has confirmed it](password-change.md). Nodes of the last release refuse the `SETTLE` that asks for that.
+**Cause.** After a lost reply, [an error holds only once the node has confirmed it](password-change.md). Nodes of release `8b5a952` refuse the `SETTLE` that asks for that.
 
 **Fix.** After that refusal, the proxy sends a script that returns a random word, under the write's own name and in its slot. If the word comes back, it has taken the write's receipt, so the write has not run and never will, and the error holds. Any other reply but an error is the write's saved one. So is the write's own error if it comes again, and is on the proxy's list of errors that only a command which has run can earn, such as `WRONGTYPE`. An error that nobody has listed therefore ends in `-INDOUBT`, and never in a wrong answer.
 

@@ -12,4 +12,4 @@
 
 **Cost.** None. The proxy, and applications that do not call that method, still need a clock within five minutes of the cluster's, as [the manual](../../docs/commands.md#exactly-once) says.
 
-**Attacked,** on real clusters of this release and of 8b5a952, with `--replace` and clocks from 47 years slow to 12 years fast. All 400 keys were restored each time, and those that we read had the right length and expiry. The test fails without the fix.
+**Attacked,** on real clusters of the fixed code and of 8b5a952, with `--replace` and clocks from 47 years slow to 12 years fast. All 400 keys were restored each time, and those that we read had the right length and expiry. The test fails without the fix.

@@ -10,6 +10,6 @@
 
 **The tests.** `a_stream_value_of_16378_bytes_is_read_in_both_forms_and_written_as_valkey_does` in `scatterback-rdb`, and `a_dump_is_in_valkeys_dialect_only_once_every_node_can_read_that`.
 
-**The cost.** No bytes are valid in both forms. Redis 7, Valkey before 9.1 and our own earlier releases cannot load a new snapshot that has such a value, and our earlier releases may misread it.
+**The cost.** No bytes are valid in both forms. Redis 7, Valkey before 9.1 and our own releases up to `8b5a952` cannot load a new snapshot that has such a value, and those releases may misread it.
 
 **Attacked.** By reading only. A size never begins with a zero unless it is padded, so the reader cannot mistake one form for the other. Nothing was found.

@@ -20,8 +20,8 @@
 
 **Cost.** A direct client that scans more often than every 30 s keeps new and returned nodes empty, and busy slots where they are, until memory runs short. `status` says so. A scan gets an error
 for any change of the node's slots, even one that would have hidden nothing. After a loss, a scan that began later gets the error too, if walks have not paused since.
-A first step costs a round trip to the coordinator, or 500 ms on each node if that has just failed or is of the last release.
-A node's report has three new fields, and the map's message and the ping have one each, all of which the last release ignores.
+A first step costs a round trip to the coordinator, or 500 ms on each node if that has just failed or is of release `8b5a952`.
+A node's report has three new fields, and the map's message and the ping have one each, all of which release `8b5a952` ignores.
 
 **What remains, and why.** Master B loses slots to A. In one history, client X is told so at B, begins again at A, and comes to B on a new connection. In the other, X is told and goes away, another process of its machine starts a scan at A,
 and that connection to B is from Y, of the same machine, which had finished A before the move. Every node sees the same requests from the same addresses. B must answer in the first history, or no scan could ever end, and so Y misses keys in the second.
@@ -31,11 +31,11 @@ No other rule for errors helps. Whatever the rule, X's retries end with a visit 
 But the same visit may come from an operator who asks B alone whether it is empty, and for whom those keys are a wrong answer. `KEYS` would show them twice to X, and `FLUSHALL` would delete what was written at A after its flush.
 
 Nor can a node tell a client that leaves it out, because it has read the map anew or has passed over a dead node. A client that pauses for over 30 s looks like one that has ended and another that begins.
-A node that hears no coordinator cannot tell whether it is down, or has just given it slots. It answers, since clients are served while the coordinators are down. Three more `known_bug_a_scan_…` tests show these. A coordinator of the last release says nothing of walks, which the one in the real `upgrades.rs` shows. That one turns red with this build's coordinator. The proxy's `SCAN` follows the slots, and has no such limits.
+A node that hears no coordinator cannot tell whether it is down, or has just given it slots. It answers, since clients are served while the coordinators are down. Three more `known_bug_a_scan_…` tests show these. A coordinator of release `8b5a952` says nothing of walks, which the one in the real `upgrades.rs` shows. That one turns red with this build's coordinator. The proxy's `SCAN` follows the slots, and has no such limits.
 
 A process begins its cursors' numbers at random, so a cursor of an earlier process passes with a chance of one in 260 million for each slot in which the new one has given out a cursor. The third part covers that too, unless the client has paused.
 
-**Attacked.** The first stamp counted changes in seven bits. It took a cursor after exactly 127 changes, one in 127 from before a restart, and any that an earlier release had given out.
+**Attacked.** The first stamp counted changes in seven bits. It took a cursor after exactly 127 changes, one in 127 from before a restart, and any that release `8b5a952` had given out.
 `a_scan_ends_with_an_error_after_many_changes_of_slots` and `a_cursor_of_an_earlier_process_or_release_is_refused` failed with it. The second, the lowest 14 bits of the map's version, came round as well (`a_cursor_does_not_pass_again_after_16384_changes_of_the_map`).
 The index stops a scan only at multiples of 256, which frees the bits for the numbers without repeating a key. The cost is that a cursor which the client has made up gets the error too, unless it falls in a slot for which one was given out.
 

@@ -12,14 +12,15 @@ The first new owner had numbered its writes just above the first end. [It left o
 
 **The tests** are the first two in `second_ends.rs`. Both fail without the fix.
 
-**The cost.** A log's record in the store and a manifest each have a new field, which the last release ignores.
+**The cost.** A log's record in the store and a manifest each have a new field, which release `8b5a952` ignores.
 
-**With the last release.** Its coordinators do not record the number, and its owners do not heed it. So a coordinator now refuses to replace a recorded end if the number is missing, or below feature level 4. The keys stay unavailable.
+**With release `8b5a952`.** Its coordinators do not record the number, and its owners do not heed it. So a coordinator now refuses to replace a recorded end if the number is missing, or below feature level 4. The keys stay unavailable.
 The refusal names the ways out: to bring back a backup, to finish the upgrade if the number is there, or to give up the later writes knowingly with `--later-writes-too`. That option is a new field of the request.
-The tests are `an_end_that_the_last_release_recorded_is_given_up_only_together_with_later_writes`, in which a mutant stands for that coordinator, and `below_feature_level_4_the_loss_of_a_recorded_end_waits_for_the_upgrade`. Both fail without the refusal.
+The tests are `an_end_that_8b5a952_recorded_is_given_up_only_together_with_later_writes`, in which a mutant stands for that coordinator, and `below_feature_level_4_the_loss_of_a_recorded_end_waits_for_the_upgrade`. Both fail without the refusal.
 
 The missing number cannot be worked out. It is the highest in the lost head and its digest, and the store has only the head's, which is 0 if the head was empty. A lower guess drops saved writes that the operator was not shown, and a higher one undoes later writes.
-Nor can a loss be mended that a coordinator of the last release has itself accepted, since its second end looks like a first.
+Nor can a loss be mended that a coordinator of release `8b5a952` has itself accepted, since its second end looks like a first.
+`known_bug_accept_loss_under_a_coordinator_of_8b5a952_undoes_a_later_write` shows the write that is then undone. There the same mutant stands for that coordinator throughout, and so does not refuse.
 
 **What else was tried.** 1,500 random stories of lost segments, changes of coordinator and dying owners did not find it. By reading, giving up whole segments in the coordinator would have been simpler, but would lose the saved writes in an earlier head.
 

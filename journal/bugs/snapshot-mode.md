@@ -12,4 +12,4 @@
 
 **The cost.** Whoever copies or loads a snapshot must be its owner. Machines that share a folder must write as one user, or the folder must be made beforehand.
 
-**Attacked.** The mode was set only when a file was made, so an unfinished part that an earlier release had left stayed readable when it was taken again. It is now set on that too, which the same test checks.
+**Attacked.** The mode was set only when a file was made, so an unfinished part that release `8b5a952` had left stayed readable when it was taken again. It is now set on that too, which the same test checks.

@@ -16,7 +16,7 @@ The answer is still the old owner's own, so it fences that owner as before. If n
 On six real nodes, a firewall dropped all large packets from a draining node to the others. No read waited for over 0.34 s, and all keys arrived. Before the fix, three eighths of them stayed unavailable.
 
 **Cost.** The keys and values of such a move pass through the coordinator's memory and link, one chunk at a time for each assignment. That can also happen when the old owner merely takes over 350 ms to answer. Each try of a direct route that is still broken holds the copying up for about 50 ms.
-There is no new message: a coordinator of the last release ignores the requests, and a node of that release answers them.
+There is no new message: a coordinator of release `8b5a952` ignores the requests, and a node of that release answers them.
 
 **Attacked,** in the simulator. One relayed chunk kept the whole rest of a move on the coordinator although the direct route worked again. And while no further chunk came, keys were asked for only through the coordinator, so they were not served without one.
 Both are fixed (`a_move_leaves_the_coordinator_alone_once_the_direct_route_works`, `keys_of_a_relayed_move_are_served_without_a_coordinator`).

@@ -20,7 +20,7 @@ assignment by its slots. The keys are then served 5 s after the last crash. Only
 `a_thousand_nodes_may_all_crash_eighty_times_before_any_copying_ends` shows that the map of 1,000 nodes, with 16,384
 assignments of 80 sources each and ids of four bytes, fits in a message.
 
-**Cost.** An earlier release takes a record that has parts for damaged, and waits. It could not have written such a
+**Cost.** Release `8b5a952` takes a record that has parts for damaged, and waits. It could not have written such a
 record either.
 
 Raising etcd's limit instead of writing parts would only have moved the limit, and would have needed a restart of every member.
@@ -30,7 +30,7 @@ nothing for it until the sources are dropped, and so is left out of the next own
 `a_loop_of_crashes_adds_no_sources_beyond_the_bound_and_loses_no_write` and `a_map_with_the_most_sources_fits_in_a_message`. The cost is one more field in each assignment, and that such slots wait for the whole replay and
 its copies, which need four machines with disk space. If a segment is missing, all their keys wait, and not only those that it may hold (`known_bug_slots_with_the_most_sources_are_frozen_until_they_are_copied`).
 
-Below level 4 there is no bound, because a node of the last release would serve such slots all the same (`known_bug_below_feature_level_4_a_loop_of_crashes_adds_sources_without_a_bound`).
+Below level 4 there is no bound, because a node of release `8b5a952` would serve such slots all the same (`known_bug_below_feature_level_4_a_loop_of_crashes_adds_sources_without_a_bound`).
 
 **Attacked,** by reading only and before that bound: parts that a losing or interrupted writer leaves behind, a snapshot during a load, and a
 part that is missing. Nothing was found.

@@ -13,5 +13,5 @@ The node had 300 MB, and had not exited after 60 s. By calculation, one with 2 G
 
 **Cost.** If coordinators or the store are away for over 32 s during a hand-over, the node's remaining slots are recovered as after a crash.
 
-**Attacked,** by reading only. The new deadline can only end a hand-over sooner, after which the slots are recovered as after a crash. The last release's pings also say whether the coordinator can record. Nothing was found.
+**Attacked,** by reading only. The new deadline can only end a hand-over sooner, after which the slots are recovered as after a crash. The pings of release `8b5a952` also say whether the coordinator can record. Nothing was found.
 The script was run again by someone else, and the node exited after 33 s.

@@ -10,7 +10,7 @@
 
 **The tests.** `no_write_is_saved_before_disks_remember_the_stores_state` is the case that showed it. `one_sound_disk_that_knows_better_is_enough_to_refuse_an_old_store` fails with the mutant `SaveBeforeCounterIsHeld`. `a_store_is_not_trusted_while_three_machines_are_silent` shows the wait and its end.
 
-**The cost.** The first write after a new assignment, a manifest or an abandoned head takes one more sync, and after an abandoned head one more round trip. A restart of everything without three machines needs an operator. The new fields are skipped by earlier releases, whose backups give no such promise.
+**The cost.** The first write after a new assignment, a manifest or an abandoned head takes one more sync, and after an abandoned head one more round trip. A restart of everything without three machines needs an operator. The new fields are skipped by releases up to `8b5a952`, whose backups give no such promise.
 
 **What else was tried.** In the first version, the deletions that a new min open segment allows reached slow disks ahead of its counter, and `an_overloaded_cluster_reads_on_and_settles` saw a write wait 832 ms. Those deletions now wait for the counter. Saving the counter at once in the background leaves a window of one sync. Having the coordinator wait for three disks before it acts would make every recovery wait for a slow disk.
 
@@ -33,7 +33,7 @@ If the nodes too are killed, between the forming and their first sync, the clust
 - *A read showed an unacknowledged write, and an old store took it back.* A new owner now has two backups hear of the counter before it reads a dead log (`no_dead_log_is_read_before_three_machines_know_of_its_end`, which fails with the mutant `ReadBeforeCounterIsHeard`).
 
 **What that cost.** A recovery takes one more round trip, and a node that was dead takes one more write to the store and one round trip to join. After a power cut no coordinator is active until `confirm-disks`, which still needs one run.
-That command is now also needed if a rack fails while no coordinator runs or the store is down for over 4.5 s, and to add new machines to a cluster that is down to two. The store's records (at feature level 4), the identity file, `Join`, `Pong` and `Ack` have new fields, which earlier releases skip.
+That command is now also needed if a rack fails while no coordinator runs or the store is down for over 4.5 s, and to add new machines to a cluster that is down to two. The store's records (at feature level 4), the identity file, `Join`, `Pong` and `Ack` have new fields, which releases up to `8b5a952` skip.
 
 **Attacked a third time.** A coordinator could believe that it had kept the store in sight when it had not, and so accept an old store. Each test failed with its fix taken out.
 

@@ -17,7 +17,7 @@ A bound on the whole log would have been 0.4% at 64 GB, and would have cost much
 **Cost.** More merging at a master whose deletes are mostly in one slot, which was not measured, and 512 bytes for each buffer that has held a tombstone. No format changed.
 
 **What is left.** The tombstones of many slots could still [take the room that is kept for failures](tombstones-take-the-room.md), which was fixed later.
-Logs that an earlier release wrote are within the bound only once the cleaner has caught up. [The second crash](all-survivors-are-sources.md) that was seen with this bug has its own file.
+Logs that release `8b5a952` wrote are within the bound only once the cleaner has caught up. [The second crash](all-survivors-are-sources.md) that was seen with this bug has its own file.
 
 **Attacked.** A bare log of 8 or 64 MiB, 70% full, took sets and deletes in one slot, and for comparison in 64. One slot cost up to a third more merges, no write was held for more turns
 than the worst with 64 (19), and the cleaner came to rest. By reading, the change only chooses other victims, and leaves alone the rule for dropping a tombstone. Nothing was found. No large master was run.

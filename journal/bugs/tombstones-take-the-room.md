@@ -20,7 +20,7 @@ The log takes its own room to grow for the survivor's, since the coordinator hol
 | 100 bytes | 1.97 | 2.77 | 1.97 |
 | 100 bytes, of which only a tenth are replaced | 0.33 | 0.31 | 0.33 |
 
-If the cleaner falls behind, it slows the writes, as for the other bounds. No format changed. A log of an earlier release is within the bound once the cleaner has caught up.
+If the cleaner falls behind, it slows the writes, as for the other bounds. No format changed. A log of release `8b5a952` is within the bound once the cleaner has caught up.
 
 **Attacked.** Twenty bare logs of 4 and 8 MiB each took 600,000 sets, mixed with deletes, at their limit on growth, which was then lowered below what they held. They had 1 to 700 slots, and four had full disks.
 Each was replayed eight times, and no deleted key came back. No delete was refused, none waited for over 20 turns, and the cleaner came to rest. The test fails without the fix. No cluster was run.

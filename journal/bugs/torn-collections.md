@@ -21,7 +21,7 @@ A torn collection is removed and not rebuilt. What is left may have an item twic
 - After an accepted loss, large collections in those slots answer only when the replay and the check have ended, and take writes only when there are new copies. Such slots do not fail back early. Other keys answer on demand as before.
 - While a segment is missing, a write to a large collection that may have pages in it gets `-UNAVAILABLE`, even if the pages that it needs are known.
 - A deletion needs three backups. With too few machines, a takeover that has found a torn collection serves no large collection, scan or snapshot until a machine is added.
-- The manifest, the recorded end and two reports have one new field each, which the last release ignores. A coordinator or a new owner of that release checks nothing.
+- The manifest, the recorded end and two reports have one new field each, which release `8b5a952` ignores. A coordinator or a new owner of that release checks nothing.
 
 Pages that no anchor leads to any more stay in memory, as they did before.
 
@@ -34,7 +34,7 @@ The messages `Manifest` and `Incomplete` have one new field each.
 **Attacked.** An owner that had replayed the segment before it was lost was told of the gap only once. With that message lost, it acknowledged a write to a collection that the next owner would remove.
 Each report now says whether the owner knows, the coordinator repeats the manifest until it does, and `accept-loss` waits for that for 60 s. Such an owner could also hand its slots back to the returned node, which
 would serve without reading the dead log's manifest. A log with a gap now has no early failback. The simulator's tests are `an_owner_that_has_replayed_is_told_of_the_gap_until_it_has_heard` and
-`slots_with_a_gap_do_not_fail_back_although_their_owner_had_replayed_them_before`. The test of the command's own wait is `the_command_ends_only_when_every_owner_has_heard_of_the_loss`. The cost is one more field in each of two reports. An owner of the last release is not waited for.
+`slots_with_a_gap_do_not_fail_back_although_their_owner_had_replayed_them_before`. The test of the command's own wait is `the_command_ends_only_when_every_owner_has_heard_of_the_loss`. The cost is one more field in each of two reports. An owner of release `8b5a952` is not waited for.
 
 The check removed no sound collection in 300 seeds of `the_check_removes_no_collection_of_an_odd_shape`, each of 1,000 steps. Each of its conditions was also compared, by reading, with every way in which a tree changes: splits, merges, a first child that goes, a root that shrinks, a lone large item, equal hashes, and `XSETID` to a lower id.
 By reading too, the page sweeper does not run in a slot before the check has ended, and no collection gets the id of one whose pages have survived.

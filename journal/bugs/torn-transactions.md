@@ -28,7 +28,7 @@ A write to one large collection could be torn too, if one of its pages went back
 
 **Attacked.** These were found and fixed, each with a test in the client port's `torn.rs` unless another place is named:
 - The proxy sends a client's pipelined writes to one slot as a transaction, so plain `SET`s were tied to each other. They took more memory, and any loss withheld those of a long pipeline. It now ends such a batch with `PING batched-writes`, which nodes of every release accept
-  (`writes_that_only_travel_together_are_not_tied`, and the proxy's `pipelined_writes_do_not_pass_for_a_transaction_of_the_clients`). That adds one command to each batch. A proxy of the last release does not say so, and its batches are tied.
+  (`writes_that_only_travel_together_are_not_tied`, and the proxy's `pipelined_writes_do_not_pass_for_a_transaction_of_the_clients`). That adds one command to each batch. A proxy of release `8b5a952` does not say so, and its batches are tied.
 - After a lost `RENAME`, withholding the old key for its sum made it the newer of the two, and the check removed the right one. Collections are now withheld only after all have been checked (`the_newer_of_two_keys_keeps_their_pages_also_if_they_have_a_sum`).
 - A sum of items cannot see their order, so a transaction that swapped items of a large list was served half applied. A list's sum is now of its leaves and their page numbers (`a_transaction_that_only_reorders_a_large_list_is_not_left_half_applied`).
 - Pages filled the lists of a large collection's partners, so that any loss withheld those. The sum makes that needless (`the_pages_of_a_collection_with_a_sum_do_not_fill_its_partners_lists`).
@@ -64,7 +64,7 @@ The proxy's ledger of moves across slots has ties too. If it is withheld, such m
   It now goes past the era of its sources, and that power cut uses one (`the_losses_of_one_power_cut_use_one_era`). An owner that dies between its check and its copies can still cost one more.
 - *The large numbers harm no ordinary write,* By reading, entries and ties have 56 bits for a number, and messages, records and the ids of collections have 64. None is subtracted from another, or becomes a float, a metric or a reply.
   Receipts, `WATCH`, cursors, the index and key directories use none of them. Every takeover already made a log's numbers jump, and this jump uses the same code, which only ever raises them.
-  For a trial, every takeover began a new era, above 2^53. The simulator's random seeds passed, and so did 340 of its other tests. The one that counts eras failed, as it must, and the rest were not run to their end. The last release was not run again.
+  For a trial, every takeover began a new era, above 2^53. The simulator's random seeds passed, and so did 340 of its other tests. The one that counts eras failed, as it must, and the rest were not run to their end. Release `8b5a952` was not run again.
 
 **Attacked:** the era in the digest (`89212ff`), by someone who did not write it. No bug was found.
 - On real processes, a slot had two losses, with three crashes of its new owners between them and three after. Two of those owners had written nothing to it. Forty counters in other slots were right at each step.

@@ -12,7 +12,7 @@ The fix's own test has no `repair-delay`.
 
 **Test.** `a_log_that_was_ended_to_find_an_heir_survives_the_loss_of_two_machines`.
 
-**Cost.** The slots also wait for those repairs, and for 0.8 s after each further death or join. A master of the last release waits out its `repair-delay` first.
+**Cost.** The slots also wait for those repairs, and for 0.8 s after each further death or join. A master of release `8b5a952` waits out its `repair-delay` first.
 
 **Attacked.** The figures had only to be recent, so those of a master that had missed the map with the death still counted. They must now go with that map
 (`a_vacated_log_is_not_ended_before_its_master_has_heard_of_the_last_death`, which fails without that). Only this unit test shows it. In 12 seeds of a script, the deaf master always still had a part in some slots, and so was not ended.

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-/// What a node of the last release answers to a word in place of `acked`.
+/// What a node of release `8b5a952` answers to a word in place of `acked`.
 pub const UNKNOWN_WORD: &str = "ERR seq, acked and sent-ms must be whole numbers";
 /// How a node begins to refuse a script whose slot may differ between attempts.
 const SLOT_MAY_VARY: &str = "ERR within ONCE, a script must declare a key";
@@ -37,8 +37,8 @@ pub struct Ticket {
     /// The write is not to run any more. The node is asked what became of it instead, and answers
     /// with an array: of the saved reply, or of nothing if the write has not run and never will.
     pub is_settling: bool,
-    /// A script's first key decides where the receipt lies. Nodes of the last release may find another
-    /// slot in each attempt, so the write is sent in a form that they refuse.
+    /// A script's first key decides where the receipt lies. Nodes of release `8b5a952` may find
+    /// another slot in each attempt, so the write is sent in a form that they refuse.
     pub is_placed_by_script: bool,
     /// It is sent in that form for another reason, and the caller deals with the refusal.
     pub needs_new_node: bool,

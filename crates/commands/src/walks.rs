@@ -20,7 +20,8 @@ use std::time::Duration;
 
 /// A client's cursor is a number that stands for a slot, times this, plus a place in that slot.
 const PLACES: u64 = (1 << 32) / PLACE_STEP as u64;
-/// A process begins somewhere in these numbers. With lower ones, the last release's cursors would pass.
+/// A process begins somewhere in these numbers. With lower ones, the cursors of release `8b5a952`
+/// would pass.
 const FIRST_NUMBERS: std::ops::Range<u64> = 1 << 22..1 << 28;
 /// JavaScript may keep a cursor in a double.
 const NUMBERS_END: u64 = (1 << 53) / PLACES;

@@ -228,7 +228,8 @@ impl Coordinator {
             {
                 self.highest_counter = self.highest_counter.max(counter);
             }
-            // A disk that belongs to no cluster remembers nothing. Earlier releases do not say so.
+            // A disk that belongs to no cluster remembers nothing. Release `8b5a952` does not
+            // say so.
             ToCoordinator::Join { ref mut doubt, .. } if cluster == ClusterId::UNKNOWN => {
                 *doubt = Some(Box::default());
             }

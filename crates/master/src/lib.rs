@@ -271,7 +271,7 @@ impl Master {
         }
     }
 
-    /// (rule: room-for-failures) A coordinator of the last release says only how much may be live.
+    /// (rule: room-for-failures) A coordinator of release `301c64d` says only how much may be live.
     pub fn limit_growth(&mut self, grown_bytes_max: Option<(LogId, i64)>, live_max: Option<u64>) {
         match (
             grown_bytes_max.filter(|_| !Mutant::LimitOnLiveBytes.is_on()),

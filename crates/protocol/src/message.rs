@@ -169,7 +169,7 @@ pub enum ToMaster {
         /// than [`USUAL_WRITE_RATE`](crate::disk::USUAL_WRITE_RATE).
         #[n(5)]
         write_rate: Option<u32>,
-        /// The highest counter of the store that its disk holds. Earlier releases do not say.
+        /// The highest counter of the store that its disk holds. Release `8b5a952` does not say.
         #[n(6)]
         counter: Option<u64>,
         /// It confirms before it syncs, and has not synced the digest yet.

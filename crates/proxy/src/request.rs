@@ -237,7 +237,7 @@ impl<'c> Attempts<'c> {
         Ok(reply)
     }
 
-    /// As [`Self::run`], but a node of the last release runs the write only after `turn`.
+    /// As [`Self::run`], but a node of release `8b5a952` runs the write only after `turn`.
     pub async fn run_later_at_old_nodes(
         &mut self,
         request: &Request<'_>,

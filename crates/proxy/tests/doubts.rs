@@ -31,7 +31,7 @@ const RUN: &str = "run";
 const RUN_AND_HANG_UP: &str = "run and hang up";
 /// In a script: the same, but the node is declared dead.
 const RUN_AND_DIE: &str = "run and die";
-/// What a node of the last release answers to `SETTLE`.
+/// What a node of release `8b5a952` answers to `SETTLE`.
 const CANNOT_SETTLE: &str = "-ERR seq, acked and sent-ms must be whole numbers";
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// For the tests in which it should never pass.

@@ -30,7 +30,7 @@ pub struct Flags {
     #[arg(long)]
     master_is_off: bool,
     /// Also give up what has been written to the log's slots since its master died. The coordinator
-    /// asks for this if the last release has left it unable to protect those writes
+    /// asks for this if an earlier release has left it unable to protect those writes
     #[arg(long)]
     later_writes_too: bool,
 }

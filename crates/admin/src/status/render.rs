@@ -124,7 +124,7 @@ pub fn render(status: &Status, all: bool) -> String {
             if all { usize::MAX } else { NODES_SHOWN_MAX },
         ));
     }
-    // A coordinator of the last release keeps no history.
+    // A coordinator of release `301c64d` keeps no history.
     let recoveries = match &status.history.recoveries[..] {
         [] => &status.recoveries[..],
         kept => kept,

@@ -32,7 +32,7 @@ pub fn check(state: &State, change: &Change) {
         ),
         Change::Witness(..) => assert!(
             state.map.feature_level >= FeatureLevel::SAFEGUARDS,
-            "an earlier release could not read this"
+            "a build without feature level 4 could not read this"
         ),
         Change::Retire(log) => {
             assert!(state.live_log(*log).is_none(), "only a dead log is retired")

@@ -138,7 +138,7 @@ pub struct Record {
     /// What is to be merged into the history. A build that drops this loses nothing else.
     #[n(2)]
     pub news: Option<History>,
-    /// The changes of [`State::witnesses`]. Among the others they would keep an earlier release from
+    /// The changes of [`State::witnesses`]. Among the others they would keep release `8b5a952` from
     /// reading as far as the feature level, which its refusal names.
     #[n(3)]
     witnesses: Option<Vec<Change>>,

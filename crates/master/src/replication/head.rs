@@ -361,7 +361,7 @@ impl Head {
         };
         (link.is_disk_low, link.takes_removals) = (answer.is_disk_low, answer.takes_removals);
         link.write_rate = Some(answer.write_rate.unwrap_or(USUAL_WRITE_RATE));
-        // A backup of an earlier release saves the counter only at leisure.
+        // A backup of release `8b5a952` saves the counter only at leisure.
         link.counter = link.counter.max(answer.counter.unwrap_or(u64::MAX));
         link.heard = (link.heard.max(link.counter)).max(answer.heard.unwrap_or(0));
         link.has_synced_digest |= answer.held.is_some() && !answer.is_unsynced;

@@ -123,7 +123,7 @@ impl Segments {
     }
 
     pub fn digest(&self, log: &Log, map: &ClusterMap) -> Digest {
-        // A new owner of the last release would number its writes below the era.
+        // A new owner of release `8b5a952` would number its writes below the era.
         let era = log.last_seq().era();
         let has_era = era > 0 && map.feature_level >= FeatureLevel::SAFEGUARDS;
         let in_log = self.all.values().filter(|segment| segment.is_in_log());

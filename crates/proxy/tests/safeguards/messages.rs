@@ -239,7 +239,7 @@ fn a_message_is_passed_on_once_although_two_nodes_deliver_it() {
 
 #[test]
 #[should_panic(expected = "a message has come twice")]
-fn known_bug_a_message_comes_twice_through_nodes_of_the_last_release() {
+fn known_bug_a_message_comes_twice_through_nodes_of_8b5a952() {
     let rig = Rig::new(2, |it| {
         (it.command == "CLIENT ORDERED ON").then(|| "-ERR unknown subcommand".into())
     });
@@ -410,7 +410,7 @@ fn scripts_whose_messages_an_old_node_cannot_withhold_are_refused_before_any_wri
     assert!(replies.ends_with("*2 :1 :1"), "{replies}");
 }
 
-/// As [`is_overtaken`], with nodes of the last release.
+/// As [`is_overtaken`], with nodes of release `8b5a952`.
 fn is_overtaken_at_old_nodes(commands: &str, replies: usize) -> bool {
     let (is_done, is_overtaken) = (AtomicBool::new(false), Arc::new(AtomicBool::new(false)));
     let noted = is_overtaken.clone();

@@ -43,7 +43,7 @@ pub struct Request {
     pub command: String,
     /// How often this command has come before, at any node.
     pub repeats: usize,
-    /// Its `ONCE` has a word that nodes of the last release refuse.
+    /// Its `ONCE` has a word that nodes of release `8b5a952` refuse.
     pub needs_new_node: bool,
     pub socket: Arc<TcpStream>,
 }

@@ -112,10 +112,10 @@ fn a_second_end_undoes_no_write_whatever_fails_next() {
     }
 }
 
-/// The mutant stands for a coordinator of the last release, and is on only until the first end is
+/// The mutant stands for a coordinator of release `8b5a952`, and is on only until the first end is
 /// recorded.
 #[test]
-fn an_end_that_the_last_release_recorded_is_given_up_only_together_with_later_writes() {
+fn an_end_that_8b5a952_recorded_is_given_up_only_together_with_later_writes() {
     for die in [die_with_a_later_head, die_with_an_emptier_head] {
         play_with(setup, |world| {
             Mutant::activate(Some(Mutant::EndWithoutHighestNumber));
@@ -138,8 +138,8 @@ fn an_end_that_the_last_release_recorded_is_given_up_only_together_with_later_wr
     }
 }
 
-/// The mutant stands for a coordinator of release `8b5a952`, which also takes the operator's command.
-/// The cluster is below feature level 4, as it must be with that coordinator.
+/// The mutant stands for a coordinator of release `8b5a952`, which also takes the operator's
+/// command. The cluster is below feature level 4, as it must be with that coordinator.
 #[test]
 #[should_panic(expected = "an unacknowledged write has replaced the new owner's")]
 fn known_bug_accept_loss_under_a_coordinator_of_8b5a952_undoes_a_later_write() {
@@ -163,7 +163,7 @@ fn known_bug_accept_loss_under_a_coordinator_of_8b5a952_undoes_a_later_write() {
     });
 }
 
-/// An owner of the last release would replay the entries with higher numbers.
+/// An owner of release `8b5a952` would replay the entries with higher numbers.
 #[test]
 fn below_feature_level_4_the_loss_of_a_recorded_end_waits_for_the_upgrade() {
     let setup = |seed| Setup {
