@@ -40,6 +40,8 @@ pub struct DeadLog {
     /// The highest sequence number in the first manifest, above which writes are numbered. A later
     /// end may have higher entries, which are ignored (rule: writes-outrank-sources).
     highest_seq: Seq,
+    /// The memory that the slots need, going by the first manifest's sizes.
+    pub total_bytes: u64,
     /// Newest first, by highest sequence number (rule: newest-segment-first). Ids would not do,
     /// since the cleaner puts old entries into new segments.
     segments: Vec<Segment>,
@@ -133,6 +135,7 @@ impl DeadLog {
             slots,
             manifest_checksum: 0,
             highest_seq: manifest.highest_seq(),
+            total_bytes: 0,
             segments: infos.iter().map(segment).collect(),
             positions: infos.iter().map(|info| info.id).zip(0..).collect(),
             first_unreplayed: 0,
@@ -217,7 +220,7 @@ impl DeadLog {
         }
         let (name, slots) = ((self.log, self.ticket), std::mem::take(&mut self.slots));
         let old = std::mem::replace(self, DeadLog::new(name, slots, manifest, now, timing));
-        self.highest_seq = old.highest_seq;
+        (self.highest_seq, self.total_bytes) = (old.highest_seq, old.total_bytes);
         for position in 0..self.segments.len() {
             if let Some(Stage::Replayed) = old.stage_of(self.segments[position].info) {
                 self.set_stage(position, Stage::Replayed);

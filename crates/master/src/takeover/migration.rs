@@ -35,6 +35,8 @@ pub struct Migration {
     direct_try: Retry,
     /// The source's highest sequence number, once it has answered.
     highest_seq: Option<Seq>,
+    /// The memory that the slots need, going by the first chunk.
+    pub total_bytes: u64,
     /// Where the next chunk begins. None when everything has come.
     next: Option<Cursor>,
     waiting: VecDeque<Bytes>,
@@ -57,6 +59,7 @@ impl Migration {
             is_relayed: false,
             direct_try: Retry::default(),
             highest_seq: None,
+            total_bytes: 0,
             next: Some(start_of(first_slot)),
             waiting: VecDeque::new(),
             ask: Retry::default(),

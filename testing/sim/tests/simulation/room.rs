@@ -529,24 +529,49 @@ fn a_slot_does_not_outgrow_its_new_owner_while_it_moves() {
     }
 }
 
-/// One slot fills most of its master, which is drained. The new owner has had only the first of its
-/// entries when clients add what they can. Nothing fails.
-fn slot_is_filled_during_a_move(world: &mut World) {
-    let cold = world.keys(|key| key.kind == KeyKind::Cold);
-    let (first, second) = cold.split_at(90);
-    first.iter().for_each(|&key| assert!(grow(world, key)));
+/// One slot fills most of its master, which is drained. The new owner gets only the first of its
+/// entries. Returns the old owner.
+fn begin_a_slow_move(world: &mut World, keys: &[usize]) -> Id {
+    keys.iter().for_each(|&key| assert!(grow(world, key)));
     world.obstruct(Fate::Lost, FOREVER, |packet| {
         matches!(&packet.message, Message::Master(ToMaster::MigrationChunk(chunk))
             if chunk.start.position > 0)
     });
-    let old_owner = master_of(world, cold[0]);
+    let old_owner = master_of(world, keys[0]);
     world.operator().drain(old_owner, false);
-    assert!(world.run_until(SECOND * 10, |world| master_of(world, cold[0]) != old_owner));
+    assert!(world.run_until(SECOND * 10, |world| master_of(world, keys[0]) != old_owner));
     world.run_for(SECOND / 10);
+    old_owner
+}
+
+/// Clients add what they can during a move. Nothing fails.
+fn slot_is_filled_during_a_move(world: &mut World) {
+    let cold = world.keys(|key| key.kind == KeyKind::Cold);
+    let (first, second) = cold.split_at(90);
+    let old_owner = begin_a_slow_move(world, first);
     let added = second.iter().take_while(|&&key| grow_at_once(world, key));
     assert!(added.count() >= 20, "the room that is left may be used");
     world.heal_network();
     demand_restoration(world);
     world.operator().drain(old_owner, true);
     shrink(world, cold);
+}
+
+#[test]
+fn room_is_kept_only_once_for_a_source_that_dies_during_a_move() {
+    play_with(one_small_slot, |world| {
+        let cold = world.keys(|key| key.kind == KeyKind::Cold);
+        let (first, second) = cold.split_at(90);
+        let old_owner = begin_a_slow_move(world, first);
+        world.lose_reads(|read| matches!(read.part, ReadPart::Entries(_)));
+        world.kill(old_owner);
+        world.run_for(SECOND * 2);
+        let added = second.iter().take_while(|&&key| grow_at_once(world, key));
+        let added = added.count();
+        assert!(added >= 20, "only {added} writes could use the room");
+        world.heal_network();
+        demand_restoration(world);
+        world.operator().drain(old_owner, true);
+        shrink(world, cold);
+    });
 }
