@@ -13,4 +13,15 @@ The limit `no-room-to-take-over` describes the result, but the rule `room-for-fa
 **Test.** `a_slot_does_not_outgrow_its_new_owner_while_it_moves` drains a master, holds back all chunks but the first, and adds data until it is refused. It failed without the fix.
 
 **Cost.** `MigrationChunk` has a new optional field. A process of release `8b5a952` neither sends, relays nor reads it, so a move that involves one is as before.
-The sizes of a slot's sources are added up, and a source that dies during a move counts twice. So writes that add data to a very large slot can get `-OOM` until its replay ends, although they would have fitted.
+The sizes of a slot's sources are added up, and a key that is overwritten before it has come counts twice. So writes that add data to a very large slot can get `-OOM` until its replay ends, although they would have fitted.
+
+**Attacked.** Seed 71000513 passes at 24f71d60, and the test fails if the first chunk leaves the size out. One fault was found: the room was given back only once no source at all was left.
+So a source that died during a move counted twice, and in a script its slot took no new data during the replay, although it had before the fix. By reading, the unused room of moves that had ended could also pile up beside a replay that was stuck.
+The room that is kept is now never more than what the remaining sources announced. `room_is_kept_only_once_for_a_source_that_dies_during_a_move` fails at 24f71d60. This correction has not been attacked yet.
+
+Six real nodes of 96 MiB went through a clean stop and return, a crash and failback, and a drain, while clients overwrote keys and added some. Each case ran once, on 24f71d60 and on its parent.
+When they were 68% full with `absorb` at 0, neither build answered `-OOM`. When they were 52% full with `absorb` at 2, which leaves no room once a node is away, they refused 3,076 and 3,137 additions, and no overwrite.
+A cluster that was 40% full, with the coordinator and three nodes on 8b5a952, refused nothing. No acknowledged addition was missing in any run.
+
+By reading, a repeated first chunk counts once, and a move alone prepares no pages. Each first chunk lists all of the giver's slots, which took 65 µs for 4,096 of them in a copy of that loop.
+A thousand ranges that left one node at once would therefore cost it about 65 ms. This was left as it is.
