@@ -8,13 +8,13 @@ the second version, no acknowledged write was lost and no read was stale, but th
 the memory that is kept free for recoveries, that hard disks caused long stalls, and that an expired value could be seen
 in one case. Those are fixed. Later runs found that a crash under bulk loaders could take over 2 s, and that a published
 message could overtake another. Those are fixed too. That audit kept all its 52 promises at be3bba2, but a review then found about a hundred bugs, and a stricter audit
-found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no illegal history. Its last whole run, at 954f715, broke P5, which is a known issue, and three promises in one scenario that was starved of processor time. One history stayed undecided.
-A new scenario found that a departed client's write could still replace an acknowledged one. It no longer does at 6456aea.**
+found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no illegal history. Its last whole run, at 24f71d60, broke P5, which is a known issue, and P75 through a fault of the audit's own. Two of the reviews' scripts showed that dead pages pile up while a slot moves, and that a sound log can wait behind incomplete ones.
+Some runs before it broke P5 beside a slow disk, and P81, since a departed client's write can still replace an acknowledged one.**
 
 ## The audit in this repository
 
 [testing/audit](../testing/audit/README.md) has the program and its [81 promises](../testing/audit/PROMISES.md). It checks 79 of them, in 67 scenarios. Up to 954f715, it checked 76 of 80, in 58.
-[Some scenarios had to change](changed-fault-tests.md) with the fixes. Every run is listed here. The machine had 32 cores. In all but [the run at 6737967](#the-run-at-6737967) it was overloaded with other work, so the audit ran at a
+[Some scenarios had to change](changed-fault-tests.md) with the fixes. Every whole run is listed here. The machine had 32 cores. In all but [the run at 6737967](#the-run-at-6737967) it was overloaded with other work, so the audit ran at a
 raised priority. Before 6737967, two timed scenarios ran at once, beside untimed ones. No history in these runs was illegal, apart from the losses that a scenario accepts on purpose.
 
 | commit | seed | threads of a node | load | requests | faults | broken |
@@ -26,10 +26,12 @@ raised priority. Before 6737967, two timed scenarios ran at once, beside untimed
 | f57d741, only 13 untimed scenarios, with `calm`, `snapshot` and `partitions` | 7103 | 1 | 80 to 110 | 3,623,996 | 61 | none |
 | 6737967 | 7104 | 2 | up to 104; mostly 7 to 18 in the timed scenarios | 21,056,791 | 418 | P5 |
 | [954f715](#the-run-at-954f715) | 8301 | 1 | 80 to 180 | 21,863,759 | 427 | P5; P21, P28 and P34. P3 was undecided. |
+| [decfd94](#the-interrupted-run-at-decfd94), interrupted | 8401 | 2 | high | not known | not known | P5, in `straggler` |
+| [24f71d60](#the-run-at-24f71d60) | 8501 | 1 | 77 to 220 | 26,018,433 | 461 | P5; P75, through the audit's fault |
 
 | finding | cause |
 |---|---|
-| P5, in `no-coordinator`, in all three whole runs: living masters' keys were still waiting after 8 s. | It is [a known issue](bugs/limit-backup-fails-without-coordinator.md). |
+| P5, in `no-coordinator`, in every whole run: living masters' keys were still waiting after 8 s. | It is [a known issue](bugs/limit-backup-fails-without-coordinator.md). |
 | P37, in `partitions`, in one of the three runs up to f57d741: five plain writes through the proxy got `-INDOUBT` within 3 s. | Partitions in quick succession had eight nodes declared dead, though no process died. The proxy gave a request up once three masters had failed to answer it, in case it was what killed them. That rule came with a fix. This is [partly fixed](bugs/innocent-request-given-up.md): deaths of nodes that never had the request now excuse up to three of those. It remains a known issue if three of the request's own masters die in a row and no other node does, or if six die. |
 | P37, in `upgrade`: an `LSET` that was sent again after a crash got `-INDOUBT`, in place of `ERR no such key`. | Some nodes were of release `8b5a952`, which cannot be asked for a receipt. This is [partly fixed](bugs/old-node-cannot-settle.md): the proxy now settles such a write with a script. It remains a known issue for scripts without declared keys, moves between slots, the Rust client, and errors that read like a node's refusals. |
 | P21, P28 and P34, in `calm`, in the first two whole runs | Probably load. The master was declared dead during an endless script, and the later checks kept asking it. Its thread ran for 55 and 39 ms, and waited 564 and 390 ms for a core. |
@@ -100,7 +102,7 @@ Each has been seen to fail. P81 is a new promise.
 The sixth was a race. In a variant with lone writes and scripts, 11 of about 970 clients lost their newer value if they reconnected at once, and none of as many that first waited 30 ms. By reading, a new connection can be accepted and read before the old one's close is noticed.
 Since 6456aea, a client that closes after 20 ms has given up. On that build no value was replaced, in two runs of the scenario and among 1,953 clients of the variant.
 
-These are all the further runs.
+These are the further runs up to 6456aea.
 
 | commit | seed | scenarios | broken |
 |---|---|---|---|
@@ -118,6 +120,50 @@ These are all the further runs.
 
 P12 and P80 are still not checked, since 1,000 nodes and the figures for speed need an idle machine. One run of `scatterback-bench compare memory` at 6456aea gave 1.34 bytes for each byte of data, which is within the README's range.
 No scenario was added for `flaky-disk-counts`, `journal-replaced-too-soon`, `leaver-loses-its-claim`, `rivals-share-a-disk`, `scrubs-hold-up-writes`, `second-end-outranks` or `slow-handover`.
+
+### Later runs of `gone-clients`
+
+On a very busy machine it broke P81 at a node in three of five runs, which is [partly fixed](bugs/busy-node-misses-a-wait.md). With 379a7fa, it broke P81 at a proxy in one of four runs.
+We took that for [the known issue of a write that is on its way](bugs/gone-client.md), but judged only from the times in the logs, and did not trace the requests.
+
+### The interrupted run at decfd94
+
+The machine was busy, and was shut down before the run ended. The logs are lost, and only these facts survive.
+
+- None of the 49 untimed scenarios broke anything. Nor did `silent`, `two-crashes`, `two-machines`, `second-crash`, `bulk`, `hung-disk` and `again-and-again`.
+- **`straggler` broke P5.** The disk of n5 was slow, and n4 crashed. 1.75 s after the fault, a write at the living n2 waited 1.36 s, against a limit of 1 s. No history was illegal. We did not put this down to load.
+- Nothing is known of the other ten timed scenarios.
+
+### The run at 24f71d60
+
+Someone who wrote none of the fixes ran all 67 scenarios once, on the release build. **77 promises were kept, P5 and P75 were broken, and none was undecided.** P12 and P80 are not checked. No scenario was in error, and all 1,580 forgeries were caught.
+The longest timed waits within their limits were 0.71 s for a dead master's keys, and 0.31 s for others. `straggler` and `gone-clients` broke nothing, but one clean run does not undo what they found before.
+
+| finding | cause |
+|---|---|
+| P5, twice in `no-coordinator` | The system. It is [the known issue](bugs/limit-backup-fails-without-coordinator.md). |
+| P75, in `locked`: a read-only user's script got `-MOVED` in place of a refusal, and the key was then reported as changed. | The audit, which looks up the key's master once and follows no redirect. The map changed in the millisecond in which that check began, and its last `GET` asked the node that had just redirected the script. That reply was not saved. |
+
+We sent the same commands to a node that does not own the key, and got the same picture: `-NOPERM` for all but the script, and `-MOVED` for the script and the `GET`. At the owner, the script got `-NOPERM` and the key kept its value.
+
+The review's 98 scripts ran once, at normal priority, beside the untimed scenarios and after the timed ones. Four of them reached up to 15 s into `crash`. 89 behaved. Five misbehaved as [at 954f715](#the-run-at-954f715).
+The other four could not set up their fault, at a load of over 200. We ran those again to get their nodes' logs, and all such runs are listed here.
+
+| script | first run | further runs |
+|---|---|---|
+| `security/mass_hang_up`, `commands/blocked_clients_leave` | A node was declared dead too early. That was probably load, but the nodes' logs were not kept. | Each behaved once at normal priority, and once at a raised one. |
+| `commands/needless_refusals` | The slot was not served within 30 s. That was load: five living nodes were declared dead, and four of them logged a wait of 0.3 to 0.6 s for a core at that time. | It behaved twice at a raised priority. |
+| `commands/page_garbage` | A node was declared dead. That was probably load, but the nodes' logs were not kept. | It behaved once at a raised priority. **At normal priority it failed**, with `-OOM` after 38 s. |
+
+**That `-OOM` is the system's fault: dead pages pile up while a slot moves.** Clients may write to a slot that is not yet wholly in memory, but [the page sweeper](bugs/page-garbage.md) passes over it, as it did at 3f21284 and in the last release.
+We ran a copy of the script that records how full the nodes are, six times at a raised priority, and twice of those with rebalancing off. In the four runs in which the slot stayed, no node was more than 27% full.
+In the two in which the balancer moved it, the new owner was 78% and 94% full within about 8 s, with 22 MB of data in 256 MiB. In one of those the slot then moved again with its garbage, and clients got `-OOM` for about 5 s. No node died. We did not try it during a recovery.
+
+The ten scripts in [testing/reproductions](../testing/reproductions) behaved, and so did 12 of the 13 of the earlier review. **`restart_many_segments` failed**, at a load of about 150, and was not repeated. Five of its 16 logs were still unavailable 153 s after a restart of everything.
+
+- Four of them were damaged by the script. It leaves holes in place of digests until its last writes, but its loaders had stopped halfway on nine nodes, and on these four the last writes did not arrive either. So the last heads had holes. We did not find why the loaders stopped, since the script discards their errors.
+- **The fifth log's last heads had no holes, and that is probably the system's fault.** The coordinator had the answers of all 16 backups for logs 10 and 13, and none for logs 14 to 16, although all nodes were up. When we sampled it, it never slept, waited for a core for about 40% of the time, and grew by 3 MB/s to 925 MB.
+  By reading, a backup repeats its whole inventory of a log for as long as one replica is damaged, and the coordinator always takes in the lowest log's inventories first, even those that newer ones replace. If the repeats come faster than it takes them in, higher logs never get a turn. We have not proven that.
 
 ## The audit of the second version
 
