@@ -260,7 +260,9 @@ impl Chain {
         if is_present && head.is_first_without(from, answer, self.read_counter) {
             self.renewal_wanted = self.renewal_wanted.min(turn.now);
         }
-        head.acked(from, answer, turn.now);
+        if let Some(trip) = head.acked(from, answer, turn.now) {
+            self.hedging.note_trip(trip, turn.now);
+        }
         if !is_present {
             return;
         }

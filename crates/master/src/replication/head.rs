@@ -355,10 +355,12 @@ impl Head {
         links.any(|link| link.backup.addr == from && answer.held > link.held)
     }
 
-    pub fn acked(&mut self, from: Addr, answer: Answer, now: Time) {
-        let Some(link) = self.links.iter_mut().find(|link| link.backup.addr == from) else {
-            return;
-        };
+    /// Returns how long the backup took, if it is the first to confirm something.
+    pub fn acked(&mut self, from: Addr, answer: Answer, now: Time) -> Option<Duration> {
+        let link = self
+            .links
+            .iter_mut()
+            .find(|link| link.backup.addr == from)?;
         (link.is_disk_low, link.takes_removals) = (answer.is_disk_low, answer.takes_removals);
         link.write_rate = Some(answer.write_rate.unwrap_or(USUAL_WRITE_RATE));
         // A backup of release `8b5a952` saves the counter only at leisure.
@@ -373,14 +375,15 @@ impl Head {
         link.granted = link.granted.max(Time(answer.ticket).min(now));
         link.silent_since = (link.granted < self.renewed).then_some(now);
         if answer.held <= link.held || answer.held > Some(self.sent.length) {
-            return;
+            return None;
         }
         let known = self.unconfirmed.partition_point(|it| it.held <= link.held);
         let news = self.unconfirmed.range_mut(known..);
-        let mut first_confirmed = now;
+        let (mut first_confirmed, mut trip) = (now, None);
         for item in news.take_while(|item| item.held <= answer.held) {
             if item.confirmed_at[0].is_none() && !link.missed_open {
                 self.quickest_trip = now - item.sent_at;
+                trip = Some(self.quickest_trip);
                 if item.sent_at >= self.trip_ended {
                     self.separate_trips.rotate_right(1);
                     (self.separate_trips[0], self.trip_ended) = (self.quickest_trip, now);
@@ -399,6 +402,7 @@ impl Head {
         let all_hold = self.links.iter().map(|link| link.held).min().flatten();
         let done = self.unconfirmed.partition_point(|it| it.held <= all_hold);
         self.unconfirmed.drain(..done);
+        trip
     }
 
     /// Moves `saved` over what all three backups hold, and says whether it moved.
@@ -444,7 +448,7 @@ impl Head {
             return Ok(Trouble::Silent(self.those(|link| now >= stalls_at(link))));
         }
         let lasting = self.separate_trips.into_iter().min().unwrap_or_default();
-        let for_slow_syncs = hedging.wait_for_slow_syncs(self.quickest_trip, lasting);
+        let for_slow_syncs = hedging.wait_for_slow_syncs(self.quickest_trip, lasting, now);
         let Some(oldest) = self.unconfirmed.front() else {
             let Some(counter) = self.counter_awaited() else {
                 return Err(silent_at);
@@ -723,6 +727,16 @@ pub(super) mod tests {
     fn a_backup_is_given_many_trips_if_even_the_quickest_is_slow() {
         assert_eq!(late_after(&[150, 150, 150]), Err(at(52_390)));
         assert_eq!(late_after(&[150]), Err(at(51_150)));
+    }
+
+    #[test]
+    fn slow_trips_count_for_little_just_after_a_quick_one() {
+        let mut hedging = Hedging::new(Timing::default(), at(0));
+        let (quick, slow) = (Duration::from_millis(2), Duration::from_millis(150));
+        hedging.note_trip(quick, at(1000));
+        hedging.note_trip(slow, at(2000));
+        let wait = |ms| hedging.wait_for_slow_syncs(slow, slow, at(ms)).as_millis();
+        assert_eq!((wait(2000), wait(3000)), (400, 2240));
     }
 
     #[test]

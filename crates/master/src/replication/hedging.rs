@@ -27,6 +27,8 @@ pub struct Hedging {
     /// The longest that any other's has. One backup that paused says nothing about the next, but
     /// two say that the network or the processors are overloaded.
     second_slowest: Peak,
+    /// Until then, slow trips are taken for a passing delay, because one has just been quick.
+    quick_until: Time,
 }
 
 impl Hedging {
@@ -38,6 +40,7 @@ impl Hedging {
             change_time: Average::default(),
             slowest: None,
             second_slowest: Peak::default(),
+            quick_until: now,
         }
     }
 
@@ -62,9 +65,18 @@ impl Hedging {
     /// For any backup, if the quickest has needed this long. A change of head costs three disks
     /// several such trips each, most of them afterwards, and so makes slow disks slower still.
     /// One slow trip may have been a passing delay, so a long wait needs `lasting` slowness.
-    pub fn wait_for_slow_syncs(&self, quickest_trip: Duration, lasting: Duration) -> Duration {
+    /// Just after a quick trip, the wait leaves time to change the head within a second.
+    pub fn wait_for_slow_syncs(
+        &self,
+        quickest_trip: Duration,
+        lasting: Duration,
+        now: Time,
+    ) -> Duration {
         let wait = |trip: Duration| trip.saturating_sub(self.timing.hedge() * 2) * TRIPS_PER_CHANGE;
-        let most = wait(lasting).max(self.timing.slow_disk_unproven());
+        let most = match now < self.quick_until {
+            true => self.timing.passing_delay(),
+            false => wait(lasting).max(self.timing.slow_disk_unproven()),
+        };
         (wait(quickest_trip).min(most)).min(self.timing.slow_disk_max() * 2)
     }
 
@@ -107,6 +119,13 @@ impl Hedging {
         if took >= longest {
             *slowest = backup;
             peak.add(took, now, timing.lag_half_life());
+        }
+    }
+
+    /// The quickest backup of a head has put something on its disk in this time.
+    pub fn note_trip(&mut self, took: Duration, now: Time) {
+        if took <= self.timing.slow_sync() {
+            self.quick_until = now + self.timing.lately_quick();
         }
     }
 

@@ -3,10 +3,11 @@
 
 use crate::ends::cut_power_and_accept_losses;
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
-use scatterback_protocol::disk::Durability;
+use scatterback_protocol::disk::{DiskLane, Durability};
 use scatterback_protocol::message::{Message, Origin, ToBackup, ToMaster, ToNode};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::costs::Costs;
+use scatterback_sim::world::disk::DiskTrouble;
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
 use std::collections::BTreeSet;
@@ -298,6 +299,46 @@ fn a_crash_is_recovered_and_no_disk_fails_when_every_sync_takes_300_ms() {
         let took = freeze_with_slow_syncs(world, MS * 300);
         assert!(took < SECOND * 30, "{took:?}");
     });
+}
+
+/// A crash makes a master change its head, so long after its last write. One of the new backups is a
+/// straggler. The other two are held up once, by `delay`, just as they open the head. Nothing else is
+/// sent to a head that is not open, so no later trip can show that the delay has passed.
+fn write_past_a_straggler(idle: Duration, delay: Duration) {
+    play_with(setup, |world| {
+        world.run_for(SECOND * 5);
+        let subject = world.subject();
+        world.run_for(idle);
+        world.kill(subject.backups[0]);
+        let write = world.new_value(subject.key);
+        let (began, writer) = (world.now, world.begin_patiently(&[write]));
+        let open = world.await_sent(|packet| {
+            packet.from == subject.master
+                && matches!(packet.message, Message::Backup(ToBackup::Open(_)))
+        });
+        for node in world.nodes() {
+            let span = if node == open.to { SECOND * 2 } else { delay };
+            world.trouble_disk(node, DiskTrouble::Stuck(DiskLane::Head), span);
+        }
+        world.finish(writer, SECOND * 30);
+        let took = world.now - began;
+        assert!(took > delay, "the write missed the delay");
+        assert!(took < SECOND, "a write at a living master took {took:?}");
+    });
+}
+
+#[test]
+fn a_passing_delay_after_a_crash_does_not_make_a_living_master_wait_1_s_for_a_straggler() {
+    for delay in [MS * 80, MS * 300] {
+        write_past_a_straggler(MS * 100, delay);
+    }
+}
+
+/// With no recent write to go by, the master cannot tell the delay from disks that are all slow.
+#[test]
+#[should_panic(expected = "a write at a living master took")]
+fn known_bug_a_passing_delay_makes_an_idle_master_wait_over_1_s_for_a_straggler() {
+    write_past_a_straggler(SECOND * 5, MS * 80);
 }
 
 /// A recovery takes several syncs, one after the other, before the new owner can save a write.
