@@ -118,7 +118,8 @@ impl Timing {
         slow_disk_unproven = 20;
         /// How long after a quick write slow ones are taken for a passing delay.
         lately_quick = 32;
-        /// The most that those make a master wait for its backups.
+        /// The most that those make a master wait for its backups. After this, it also leaves a lone
+        /// late backup for a machine that was slow before.
         passing_delay = 8;
         /// How soon the lags that backups have shown count for half as much.
         lag_half_life = 80;

@@ -459,6 +459,13 @@ impl Chain {
             // These backups still grant the lease, and their disks may return.
             _ if placement.have_all_disks_failed() => false,
             Trouble::Silent(_) | Trouble::DiskFailed(_) => true,
+            Trouble::Late(late)
+                if late.len() == 1
+                    && head.takes_writes()
+                    && self.hedging.is_overdue(head.waited(turn.now), turn.now) =>
+            {
+                placement.has_any_spare(head.backups(), turn)
+            }
             // A slow backup is better than none.
             Trouble::Late(late) => {
                 late.len() == head.backups().count() || placement.has_spare(head.backups(), turn)

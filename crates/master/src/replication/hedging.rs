@@ -73,11 +73,21 @@ impl Hedging {
         now: Time,
     ) -> Duration {
         let wait = |trip: Duration| trip.saturating_sub(self.timing.hedge() * 2) * TRIPS_PER_CHANGE;
-        let most = match now < self.quick_until {
+        let most = match self.was_lately_quick(now) {
             true => self.timing.passing_delay(),
             false => wait(lasting).max(self.timing.slow_disk_unproven()),
         };
         (wait(quickest_trip).min(most)).min(self.timing.slow_disk_max() * 2)
+    }
+
+    /// Whether a lone late backup has taken so long, beside quick ones, that a machine which was
+    /// slow a while ago is the better choice.
+    pub fn is_overdue(&self, waited: Duration, now: Time) -> bool {
+        waited >= self.timing.passing_delay() && self.was_lately_quick(now)
+    }
+
+    fn was_lately_quick(&self, now: Time) -> bool {
+        now < self.quick_until
     }
 
     /// If all three disks are slow, the next three probably are too.

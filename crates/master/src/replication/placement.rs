@@ -251,6 +251,11 @@ impl Placement {
         found.is_some_and(|(_, drawbacks)| !drawbacks.is_slow)
     }
 
+    /// The same, though it may have been slow a while ago.
+    pub fn has_any_spare(&mut self, others: impl Iterator<Item = BackupId>, turn: &Turn) -> bool {
+        self.another(&others.collect::<Vec<_>>(), turn).is_some()
+    }
+
     pub fn any_of(&mut self, backups: &[BackupId]) -> Option<BackupId> {
         self.rng.choice(backups).copied()
     }

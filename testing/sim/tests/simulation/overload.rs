@@ -2,7 +2,7 @@
 //! reading, declares no live node dead, still recovers a real death, and soon is itself again.
 
 use crate::ends::cut_power_and_accept_losses;
-use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
 use scatterback_protocol::disk::{DiskLane, Durability};
 use scatterback_protocol::message::{Message, Origin, ToBackup, ToMaster, ToNode};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
@@ -339,6 +339,41 @@ fn a_passing_delay_after_a_crash_does_not_make_a_living_master_wait_1_s_for_a_st
 #[should_panic(expected = "a write at a living master took")]
 fn known_bug_a_passing_delay_makes_an_idle_master_wait_over_1_s_for_a_straggler() {
     write_past_a_straggler(SECOND * 5, MS * 80);
+}
+
+/// A master among six nodes leaves a backup that is late once. So long afterwards, another of its
+/// backups crashes and the disk of a third hangs. Only the first can take that one's place.
+fn write_with_a_spare_that_was_slow(since: Duration) {
+    play(6, |world| {
+        world.run_for(SECOND * 10);
+        let Subject {
+            key,
+            backups: [once_slow, ..],
+            ..
+        } = world.subject();
+        world.trouble_disk(once_slow, DiskTrouble::Stuck(DiskLane::Head), MS * 100);
+        world.set(key);
+        world.run_for(since);
+        let backups = world.subject_of(key).backups;
+        assert!(!backups.contains(&once_slow));
+        world.trouble_disk(backups[0], DiskTrouble::Hung, SECOND * 8);
+        world.kill(backups[1]);
+        let write = world.new_value(key);
+        let took = time_of(world, write);
+        assert!(took < SECOND, "a write at a living master took {took:?}");
+    });
+}
+
+#[test]
+fn a_master_leaves_a_straggler_for_a_spare_that_was_slow_before() {
+    write_with_a_spare_that_was_slow(SECOND * 2);
+}
+
+/// The master cannot tell a spare that has only just failed it from one that is out of reach.
+#[test]
+#[should_panic(expected = "a write at a living master took")]
+fn known_bug_a_master_waits_over_1_s_for_a_straggler_if_it_has_just_left_its_only_spare() {
+    write_with_a_spare_that_was_slow(MS * 200);
 }
 
 /// A recovery takes several syncs, one after the other, before the new owner can save a write.
