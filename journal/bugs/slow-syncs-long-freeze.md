@@ -31,7 +31,7 @@ We have tried neither. A write that meets the change of head at the end of the r
 
 **Attacked.** Two faults came from taking one passing delay for a slow disk. Each has a test that fails without its fix.
 
-- After one write of 400 ms, a master waited 6.2 s for a backup whose disk hung (`a_passing_delay_does_not_make_writes_wait_long_for_a_hung_disk`). Ignoring single trips altogether broke the limit at 70 ms in 6 of 132 seeds, so they count for up to 1 s.
+- After one write of 400 ms, a master waited 6.2 s for a backup whose disk hung (`a_passing_delay_does_not_make_writes_wait_long_for_a_hung_disk`). Ignoring single trips altogether broke the limit at 70 ms in 6 of 132 seeds, so they count for up to 1 s. That [was still too long](straggler-holds-writes.md) beside one straggler.
 - After one stall of 4 s, an idle disk was not probed for 10 s, and so missed the promised 4 s and 9 s when it then failed (`a_stall_that_has_passed_does_not_put_off_the_verdict_on_an_idle_disk`).
 
 The 132 seeds still pass at 70 and at 300 ms. The pauses of checkpoints, spare files and scrubs were only read.
