@@ -20,6 +20,9 @@ This rule was in 3f21284 too. With only the first fix, a master found no spare f
 **Tests.** `a_passing_delay_after_a_crash_does_not_make_a_living_master_wait_1_s_for_a_straggler` took 1.08 s without the first part. `a_master_leaves_a_straggler_for_a_spare_that_was_slow_before` took 4.4 s without the second.
 `slow_trips_count_for_little_just_after_a_quick_one` checks the limits.
 
+**The scenario again.** With both parts, it passed with seeds 8401 to 8406 in both thread modes, on a machine at load 140 to 250. Other keys waited at most 0.21 s after those 36 crashes. With the first part alone, three of four runs passed.
+That alone proves little, since 24f71d60 and 3f21284 also passed four runs each, with waits of up to 0.60 and 0.50 s. The waits of over a second all came from builds with the added logging and less optimization.
+
 **Cost.** When all disks become slow at the very moment of a crash, masters change their heads more readily for 1.6 s. With syncs of 70 ms from that moment, the simulator's freeze passed 2 s in 3 of 300 seeds, and at worst took 4.0 s. Without the fix it did so in none, and at worst took 1.5 s.
 Disks that had been slow for 5 s gave the same figures as before, at 70, 100 and 300 ms. All this was measured with the first part alone. No message or format has changed.
 
