@@ -15,10 +15,35 @@ The audit's logs do not show the turns. On real processes, with paused backups a
 
 **Cost.** A client that half-closes a deep pipeline gets `-TRYAGAIN` for the rest a little sooner, if none of its writes is saved for 100 ms.
 
-**What remains.** The time before a node first runs a client's requests is not counted. A node that was paused finds the requests and the close together, as it would those of `nc -N`.
-The kernel's time of the last data does not settle it for a pipeline that overflows the node's socket, whose data arrives only as the node reads. For a shorter one it could, [as at the proxy](urgent-byte.md). We have not tried that. The test is `known_bug_a_wait_does_not_count_while_a_node_has_not_begun_the_pipeline`.
-
 **Attacked.** Nothing was found, and the test fails without the fix. On five real nodes, loaders sent up to 20,000 `INCR`s and shut down their sending side, also after an earlier pipeline and a pause. Every write ran and was answered.
 So it did with up to 1,000, while other clients' scripts delayed each reply by up to 300 ms, and behind a slow script of the loader's own.
 A client that resets its connection can lose the requests that have not run, as [documented](../../docs/commands.md). So can one that closes without reading, since a reply brings a reset. At a busy node, 4 of 20 such clients did.
 By reading, each reply that is sent ends the wait, and a node has no way to turn replies off.
+
+## A node that had not begun the requests
+
+**How it showed.** That fix did not count the time before a node first ran a client's requests. A node that was paused found the requests and the close together, as it would those of `nc -N`.
+In [`master/paused_node`](../../testing/reproductions/master/paused_node.py), a node gets SIGSTOP. A client sends 1,000 or 2,000 `SET`s, closes after 150 ms, and writes a newer value. On 24f71d60 that value was replaced in 4 of 4 cases, and in 3 of 4 over TLS.
+
+**Fix.** When the driver learns of a hang-up, it asks the kernel how long before the last packet the last data came, [as the proxy does](urgent-byte.md). From 100 ms on, none of that client's writes runs. Now the value stayed in all 8 cases.
+The last packet need not be the close, and the close need not have been sent when it arrives. So [`patience.rs`](../../crates/runtime/src/patience.rs) leaves out what has another explanation:
+
+- A reply is acknowledged after a round trip, and up to 200 ms more if no request followed it. While one is unacknowledged, nothing counts.
+- A client that reads its replies late announces its larger window, if that has doubled. The driver notes where the window ends, and nothing counts if it may have doubled since. Without this, a loader that had left 100 kB unread had all its writes refused.
+- A close can wait for room in the node's socket. So the time before a read of 32 kB or more does not count.
+
+**Tests.** `no_write_runs_if_its_client_gave_up_while_the_node_was_paused` fails without the fix, and `a_client_that_ends_its_input_at_once_is_served_after_a_pause` without the rule on windows. Both use real processes.
+`a_wait_counts_although_a_node_has_not_begun_the_pipeline` was the expected failure, and `patience.rs` has a test for each rule.
+In the script, loaders half-close at the paused node behind 1 to 20,000 `INCR`s, with up to 3 MB of earlier replies unread, with and without TLS. One fills the socket to its last byte. Every write ran and was answered. The audit's `gone-clients` and `ops/half_closed_client` passed.
+
+**Cost.** A client that hangs up 100 ms after its last request now has its writes refused at a paused node too, even if it still reads, or never wanted a reply. So has one whose close the network delayed for that long.
+The rules fit Linux's TCP. Another client's kernel may acknowledge later or announce smaller changes of its window, and its loader may then get `-TRYAGAIN` after a pause. We tried none.
+The driver makes one more system call for a connection's first reply, for each quarter of a window of replies after that, and for its close. We did not measure that. Before Linux 5.4 the kernel does not tell the window, so only a client that has had no reply is judged in this way.
+
+**What remains, and why.** In each of these cases a loader that has not waited leaves the same record in the kernel, and its requests must run.
+
+- *More requests than the socket holds.* The rest of them, and the close, arrive only as the node reads. Sending a reply to bring a reset would mean refusing a loader's first write after every pause.
+  The test is `known_bug_a_paused_node_misses_a_wait_behind_more_requests_than_its_socket_holds`.
+- *Data that comes with the close,* such as the farewell of TLS. The kernel keeps only the time of the last data. The proxy goes by whether it has seen the client wait, which a paused node has not.
+  The test is `known_bug_a_paused_node_takes_the_farewell_of_tls_for_a_last_request`.
+- *The three rules above* also leave out the wait of a client that has really given up. The test is `known_bug_a_wait_is_missed_if_the_last_packet_need_not_be_a_late_close`, which uses made-up times and no socket.

@@ -17,7 +17,7 @@ use crate::parser::Parsed;
 use crate::pubsub::Subscribed;
 use crate::request::{Request, Tally};
 use crate::shared::{Config, Shared};
-use crate::stall::{Stall, Writing};
+use crate::stall::{GIVEN_UP_AFTER, Stall, Writing};
 use crate::table::Command;
 use crate::users::Role;
 use crate::watches::Watched;
@@ -26,6 +26,7 @@ use scatterback_keyspace::read_ahead::read_ahead;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{Addr, Clock, Slot, Time};
+use std::time::Duration;
 
 const NOT_JOINED: &str = "TRYAGAIN this node has not joined the cluster; after a power cut, an operator must run `scatterback confirm-disks`";
 /// What parsing and answering a request costs, in bytes copied.
@@ -357,8 +358,9 @@ impl Connection {
     }
 
     /// The requests that were sent are still run, up to the first that blocks.
-    pub fn hang_up(&mut self) {
+    pub fn hang_up(&mut self, waited: Duration) {
         self.session.has_hung_up = true;
+        self.session.is_late |= waited >= GIVEN_UP_AFTER;
         if self.session.wait.is_some() {
             self.stop_waiting();
         }

@@ -10,7 +10,7 @@ use scatterback_protocol::Time;
 use std::time::Duration;
 
 /// A client that hangs up after waiting for so long has probably given up.
-const GIVEN_UP_AFTER: Duration = Duration::from_millis(100);
+pub const GIVEN_UP_AFTER: Duration = Duration::from_millis(100);
 /// After so long without a reply, a close that is hidden is looked for.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// How long a reset may take to come back.

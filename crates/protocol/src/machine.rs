@@ -89,8 +89,9 @@ pub trait ClientPort {
 
     fn receive(&mut self, client: ClientId, bytes: &[u8]);
 
-    /// The client has shut down its sending side, but some of what it sent may be unread.
-    fn hang_up(&mut self, client: ClientId);
+    /// The client has shut down its sending side, but some of what it sent may be unread. Before that, it
+    /// had `waited` at least so long without a reply.
+    fn hang_up(&mut self, client: ClientId, waited: std::time::Duration);
 
     /// The client sends nothing more. It may have gone, or may still read its replies.
     fn end_input(&mut self, client: ClientId);

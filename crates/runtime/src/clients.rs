@@ -2,6 +2,7 @@
 
 use crate::driver::Source;
 use crate::listener::Listener;
+use crate::patience::Patience;
 use crate::readiness::Readiness;
 use crate::send_thread::SendThread;
 use crate::stream::Stream;
@@ -13,6 +14,7 @@ use scatterback_protocol::machine::{ClientId, ClientPort};
 use slab::Slab;
 use std::collections::VecDeque;
 use std::io::{ErrorKind, IoSlice, Read, Write};
+use std::os::fd::AsRawFd;
 use std::rc::Rc;
 
 // A turn must stay far shorter than a lease, however many clients there are. The rest wait for the
@@ -46,6 +48,7 @@ struct Socket {
     broken: bool,
     /// The port knows that the client has hung up.
     has_hung_up: bool,
+    patience: Patience,
     /// Whether its key is in the queue of that name already.
     in_to_read: bool,
     in_to_write: bool,
@@ -155,6 +158,7 @@ impl Clients {
                 readiness,
                 broken: false,
                 has_hung_up: false,
+                patience: Patience::default(),
                 in_to_read: false,
                 in_to_write: false,
             });
@@ -172,7 +176,8 @@ impl Clients {
         };
         socket.in_to_read = false;
         if socket.readiness.ending && !std::mem::replace(&mut socket.has_hung_up, true) {
-            port.hang_up(ClientId(key));
+            let waited = socket.patience.waited(socket.stream.socket.as_raw_fd());
+            port.hang_up(ClientId(key), waited);
         }
         if !socket.broken && !port.wants_input(ClientId(key)) {
             return 0;
@@ -184,6 +189,7 @@ impl Clients {
                 socket
                     .readiness
                     .after_read(length == buffer.len() || socket.stream.stopped_early());
+                socket.patience.after_read(length);
                 port.receive(ClientId(key), &buffer[..length]);
                 self.plan_read(key);
                 return length + tls_work;
@@ -207,6 +213,7 @@ impl Clients {
         if output.is_empty() || socket.readiness.full {
             return 0;
         }
+        (socket.patience).before_write(socket.stream.socket.as_raw_fd(), output.len());
         let sent = socket
             .stream
             .write(&[IoSlice::new(output)], &[])

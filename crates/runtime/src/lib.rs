@@ -18,6 +18,7 @@ mod live;
 mod mailbox;
 mod network;
 mod notes;
+mod patience;
 mod peers;
 mod readiness;
 mod send_thread;

@@ -151,15 +151,45 @@ pub fn has_gone(socket: std::os::fd::RawFd) -> bool {
 
 /// How long ago a TCP socket last sent data, last got data, and last got anything, such as a close.
 /// The kernel counts that in ticks of a few milliseconds.
-#[expect(unsafe_code)]
 pub fn last_traffic(socket: std::os::fd::RawFd) -> [std::time::Duration; 3] {
-    // The start of `struct tcp_info`, up to `tcpi_last_ack_recv`.
-    let mut info = [0u32; 15];
+    let info = tcp_info(socket);
+    [info.since_sent, info.since_data, info.since_packet]
+}
+
+/// Part of what the kernel knows of a TCP socket. What it does not tell is zero.
+pub struct TcpInfo {
+    pub since_sent: std::time::Duration,
+    pub since_data: std::time::Duration,
+    pub since_packet: std::time::Duration,
+    /// The shortest that was measured.
+    pub round_trip: std::time::Duration,
+    pub has_unacknowledged: bool,
+    pub acknowledged_bytes: u64,
+    /// How much the other side has room for, beyond what it has acknowledged.
+    pub peer_window: u64,
+}
+
+#[expect(unsafe_code)]
+pub fn tcp_info(socket: std::os::fd::RawFd) -> TcpInfo {
+    use std::time::Duration;
+    // The start of `struct tcp_info`, up to `tcpi_snd_wnd`.
+    let mut info = [0u8; 232];
     let mut length = size_of_val(&info) as libc::socklen_t;
     let (level, value) = (libc::IPPROTO_TCP, info.as_mut_ptr().cast());
     // SAFETY: the call writes at most `length` bytes, or nothing if it fails.
     unsafe { libc::getsockopt(socket, level, libc::TCP_INFO, value, &raw mut length) };
-    [info[11], info[13], info[14]].map(|ms| std::time::Duration::from_millis(ms.into()))
+    let word = |at: usize| u64::from(u32::from_ne_bytes(std::array::from_fn(|it| info[at + it])));
+    let (unacked, notsent_bytes, min_rtt) = (word(24), word(144), word(148));
+    let is_measured = min_rtt != u64::from(u32::MAX);
+    TcpInfo {
+        since_sent: Duration::from_millis(word(44)),
+        since_data: Duration::from_millis(word(52)),
+        since_packet: Duration::from_millis(word(56)),
+        round_trip: Duration::from_micros(if is_measured { min_rtt } else { 0 }),
+        has_unacknowledged: unacked + notsent_bytes > 0,
+        acknowledged_bytes: u64::from_ne_bytes(std::array::from_fn(|it| info[120 + it])),
+        peer_window: word(228),
+    }
 }
 
 #[expect(unsafe_code)]

@@ -654,14 +654,14 @@ impl ClientPort for Clients {
         }
     }
 
-    fn hang_up(&mut self, client: ClientId) {
+    fn hang_up(&mut self, client: ClientId, waited: Duration) {
         self.shared.waiters.remove(client);
-        self.update(client, Connection::hang_up);
+        self.update(client, |connection| connection.hang_up(waited));
         self.schedule(client);
     }
 
     fn end_input(&mut self, client: ClientId) {
-        self.hang_up(client);
+        self.hang_up(client, Duration::ZERO);
         self.update(client, Connection::end_input);
     }
 

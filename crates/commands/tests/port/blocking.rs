@@ -225,21 +225,22 @@ fn a_wait_counts_although_a_busy_node_was_still_running_the_pipeline() {
 }
 
 #[test]
-#[should_panic(expected = "a closed client's write has replaced a later one")]
-fn known_bug_a_wait_does_not_count_while_a_node_has_not_begun_the_pipeline() {
-    let is_kept = value_after_closing_at_a_busy_node(200, 0) == "$3 new";
-    assert!(is_kept, "a closed client's write has replaced a later one");
+fn a_wait_counts_although_a_node_has_not_begun_the_pipeline() {
+    assert_eq!(value_after_closing_at_a_busy_node(200, 0), "$3 new");
+    assert_eq!(value_after_closing_at_a_busy_node(100, 0), "$3 new");
+    assert_eq!(value_after_closing_at_a_busy_node(99, 0), "$3 old");
 }
 
 /// The node gets to a pipeline after `before_ms`, and has one turn. After `after_ms` more, the client
-/// has closed and writes anew.
+/// has closed and writes anew. The driver tells only of the first wait, so that the port must count the second.
 fn value_after_closing_at_a_busy_node(before_ms: u64, after_ms: u64) -> String {
     let mut rig = Rig::new();
     (rig.clients).receive(ClientId(1), &b"SET k old\r\n".repeat(4000));
     rig.clock.now = rig.clock.now + Duration::from_millis(before_ms);
     rig.clients.serve(rig.clock, &mut rig.host);
     rig.clock.now = rig.clock.now + Duration::from_millis(after_ms);
-    rig.clients.hang_up(ClientId(1));
+    rig.clients
+        .hang_up(ClientId(1), Duration::from_millis(before_ms));
     assert_eq!(rig.ask("SET k new"), "+OK");
     rig.ask("GET k")
 }
@@ -256,7 +257,7 @@ fn stall_deep_pipeline(rig: &mut Rig, ms: u64) {
 fn no_write_runs_once_the_kernel_has_told_of_a_close_that_came_during_a_wait() {
     let mut rig = Rig::new();
     stall_deep_pipeline(&mut rig, 200);
-    rig.clients.hang_up(ClientId(1));
+    rig.clients.hang_up(ClientId(1), Duration::ZERO);
     rig.host.writes = Writes::Open;
     assert_eq!(rig.ask("EXISTS n"), ":0");
     assert!(rig.clients.wants_input(ClientId(1)) && !rig.is_closed(1));
@@ -317,7 +318,7 @@ fn a_client_that_has_left_its_replies_unread_is_not_waited_for() {
         stall_deep_pipeline(&mut rig, 1000);
         rig.host.writes = Writes::Open;
         if hangs_up {
-            rig.clients.hang_up(ClientId(1));
+            rig.clients.hang_up(ClientId(1), Duration::ZERO);
         }
         (0..4).for_each(|_| _ = rig.ask("PING"));
         assert_eq!(rig.ask("GET n"), "$5 10000");

@@ -292,6 +292,10 @@ impl Cluster {
         self.signal(name, Signal::STOP)
     }
 
+    pub fn pid_of(&self, name: &str) -> Option<Pid> {
+        self.children.get(name).map(Pid::from_child)
+    }
+
     pub fn resume(&self, name: &str) -> anyhow::Result<()> {
         self.signal(name, Signal::CONT)
     }

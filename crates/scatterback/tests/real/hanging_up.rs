@@ -2,9 +2,12 @@
 
 use crate::fixture::Fixture;
 use crate::harness::eventually;
+use crate::secure::Secured;
 use redis::cmd;
-use scatterback::local::Settings;
-use std::io::{self, Write};
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use scatterback::local::{Cluster, Credentials, Settings};
+use socket2::SockRef;
+use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::time::Duration;
 
@@ -103,4 +106,137 @@ fn a_client_that_writes_all_before_it_reads_gets_through_a_stall() {
     std::thread::sleep(Duration::from_millis(1200));
     (others.iter()).for_each(|it| fixture.cluster.resume(it).unwrap());
     await_calls("incr:calls=10500,");
+}
+
+/// A pause ends well within the lease. Nothing is sent before every thread of the node has stopped.
+fn while_paused(cluster: &Cluster, node: &str, during: impl FnOnce()) {
+    cluster.pause(node).unwrap();
+    let tasks = format!("/proc/{}/task", cluster.pid_of(node).unwrap().as_raw_pid());
+    eventually("the node has stopped", || {
+        std::fs::read_dir(&tasks).unwrap().try_for_each(|task| {
+            let stat = std::fs::read_to_string(task.unwrap().path().join("stat"));
+            let stat = stat.unwrap_or_default();
+            stat.contains(") T ").then_some(()).ok_or(stat)
+        })
+    });
+    during();
+    cluster.resume(node).unwrap();
+}
+
+fn wait_for_a_reply() {
+    std::thread::sleep(Duration::from_millis(300));
+}
+
+fn ping(socket: &mut (impl Read + Write)) {
+    socket.write_all(b"PING\r\n").unwrap();
+    socket.read_exact(&mut [0; 7]).unwrap();
+}
+
+#[test]
+fn no_write_runs_if_its_client_gave_up_while_the_node_was_paused() {
+    let (fixture, owner, mut socket) = start();
+    let mut next = TcpStream::connect(socket.peer_addr().unwrap()).unwrap();
+    ping(&mut next);
+    ping(&mut socket);
+    while_paused(&fixture.cluster, &owner, || {
+        (socket.write_all(&b"SET {x}k old\r\n".repeat(2000))).unwrap();
+        wait_for_a_reply();
+        drop(socket);
+        next.write_all(b"SET {x}k new\r\n").unwrap();
+    });
+    next.read_exact(&mut [0; 5]).unwrap();
+    eventually("the closed connection has ended", || {
+        let list: String = fixture.ask(&owner, cmd("CLIENT").arg("LIST")).unwrap();
+        (list.lines().count() == 2).then_some(()).ok_or(list)
+    });
+    let value: String = fixture.ask(&owner, cmd("GET").arg("{x}k")).unwrap();
+    assert_eq!(value, "new");
+}
+
+/// Reading many replies late makes the client's kernel send a packet, long after the close.
+#[test]
+fn a_client_that_ends_its_input_at_once_is_served_after_a_pause() {
+    let (fixture, owner, first) = start();
+    let set = cmd("SET").arg("{x}k").arg(vec![0u8; 991]).clone();
+    fixture.ask::<()>(&owner, &set).unwrap();
+    for unread in [0, 60, 100, 200] {
+        let mut socket = TcpStream::connect(first.peer_addr().unwrap()).unwrap();
+        (socket.write_all(&b"GET {x}k\r\n".repeat(unread))).unwrap();
+        socket
+            .set_read_timeout(first.read_timeout().unwrap())
+            .unwrap();
+        let mut earlier = vec![0; unread * 999];
+        let arrived_bytes = earlier.len().min(50_000);
+        while unread > 0 && socket.peek(&mut earlier).unwrap() < arrived_bytes {}
+        wait_for_a_reply();
+        let mut read_bytes = 0;
+        while_paused(&fixture.cluster, &owner, || {
+            // The close leaves with the last request, however busy this machine is.
+            SockRef::from(&socket).set_tcp_cork(true).unwrap();
+            let request = format!("INCR {{x}}n{unread}\r\n");
+            socket.write_all(request.repeat(100).as_bytes()).unwrap();
+            socket.shutdown(Shutdown::Write).unwrap();
+            wait_for_a_reply();
+            if unread > 0 {
+                read_bytes = socket.read(&mut earlier).unwrap();
+            }
+        });
+        socket.read_exact(&mut earlier[read_bytes..]).unwrap();
+        let expected: String = (1..=100).map(|count| format!(":{count}\r\n")).collect();
+        assert_eq!(io::read_to_string(socket).unwrap(), expected, "{unread}");
+    }
+}
+
+/// The client only shuts down its sending side, to see what a close would have left to run.
+#[test]
+#[should_panic(expected = "a write has run after its client gave up")]
+fn known_bug_a_paused_node_misses_a_wait_behind_more_requests_than_its_socket_holds() {
+    let (fixture, owner, mut socket) = start();
+    while_paused(&fixture.cluster, &owner, || {
+        socket.set_nonblocking(true).unwrap();
+        let requests = b"SET {x}k old\r\n".repeat(1000);
+        while socket.write_all(&requests).is_ok() {}
+        socket.set_nonblocking(false).unwrap();
+        wait_for_a_reply();
+        socket.shutdown(Shutdown::Write).unwrap();
+    });
+    assert_first_write_is_refused(socket);
+}
+
+#[test]
+#[should_panic(expected = "a write has run after its client gave up")]
+fn known_bug_a_paused_node_takes_the_farewell_of_tls_for_a_last_request() {
+    let secured = Secured::new(Settings {
+        auth: false,
+        failure_timeout: Duration::from_secs(10),
+        ..Secured::settings()
+    });
+    let (cluster, addr) = (&secured.cluster, secured.set("k", "first"));
+    let node = cluster.client_addrs().iter().position(|&it| it == addr);
+    let authority = CertificateDer::from_pem_file(Credentials(cluster.dir()).client_authority());
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(authority.unwrap()).unwrap();
+    let config = rustls::ClientConfig::builder_with_provider(scatterback_runtime::tls::provider())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let session = rustls::ClientConnection::new(config.into(), addr.ip().into());
+    let mut stream = rustls::StreamOwned::new(session.unwrap(), TcpStream::connect(addr).unwrap());
+    ping(&mut stream);
+    while_paused(cluster, &cluster.nodes()[node.unwrap()].name, || {
+        stream.write_all(b"SET k old\r\n").unwrap();
+        wait_for_a_reply();
+        SockRef::from(&stream.sock).set_tcp_cork(true).unwrap();
+        stream.conn.send_close_notify();
+        stream.flush().unwrap();
+        stream.sock.shutdown(Shutdown::Write).unwrap();
+    });
+    assert_first_write_is_refused(stream);
+}
+
+fn assert_first_write_is_refused(mut stream: impl Read) {
+    let mut reply = [0; 3];
+    stream.read_exact(&mut reply).unwrap();
+    assert!(&reply != b"+OK", "a write has run after its client gave up");
 }
