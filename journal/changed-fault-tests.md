@@ -410,3 +410,15 @@ Without it, such a seed would wait for ever for a recovery that is refused on pu
 Reviewed by someone who did not write it: it excuses no loss that was checked before. The consent is read only by the refusal, so with it the coordinator does just what it did before. The operator still accepts only losses that `is_excused` or the story allows,
 and forfeits the same keys as before, which are those in the incomplete log's slots. In other seeds, a needless refusal now fails the run. Seeds 770000 to 770199 pass, and accept 111 losses.
 Random seeds never checked later writes to forfeited keys, and those with mixed builds never meet the refusal. The scripts in `second_ends.rs` check both, and the two for the refusal fail without it.
+
+## The audit's intruder follows redirections
+
+With seed 8501, the scenario `locked` reported P75 as broken. `intrude` looked up a key's owner once, and the balancer published a new map in the same millisecond. The read-only user's `EVAL` and the final `GET` then got `-MOVED`, which counted as a write that was not refused and as a changed key.
+The audit was wrong: only a slot's owner runs a script, and so only it can refuse the script's write. A copy of the old check that begins at a node other than the owner fails in the same way.
+
+The read-only user's scripts, and the admin's `SET` and `GET`, now follow a node's redirections for up to 5 s. A `-MOVED` that is left after that still breaks P75, and so does one to a stranger, to any other command, or from the proxy.
+Three checks are stricter: the first `SET` must succeed, and `-MOVED` no longer passes for a refusal in P77 or P78. No fault, limit, workload or seed has changed, and the balancer stays on.
+
+On 24f71d60, the corrected scenario passes with seed 8501, and so does a copy that begins at another node. That copy breaks P75 on a build whose scripts do not check the user's role. The scenario itself breaks it on a build that lets a read-only user send `SET`.
+
+Not yet reviewed.
