@@ -1,6 +1,6 @@
 # After `segment-size` was lowered, large keys could not be deleted or given an expiry
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** It was seen once, and has no script. A key longer than a segment could not be deleted, and a value over a quarter of a segment could not be given an expiry.
 
@@ -10,7 +10,10 @@
 
 **Test.** `keys_from_a_log_with_larger_segments_can_be_given_an_expiry_and_deleted`.
 
-**Cost.** None for other writes, and no format changed. `RENAME` of such a value, and a request that writes several such keys, still get the error that names the limits.
+**Cost.** None for other writes, and no format changed.
+
+**What remains.** `RENAME` of such a value, and a request that writes several such keys, still get the error that names the limits, and have no effect.
+`known_bug_a_value_from_larger_segments_cannot_be_renamed` and `known_bug_one_request_cannot_write_two_values_from_larger_segments` show that. No fix was tried.
 
 **Attacked.** Six real nodes were restarted with segments of 64 KiB in place of 4 MiB. Values of 1 MB, keys of 60 KB and paged collections with elements of 200 KB were changed, expired and deleted, some under `ONCE`.
 All was the same after a crash and after another restart, and the space came back. A copy of the log's model test whose crashes change the segment size passed 600 seeds, with 15,000 records beyond the limits.

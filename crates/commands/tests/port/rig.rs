@@ -12,6 +12,7 @@ use scatterback_protocol::{
 use std::time::Duration;
 
 pub const START_MS: u64 = 1_000_000_000;
+const SEGMENT_BYTES: usize = 8 << 20;
 
 pub struct Rig {
     pub clients: Clients,
@@ -51,7 +52,11 @@ impl Rig {
         let mut map = ClusterMap::default();
         map.apply(MapChange::Member(member(1)));
         map.apply(assignment(1, 0, 16_383));
-        let (log, map, myself) = (new_log(AssignmentId(1)), Some(map), member(1));
+        let (log, map, myself) = (
+            new_log(AssignmentId(1), SEGMENT_BYTES),
+            Some(map),
+            member(1),
+        );
         let host = Scripted {
             log,
             map,
@@ -167,8 +172,12 @@ impl Rig {
 
     /// The log dies, and a new one is made of what was saved.
     pub fn recover(&mut self) {
+        self.recover_with_segments_of(SEGMENT_BYTES);
+    }
+
+    pub fn recover_with_segments_of(&mut self, bytes: usize) {
         self.clients.abandon_log();
-        self.host.log = new_log(self.host.log.assignment(Slot::at(0)).unwrap().next());
+        self.host.log = new_log(self.host.log.assignment(Slot::at(0)).unwrap().next(), bytes);
         assert_eq!(
             self.host.log.replay(&self.saved, usize::MAX),
             Ok(self.saved.len())
@@ -257,10 +266,10 @@ pub fn assignment(node: u32, first: usize, last: usize) -> MapChange {
     })
 }
 
-fn new_log(assignment: AssignmentId) -> Log {
+fn new_log(assignment: AssignmentId, segment_bytes: usize) -> Log {
     let config = scatterback_log::Config {
         memory_bytes: 256 << 20,
-        segment_bytes: 8 << 20,
+        segment_bytes,
         hash_seed: [1, 2],
     };
     let mut log = Log::new(config);

@@ -256,3 +256,29 @@ fn a_blocked_loader_keeps_its_place_in_line_when_the_backlog_grows() {
     assert_eq!(rig.read(1), "");
     assert!(rig.read(0).contains("job"));
 }
+
+/// Two values are stored that are too large for the segments of the log that then recovers them.
+/// The request must work on them.
+fn demand_after_lowering_the_segment_size(request: &str) {
+    let mut rig = Rig::new();
+    for key in ["{k}a", "{k}b"] {
+        rig.send_bytes(0, &encode(&["SET", key, &"v".repeat(100_000)]));
+        assert_eq!(rig.ask("PING"), "+OK +PONG");
+    }
+    rig.recover_with_segments_of(64 << 10);
+    assert_eq!(rig.ask("EXPIRE {k}a 100;EXPIRE {k}b 100"), ":1 :1");
+    let reply = rig.ask(request);
+    assert!(!reply.contains('-'), "{reply}");
+}
+
+#[test]
+#[should_panic(expected = "key, value or request too large: a value may have")]
+fn known_bug_a_value_from_larger_segments_cannot_be_renamed() {
+    demand_after_lowering_the_segment_size("RENAME {k}a {k}c");
+}
+
+#[test]
+#[should_panic(expected = "key, value or request too large: a value may have")]
+fn known_bug_one_request_cannot_write_two_values_from_larger_segments() {
+    demand_after_lowering_the_segment_size("MULTI;PERSIST {k}a;PERSIST {k}b;EXEC");
+}
