@@ -29,3 +29,11 @@ just before it died.
 
 We also considered making that trade only for heads that a master opens after it has lost the coordinators. That would not help when both fail together, and it would bring back reads only. For writes, the next head would have to count after two closes,
 which two old disks could undo. A cluster whose coordinators were stopped first would also need two backups of each head to restart, where one is enough now.
+
+**Attacked.** The first test fails without the fix, and the second if a master never redirects. Eight real nodes lost their coordinator and then a node. Three masters refused reads and writes with `-TRYAGAIN`, no key was redirected in a circle,
+and one of them still sent clients to the masters that served. It went back to `-MOVED` once four of its seven neighbours were silent. All 64 keys that we read had their values 0.6 s after a coordinator was started.
+
+**The fix has a fault, which is open.** A master asks only the first eight other nodes of the map. If it is cut off from the coordinators together with most of those, it answers `-TRYAGAIN`, although the rest of the cluster has declared it dead and serves its keys.
+With the first six of sixteen simulated nodes cut off, a client that could reach both sides and began at the old owner read none of 95 keys. Without the fix it read 43, and was redirected in a circle for the others. With three nodes cut off, the fix made no difference: 9 of 37 keys were redirected in a circle.
+`known_bug_a_master_that_is_cut_off_with_most_of_its_neighbours_does_not_redirect` shows it. No answer is wrong. The master cannot tell silent neighbours that know better from dead ones, and no fix was tried.
+We kept the fix, since the old circle needed no partition, and some of these clients were caught in it too.

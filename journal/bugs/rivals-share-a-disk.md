@@ -11,3 +11,6 @@
 **Test.** `the_rival_of_a_slow_copy_of_an_end_reads_from_another_disk`. The 120 seeds pass.
 
 **Cost.** None.
+
+**Attacked.** The test fails without the fix, and `the_end_of_a_log_is_copied_soon_although_writers_fill_the_disks` passed seeds 200 to 259. A script killed a master and a backup of its head, and then harmed the copies, in 30 seeds for each harm.
+When one of the two holders never delivered, the manifest came within 230 ms, against 1,208 ms without the fix. When neither delivered for 500 ms, or one was killed as the copy was ordered, the times were the same with and without it. Nothing was found. Real processes were not tried.

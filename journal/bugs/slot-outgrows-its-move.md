@@ -17,7 +17,7 @@ The sizes of a slot's sources are added up, and a key that is overwritten before
 
 **Attacked.** Seed 71000513 passes at 24f71d60, and the test fails if the first chunk leaves the size out. One fault was found: the room was given back only once no source at all was left.
 So a source that died during a move counted twice, and in a script its slot took no new data during the replay, although it had before the fix. By reading, the unused room of moves that had ended could also pile up beside a replay that was stuck.
-The room that is kept is now never more than what the remaining sources announced. `room_is_kept_only_once_for_a_source_that_dies_during_a_move` fails at 24f71d60. This correction has not been attacked yet.
+The room that is kept is now never more than what the remaining sources announced. `room_is_kept_only_once_for_a_source_that_dies_during_a_move` fails at 24f71d60.
 
 Six real nodes of 96 MiB went through a clean stop and return, a crash and failback, and a drain, while clients overwrote keys and added some. Each case ran once, on 24f71d60 and on its parent.
 When they were 68% full with `absorb` at 0, neither build answered `-OOM`. When they were 52% full with `absorb` at 2, which leaves no room once a node is away, they refused 3,076 and 3,137 additions, and no overwrite.
@@ -25,3 +25,7 @@ A cluster that was 40% full, with the coordinator and three nodes on 8b5a952, re
 
 By reading, a repeated first chunk counts once, and a move alone prepares no pages. Each first chunk lists all of the giver's slots, which took 65 µs for 4,096 of them in a copy of that loop.
 A thousand ranges that left one node at once would therefore cost it about 65 ms. This was left as it is.
+
+**Attacked.** The correction, 4b983b38, was attacked for keeping too little room. Seed 71000513 passes with it, and its test fails without it. In two scripts, clients added data to the slots whose replay was held back until they were refused.
+The first had one slot, whose owner crashed, or two owners in a row, or either side of a move. In the second, two masters crashed or were drained, and one source ended long before the other. No new owner ran out of memory in their 48 and 60 seeds.
+With no room kept, 48 and 53 of those seeds failed. Nothing was found. As before the correction, the room is kept only from the slots that are being replayed: writes to a node's other slots can still use it up, which leads to `no-room-to-take-over`.

@@ -3,6 +3,8 @@
 use crate::stage::{FOREVER, SECOND, Stage, play};
 use scatterback_sim::World;
 use scatterback_sim::clients::Reply;
+use scatterback_sim::world::Id;
+use scatterback_sim::world::network::id_of;
 
 const OUTAGES: [fn(&mut World); 3] = [
     |world| world.coordinators().for_each(|id| world.kill(id)),
@@ -54,5 +56,30 @@ fn known_bug_a_master_serves_reads_after_losing_a_backup_without_a_coordinator()
     assert!(
         reply.is_some_and(|it| it.error().is_none()),
         "a living master's key cannot be read"
+    );
+}
+
+/// Six of sixteen nodes are cut off together. They are most of the neighbours that each one asks.
+#[test]
+#[should_panic(expected = "a dead master hides the new owners: Some(-TRYAGAIN")]
+fn known_bug_a_master_that_is_cut_off_with_most_of_its_neighbours_does_not_redirect() {
+    let mut world = World::new(scatterback_sim::Setup::plain(0, 16));
+    world.operator().await_service();
+    let members = world.observer.map.up().take(6);
+    let island: Vec<Id> = members.map(|it| id_of(it.profile.peer_addr)).collect();
+    let owner = |world: &World, key: usize| world.observer.owner(world.workload.keys[key].slot);
+    let is_inside = |world: &World, key| island.contains(&owner(world, key).unwrap());
+    let mut keys = world.keys(|_| true).into_iter();
+    let key = keys.find(|&key| is_inside(&world, key)).unwrap();
+    let old_owner = owner(&world, key).unwrap();
+    world.isolate(&island, FOREVER);
+    world.run_for(SECOND * 5);
+    assert!(!is_inside(&world, key));
+    let reply = world.try_get_at(owner(&world, key).unwrap(), key);
+    assert!(reply.is_some_and(|it| it.error().is_none()));
+    let reply = world.try_get_at(old_owner, key);
+    assert!(
+        reply.as_ref().is_some_and(|it| it.is_error("MOVED")),
+        "a dead master hides the new owners: {reply:?}"
     );
 }
