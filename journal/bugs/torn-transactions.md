@@ -73,6 +73,9 @@ The proxy's ledger of moves across slots has ties too. If it is withheld, such m
 - Nine of the ten `loss/*` scripts behave. `paused_clock` fails, which is [a known issue](paused-clock.md).
 - Only the simulator has a second loss bring back an older entry. That the era cannot raise a dead log's highest number above its new owners' writes was only read.
 
+**The 513th loss.** No era is begun after the 512th, so that 2^55 numbers are left for writes. A loss then left no trace for the next one. A partner of the last era now vouches for nothing.
+The test is `so_it_is_after_512_losses_when_no_era_is_left`, which was an expected failure. The cost is that each further loss withholds sound transactions too.
+
 **What remains.**
 - *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value, and the transaction's entries are lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.
   So no check can find it. Keeping tombstones would not help, since they can be lost too. The test is `known_bug_a_deletion_outlasts_the_rest_of_its_transaction`.
@@ -80,8 +83,6 @@ The proxy's ledger of moves across slots has ties too. If it is withheld, such m
   But after a move the sweeper dropped the mark, since it hid no value, and the half was served again. `DEL` also no longer freed a withheld key. A lasting mark needs a new kind of entry, for a key that is neither there nor absent, and ties would enlarge deletions.
   Even that would miss a tombstone that was dropped before the loss, which is the first case. So it was not kept.
   In both cases clients see what they would if the whole transaction were lost and the key had vanished, which an accepted loss allows.
-- *The 513th loss.* No era is begun after the 512th, so that 2^55 numbers are left for writes. A loss then leaves no trace for the next one (`known_bug_a_loss_leaves_no_trace_after_512_others`).
-  Any fixed width of numbers has such an end. Shorter eras would put it off, but a busy master would then outlast them, and a loss would withhold its sound keys.
 - *Transactions from below level 4.* No fix is possible. After a copy, the entry of `y` has the same bytes whether `MSET x y` or two `SET`s wrote it, which `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` shows.
   Once `x` is lost, nothing tells the two histories apart. The test is `known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied`.
 - *Collections that became large below level 4* have no sum, so a write to several of their pages can be left half applied, even one that is made at level 4

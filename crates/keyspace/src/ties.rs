@@ -240,7 +240,9 @@ pub(crate) fn are_whole(entry: Entry, log: &Log, began: Seq, work: &mut usize) -
         *work += LOOKUP_WORK + partner.as_ref().map_or(0, check_work);
         // A page that is gone is for its collection's check to judge.
         let may_be_gone = tie.was_deleted || key.starts_with(&hidden_tag(entry.slot));
-        let follows = |seq: Seq| seq > tie.after && (seq.era() == tie.after.era() || seq > began);
+        // No loss ends the last era, so a number of that era may be from after one.
+        let is_of_same_era = |seq: Seq| seq.era() == tie.after.era() && seq.era() < ERAS_MAX;
+        let follows = |seq: Seq| seq > tie.after && (is_of_same_era(seq) || seq > began);
         match partner {
             None => may_be_gone,
             Some(it) if it.kind != Kind::Tombstone => follows(it.seq),

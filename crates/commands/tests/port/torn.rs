@@ -687,8 +687,7 @@ fn a_key_that_a_second_loss_sets_back_is_withheld_if_the_first_took_its_partner(
 }
 
 #[test]
-#[should_panic(expected = "half of a transaction is served")]
-fn known_bug_a_loss_leaves_no_trace_after_512_others() {
+fn so_it_is_after_512_losses_when_no_era_is_left() {
     lose_a_partner_and_then_a_replacement(512);
 }
 
