@@ -75,6 +75,8 @@ The proxy's ledger of moves across slots has ties too. If it is withheld, such m
 
 **The 513th loss.** No era is begun after the 512th, so that 2^55 numbers are left for writes. A loss then left no trace for the next one. A partner of the last era now vouches for nothing.
 The test is `so_it_is_after_512_losses_when_no_era_is_left`, which was an expected failure. The cost is that each further loss withholds sound transactions too.
+Someone who did not write that attacked it, in the client port and by reading, and found no bug. The loss that begins the last era spares a sound transaction. In that era, a recovery without a loss withholds nothing, and a loss spares plain keys and untouched transactions of earlier eras
+(`only_a_loss_within_the_last_era_withholds_a_sound_transaction`). Of a sound pair, the key that is judged second may be served, since its partner is withheld by then. No half is shown in that way.
 
 **What remains.**
 - *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value, and the transaction's entries are lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.

@@ -692,6 +692,23 @@ fn so_it_is_after_512_losses_when_no_era_is_left() {
 }
 
 #[test]
+fn only_a_loss_within_the_last_era_withholds_a_sound_transaction() {
+    let mut rig = rig_with_ties();
+    rig.host.log.skip_past(Seq::first_of_era(511));
+    rig.ask("MSET {t}a 1 {t}b 1");
+    assert_eq!(lose_copies(&mut rig, |_| false), [""; 0]);
+    assert_eq!(rig.host.log.last_seq().era(), 512);
+    rig.ask("MSET {t}x 1 {t}y 1;SET {t}plain 1");
+    rig.recover();
+    assert_eq!(rig.ask("EXISTS {t}a {t}b {t}x {t}y"), ":4");
+    // The key that is judged second has a withheld partner, and may be served.
+    assert_ne!(lose_copies(&mut rig, |_| false), [""; 0]);
+    assert_eq!(rig.ask("EXISTS {t}a {t}b {t}plain"), ":3");
+    rig.ask("RENAME {t}x {t}x;RENAME {t}y {t}y");
+    assert_eq!(rig.ask("EXISTS {t}x {t}y"), ":2");
+}
+
+#[test]
 fn a_second_loss_spares_transactions_that_are_untouched_or_made_since_the_first() {
     let mut rig = rig_with_ties();
     rig.ask("MSET {t}a 1 {t}b 1;MSET {t}x 1 {t}y 1");
