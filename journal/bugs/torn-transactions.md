@@ -78,6 +78,12 @@ The test is `so_it_is_after_512_losses_when_no_era_is_left`, which was an expect
 Someone who did not write that attacked it, in the client port and by reading, and found no bug. The loss that begins the last era spares a sound transaction. In that era, a recovery without a loss withholds nothing, and a loss spares plain keys and untouched transactions of earlier eras
 (`only_a_loss_within_the_last_era_withholds_a_sound_transaction`). Of a sound pair, the key that is judged second may be served, since its partner is withheld by then. No half is shown in that way.
 
+**Collections from below level 4.** One that became large below level 4 has no sum, so a write to several of its pages could be left half applied, even if it was made at level 4.
+A loss that is checked at level 4 now withholds every large collection without a sum, and gives it one. The tests are `nor_is_a_write_to_a_collection_from_below_feature_level_4`, which was an expected failure,
+`a_collection_without_a_sum_is_withheld_by_one_loss_at_level_4_and_then_has_a_sum`, and the simulator's `a_collection_without_a_sum_is_withheld_only_once_the_level_is_raised`.
+- The cost is that the first such loss in a master's log withholds all its collections of that age, whatever the lost segment held. Once released, each is judged by its sum. No write costs more, and no format changes.
+- We did not tie the header to the pages of each write. Pages have no ties, so that would miss a loss that takes the new header and one of two pages. A sweep that added the sums would narrow the cost, but a loss could still come before it.
+
 **What remains.**
 - *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value, and the transaction's entries are lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.
   So no check can find it. Keeping tombstones would not help, since they can be lost too. The test is `known_bug_a_deletion_outlasts_the_rest_of_its_transaction`.
@@ -87,5 +93,3 @@ Someone who did not write that attacked it, in the client port and by reading, a
   In both cases clients see what they would if the whole transaction were lost and the key had vanished, which an accepted loss allows.
 - *Transactions from below level 4.* No fix is possible. After a copy, the entry of `y` has the same bytes whether `MSET x y` or two `SET`s wrote it, which `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` shows.
   Once `x` is lost, nothing tells the two histories apart. The test is `known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied`.
-- *Collections that became large below level 4* have no sum, so a write to several of their pages can be left half applied, even one that is made at level 4
-  (`known_bug_a_write_to_a_collection_from_below_feature_level_4_is_left_half_applied`). For such later writes, a sweep could add the sums once the level is raised. We have not tried that.

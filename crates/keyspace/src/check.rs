@@ -3,7 +3,8 @@
 //! A log with a gap can have pages of one collection from different times, and can lack others. No
 //! command can work on such a tree (rule: no-torn-collections). Each page is sound by itself, so
 //! the check is of how they fit together. A collection that fails is removed. One that passes does
-//! not contradict itself, but may have an older page. It is withheld if its header's sum shows so.
+//! not contradict itself, but may have an older page. It is withheld if its header's sum shows so,
+//! or if it has no sum.
 //!
 //! The check then goes through the slots again, and marks each key whose ties it
 //! cannot show to be whole (rule: no-torn-transactions). That comes second, because a collection
@@ -20,7 +21,7 @@ use crate::types::Type;
 use crate::view::LOOKUP_WORK;
 use scatterback_log::{Entry, Kind, Log, Ties, Write};
 use scatterback_probes::Mutant;
-use scatterback_protocol::{Seq, Slot, SlotRange};
+use scatterback_protocol::{FeatureLevel, Seq, Slot, SlotRange};
 use std::collections::BTreeSet;
 
 const ENTRIES_PER_STEP: usize = 64;
@@ -41,8 +42,8 @@ pub struct LossCheck {
     /// The keys that are found and not judged yet. The last is being checked.
     found: Vec<Found>,
     walk: Option<Walk>,
-    /// Collections that have an older page. Withholding makes a key's entry newer, so that waits
-    /// until it is settled which key keeps the pages that two claim.
+    /// Collections that may have an older page. Withholding makes a key's entry newer, so that
+    /// waits until it is settled which key keeps the pages that two claim.
     gone_back: Vec<Found>,
     /// The log's last number when the check began.
     began: Option<Seq>,
@@ -73,7 +74,7 @@ struct Found {
     slot: Slot,
     key: Vec<u8>,
     seq: Seq,
-    /// It is a collection whose items add up to this, and not to the sum in its header.
+    /// It is a collection whose items add up to this, and whose header has another sum or none.
     other_sum: Option<u64>,
 }
 
@@ -135,6 +136,7 @@ impl LossCheck {
         &mut self,
         log: &mut Log,
         inherited_up_to: Seq,
+        level: FeatureLevel,
         may_append: bool,
         work_left: &mut usize,
         mut harmed: impl FnMut(Harm, &[u8]),
@@ -187,7 +189,7 @@ impl LossCheck {
                         self.last_write = seq;
                     }
                     repair.doomed.inspect(|key| harmed(Harm::Removed, key));
-                    let other_sum = sound.and_then(Walk::other_sum);
+                    let other_sum = sound.and_then(|it| it.other_sum(level));
                     let found = self.found.pop().filter(|_| other_sum.is_some());
                     (self.gone_back).extend(found.map(|it| Found { other_sum, ..it }));
                     self.walk = None;
@@ -231,8 +233,11 @@ impl LossCheck {
 fn withhold(log: &mut Log, found: &Found, may_append: bool, work: &mut usize) -> Option<Seq> {
     let entry = log.get(found.slot, &found.key).filter(|_| may_append)?;
     let mut value = entry.value.to_vec();
-    if let Some((old, new)) = value.last_chunk_mut().zip(found.other_sum) {
-        *old = new.to_le_bytes();
+    if let Some(sum) = found.other_sum {
+        if !ties::lacks_sum(entry.kind, entry.value) {
+            value.truncate(value.len() - size_of_val(&sum));
+        }
+        value.extend(sum.to_le_bytes());
     }
     let write = Write {
         kind: entry.kind,
@@ -326,10 +331,15 @@ impl Walk {
         self.is_torn || self.trees.is_empty()
     }
 
-    /// The sum of its items, if they are not those that it had when its key was written.
-    fn other_sum(&self) -> Option<u64> {
+    /// The sum of its items, if they may not be those that it had when its key was written. Below
+    /// feature level 4, no collection has a sum and none can be withheld.
+    fn other_sum(&self, level: FeatureLevel) -> Option<u64> {
         let found = self.first_sums?.hashes;
-        (self.paged.pages.sum? != found).then_some(found)
+        let is_in_doubt = match self.paged.pages.sum {
+            Some(sum) => sum != found,
+            None => level >= FeatureLevel::SAFEGUARDS,
+        };
+        is_in_doubt.then_some(found)
     }
 
     fn begin_tree(&mut self) {

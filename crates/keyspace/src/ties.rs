@@ -81,7 +81,7 @@ pub(crate) fn tie<'a>(
         return 0;
     }
     // Only its sum could show that a collection has an older page.
-    let needs_pages = is_transaction && writes.iter().any(lacks_sum);
+    let needs_pages = is_transaction && writes.iter().any(|it| lacks_sum(it.kind, it.value));
     let is_partner =
         |it: &&Write| is_transaction && is_visible(it) || needs_pages && it.kind == Kind::Page;
     let partners = writes.iter().filter(is_partner).map(|write| Tie {
@@ -122,9 +122,9 @@ pub(crate) fn tie<'a>(
     work
 }
 
-fn lacks_sum(write: &Write) -> bool {
-    let decode = |of| Header::decode(of, write.kind, write.value);
-    let header = Type::of(write.kind, write.value).and_then(decode);
+/// Whether this is the header of a collection that became large below feature level 4.
+pub(crate) fn lacks_sum(kind: Kind, value: &[u8]) -> bool {
+    let header = Type::of(kind, value).and_then(|of| Header::decode(of, kind, value));
     header.is_some_and(|it| matches!(it.shape, Shape::Paged(paged) if paged.pages.sum.is_none()))
 }
 

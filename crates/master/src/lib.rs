@@ -415,7 +415,7 @@ impl Master {
         if self.takeovers.take_news_of_death() {
             self.log.open_overdraft(clock.wall_ms);
         }
-        let is_checking = (self.takeovers).check_collections(&mut self.log, may_append, turn.now);
+        let is_checking = (self.takeovers).check_collections(&mut self.log, may_append, turn);
         let are_disks_full = self.takes_writes() && !self.has_disk_room();
         self.log.set_disks_full(are_disks_full);
         let has_more = self.log.maintain(clock.wall_ms, may_append) || is_checking;

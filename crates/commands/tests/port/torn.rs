@@ -64,7 +64,11 @@ fn check(rig: &mut Rig) -> Vec<String> {
 pub fn is_found_sound(rig: &mut Rig) -> bool {
     let (first, last) = (Slot::of(b"t"), Slot::of(b"t"));
     let (mut check, mut work) = (LossCheck::new(SlotRange { first, last }), usize::MAX);
-    check.advance(&mut rig.host.log, Seq(0), false, &mut work, |_, _| {}) == Checked::All
+    let (level, log) = (
+        rig.host.map.as_ref().unwrap().feature_level,
+        &mut rig.host.log,
+    );
+    check.advance(log, Seq(0), level, false, &mut work, |_, _| {}) == Checked::All
 }
 
 fn check_for(wanted: Harm, rig: &mut Rig) -> Vec<String> {
@@ -75,8 +79,10 @@ fn check_for(wanted: Harm, rig: &mut Rig) -> Vec<String> {
         removed.extend((harm == wanted).then(|| String::from_utf8_lossy(key).into_owned()))
     };
     let inherited = rig.host.log.last_seq();
+    let level = rig.host.map.as_ref().unwrap().feature_level;
     loop {
-        match check.advance(&mut rig.host.log, inherited, true, &mut 5000, &mut note) {
+        let log = &mut rig.host.log;
+        match check.advance(log, inherited, level, true, &mut 5000, &mut note) {
             Checked::Partly => {}
             // The port stays idle, as it does in a slot that is not open yet.
             Checked::Waiting => {
@@ -500,9 +506,69 @@ fn a_write_to_several_pages_of_one_collection_is_not_left_half_applied() {
 
 /// The collection has no sum, and gets none when the level is raised.
 #[test]
-#[should_panic(expected = "half of a write is served")]
-fn known_bug_a_write_to_a_collection_from_below_feature_level_4_is_left_half_applied() {
+fn nor_is_a_write_to_a_collection_from_below_feature_level_4() {
     lose_a_page_of_a_write(Rig::new());
+}
+
+/// Each write changes two pages, and neither their sizes nor the header need show it.
+#[test]
+fn whatever_entries_are_lost_a_collection_without_a_sum_is_withheld() {
+    for seed in 0..100 {
+        let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(seed));
+        let whole = write(&mut rig, &large_hash("{t}hash"));
+        // The level is raised before or between the writes.
+        for it in 100..104 {
+            if it == 100 + seed % 4 {
+                rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::SAFEGUARDS;
+            }
+            rig.ask(&format!("HSET {{t}}hash field-100 {it} field-499 {it}"));
+        }
+        let later = rig.saved.split_off(whole.end);
+        let kept = (scatterback_log::entries(&later).flatten()).filter(|_| rng.bool());
+        rig.saved.extend(kept.flat_map(|it| it.bytes));
+        rig.recover();
+        check(&mut rig);
+        let reply = rig.ask("HMGET {t}hash field-100 field-499");
+        assert!(reply.starts_with("-TORN"), "seed {seed}: {reply}");
+    }
+}
+
+#[test]
+fn a_collection_without_a_sum_is_withheld_by_one_loss_at_level_4_and_then_has_a_sum() {
+    let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(1));
+    let mut change_all = |rig: &mut Rig, steps: Range<usize>| {
+        for step in steps {
+            for (of, key) in KEYS.into_iter().enumerate() {
+                let reply = rig.ask(&change(of, step, &mut rng).replace('@', key));
+                assert!(!reply.starts_with("-TORN"));
+            }
+        }
+    };
+    change_all(&mut rig, 0..300);
+    assert_eq!(lose_copies(&mut rig, |_| false), [""; 0]);
+    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::SAFEGUARDS;
+    // A copy has a sum from the start.
+    rig.ask("COPY {t}hash {t}copy;SADD {t}small 1");
+    let headers = |rig: &mut Rig| {
+        KEYS.map(|key| {
+            rig.host
+                .log
+                .get(Slot::of(b"t"), key.as_bytes())
+                .unwrap()
+                .value
+                .to_vec()
+        })
+    };
+    let before = headers(&mut rig);
+    assert_eq!(lose_copies(&mut rig, |_| false).len(), KEYS.len());
+    for (old, new) in before.iter().zip(headers(&mut rig)) {
+        assert_eq!(*old, new[..new.len() - 8]);
+    }
+    for key in KEYS {
+        assert_eq!(rig.ask(&format!("RENAME {key} {key}")), "+OK");
+    }
+    change_all(&mut rig, 300..400);
+    assert_eq!(lose_copies(&mut rig, |_| false), [""; 0]);
 }
 
 /// The collection is made at the rig's feature level, and the write at level 4.
