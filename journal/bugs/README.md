@@ -11,7 +11,6 @@ Each of these still has a test that is expected to fail.
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [busy-node-misses-a-wait](busy-node-misses-a-wait.md): A busy node ran a closed client's pipeline over a newer value
 - [dead-disk-counts](dead-disk-counts.md): A disk that had died or hung under a running node went on counting as a copy
-- [doubled-message](doubled-message.md): A subscriber behind the proxy got a message twice
 - [drain-under-overload](drain-under-overload.md): A drain during an overload made reads of the moving slots wait for seconds
 - [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
 - [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
@@ -46,6 +45,7 @@ Each of these still has a test that is expected to fail.
 - [costly-pattern](costly-pattern.md): Other users' patterns, or a full inbox, made a node skip subscribers silently
 - [cut-off-master](cut-off-master.md): `accept-loss` gave a slot a second owner, and gave up more than it had shown
 - [deaf-subscriber](deaf-subscriber.md): Subscribers of the proxy went deaf or missed messages, and were not told
+- [doubled-message](doubled-message.md): A subscriber behind the proxy got a message twice
 - [draft-names](draft-names.md): A file or folder whose name ended in `.new` was taken for a draft, and lost
 - [drain-stalls-giver](drain-stalls-giver.md): A drain while the backups were behind stalled the giving node for up to 1.3 s
 - [drill-wrong-stretch](drill-wrong-stretch.md): The drill reported a later run of slow requests as the freeze

@@ -1,6 +1,6 @@
 # A subscriber behind the proxy got a message twice
 
-**State:** partly fixed.
+**State:** fixed.
 
 **How it showed.** When a node stopped, or packets were lost (the audit's `messages`, `partitions` and `island`).
 
@@ -13,7 +13,14 @@ Our first stamp left out the cluster's id, so a proxy that outlived its cluster 
 
 **The cost.** A field in `Deliver` that release `8b5a952` ignores, 27 bytes for each message to a proxy, and about 40 bytes for each subscription and node that has published to it. Messages that pass through a node of release `8b5a952` have no stamp.
 
-**What remains.** Without a stamp, a repeat looks just like a second message with the same text, which must be passed on. So it can still happen during an upgrade (`known_bug_a_message_comes_twice_through_nodes_of_8b5a952`).
-The proxy could close its subscribers in place of renewing a subscription at an old node, but every step of an upgrade would then disconnect them.
+**Messages without a stamp.** A repeat of one looks just like a second message with the same text, so it could still come twice during an upgrade. The proxy now closes a subscriber to which that could happen.
+It does so when it renews the subscription, if that subscriber has had a message without a stamp. If all had stamps, it does so at the first message without one after the renewal. Sharded channels are exempt, since their messages reach only one node.
+The tests are `a_subscriber_is_closed_once_if_a_message_without_a_stamp_may_come_twice`, which replaces an expected failure, and `a_subscriber_stays_if_no_message_can_come_twice`.
+
+The cost is that while nodes of `8b5a952` remain, a subscriber can be closed once for each stop or death of its subscription's node. One that had such a message and stayed connected is closed at its next renewal, even after the upgrade.
+A proxy of `8b5a952` still repeats messages.
+
+On seven real nodes of `8b5a952`, we delayed a message on its way to all but the subscription's node, and killed that. The proxy of `24f71d60` passed it on twice, and this one closed the subscriber. With new nodes it came once, and the subscriber stayed.
+Seventeen subscribers then heard over 10,000 messages a second while four nodes were killed, stopped or paused in turn. With old nodes, and with a mix, each fault closed one to three of them, and none was closed between faults. With new nodes none was closed.
 
 **Attacked.** The stamps were read. In 17 short runs on real nodes, four of them with a node killed, a subscriber heard no message twice or out of order, but each run had only some dozens of messages.

@@ -3,7 +3,8 @@
 //! The proxy subscribes once for all its clients of one user that want a channel or a pattern, at
 //! the owner of the name's slot. When that node dies it subscribes again, and what was published in
 //! between is missed. Whenever a subscription lapses for any other reason, its clients' connections
-//! are closed. A `PUBLISH` that may have gone out is never repeated.
+//! are closed. So is one that could get a message without a stamp twice. A `PUBLISH` that may have
+//! gone out is never repeated.
 
 use super::whole;
 use crate::any_node;
@@ -61,8 +62,8 @@ type TopicKey = (Family, Vec<u8>, Option<UserId>);
 struct Topic {
     hub: Rc<Hub>,
     key: TopicKey,
-    /// By client id, with whether the client speaks RESP3.
-    listeners: RefCell<BTreeMap<u64, (Rc<Pipeline>, bool)>>,
+    /// By client id.
+    listeners: RefCell<BTreeMap<u64, Listener>>,
     /// Only this feed's messages count, so a subscription that lingers elsewhere repeats none.
     feed: RefCell<Option<Rc<Feed>>>,
     /// The stamp of the last message from each node. After a change of feed, the new node may yet
@@ -73,6 +74,23 @@ struct Topic {
     /// The node has ended the subscription, because the channel's slot has left it.
     was_ended: Rc<Notify>,
     keeper: OnceCell<AbortHandle>,
+}
+
+struct Listener {
+    pipeline: Rc<Pipeline>,
+    resp3: bool,
+    got: Got,
+}
+
+/// What a listener has got that another node could deliver again. A message that has passed through
+/// a node of release 8b5a952 has no stamp, so its repeat cannot be recognised.
+#[derive(Clone, Copy)]
+enum Got {
+    Nothing,
+    Stamped,
+    /// All have stamps, and some came from an earlier feed.
+    StampedEarlier,
+    Unstamped,
 }
 
 /// A link in RESP3 that carries only subscriptions.
@@ -295,12 +313,8 @@ impl Hub {
         *feed.fate.get_or_init(find_out).await
     }
 
-    /// As at a node, a closed connection tells a subscriber that it may have missed messages.
     fn dismiss_listeners(&self, key: &TopicKey) {
-        let listeners = self.find(key).map(|topic| topic.listeners.take());
-        for (pipeline, _) in listeners.unwrap_or_default().values() {
-            pipeline.output.client().ending.set();
-        }
+        self.find(key).inspect(|topic| topic.advance(|_| None));
     }
 
     async fn subscribe(self: &Rc<Hub>, key: &TopicKey) -> Result<Rc<Feed>, Error> {
@@ -313,8 +327,10 @@ impl Hub {
         let mut attempts = Attempts::new(&self.cluster, Slot::of(name), origin);
         loop {
             let feed = self.feed(attempts.next_node().await?, caller);
-            self.find(key)
-                .inspect(|topic| drop(topic.feed.replace(Some(feed.clone()))));
+            if let Some(topic) = self.find(key) {
+                topic.feed.replace(Some(feed.clone()));
+                topic.advance(Got::after_renewal);
+            }
             let confirmed = feed.command(&format!("{}subscribe", family.letter()), name);
             match attempts.in_time(confirmed).await {
                 Ok(()) => return Ok(feed),
@@ -393,13 +409,16 @@ impl Hub {
         {
             return None;
         }
+        // A sharded channel's messages reach only one node.
+        if family != Family::Shard {
+            topic.advance(|got| got.after_message(stamp.is_some()));
+        }
         // Both counts have one digit.
         let body = &push[2..push.len() - stamp.map_or(0, <[u8]>::len)];
         let [as_array, as_push] = [b'*', b'>'].map(|it| [&[it, b'0' + count as u8], body].concat());
-        for (pipeline, resp3) in topic.listeners.borrow().values() {
-            pipeline
-                .output
-                .interject(if *resp3 { &as_push } else { &as_array });
+        for listener in topic.listeners.borrow().values() {
+            let message = if listener.resp3 { &as_push } else { &as_array };
+            listener.pipeline.output.interject(message);
         }
         Some(())
     }
@@ -454,7 +473,41 @@ impl Feed {
     }
 }
 
+impl Got {
+    /// None if any message from now on may be a repeat.
+    fn after_renewal(self) -> Option<Got> {
+        match self {
+            Got::Nothing => Some(Got::Nothing),
+            Got::Stamped | Got::StampedEarlier => Some(Got::StampedEarlier),
+            Got::Unstamped => None,
+        }
+    }
+
+    /// None if the message may be a repeat.
+    fn after_message(self, is_stamped: bool) -> Option<Got> {
+        match (self, is_stamped) {
+            (Got::Nothing, true) => Some(Got::Stamped),
+            (_, true) => Some(self),
+            (Got::StampedEarlier, false) => None,
+            (_, false) => Some(Got::Unstamped),
+        }
+    }
+}
+
 impl Topic {
+    /// Notes what each listener has got, and dismisses those for which `step` returns None. As at a
+    /// node, a closed connection tells a subscriber that it may have missed messages.
+    fn advance(&self, step: impl Fn(Got) -> Option<Got>) {
+        self.listeners.borrow_mut().retain(|_, listener| {
+            let next = step(listener.got);
+            match next {
+                Some(got) => listener.got = got,
+                None => listener.pipeline.output.client().ending.set(),
+            }
+            next.is_some()
+        });
+    }
+
     /// Notes a message's stamp, and returns whether it is later than all from its node so far.
     fn is_news(&self, stamp: &[u8]) -> bool {
         let parts = stamp.split_first_chunk::<STAMP_NODE_BYTES>();
@@ -517,11 +570,12 @@ impl Subscriptions {
             .await;
             let made = made.ok().and_then(|state| state.ok()?.clone());
             made.unwrap_or_else(|| Err(Error::NoEffect("no node took the subscription".into())))?;
-            self.remove(family, name);
-            topic
-                .listeners
-                .borrow_mut()
-                .insert(self.client.id, (self.pipeline.clone(), caller.resp3));
+            let listener = Listener {
+                pipeline: self.pipeline.clone(),
+                resp3: caller.resp3,
+                got: self.remove(family, name).map_or(Got::Nothing, |it| it.got),
+            };
+            (topic.listeners.borrow_mut()).insert(self.client.id, listener);
             self.topics.insert((family, name.to_vec()), (topic, charge));
             self.shard_count += usize::from(family == Family::Shard);
             self.confirm(caller, family, "subscribe", Some(name));
@@ -548,18 +602,16 @@ impl Subscriptions {
     /// For a client that has changed its protocol.
     pub fn set_resp3(&self, resp3: bool) {
         for (topic, _) in self.topics.values() {
-            topic
-                .listeners
-                .borrow_mut()
-                .insert(self.client.id, (self.pipeline.clone(), resp3));
+            if let Some(listener) = topic.listeners.borrow_mut().get_mut(&self.client.id) {
+                listener.resp3 = resp3;
+            }
         }
     }
 
-    fn remove(&mut self, family: Family, name: &[u8]) {
-        if let Some((topic, _)) = self.topics.remove(&(family, name.to_vec())) {
-            topic.listeners.borrow_mut().remove(&self.client.id);
-            self.shard_count -= usize::from(family == Family::Shard);
-        }
+    fn remove(&mut self, family: Family, name: &[u8]) -> Option<Listener> {
+        let (topic, _) = self.topics.remove(&(family, name.to_vec()))?;
+        self.shard_count -= usize::from(family == Family::Shard);
+        topic.listeners.borrow_mut().remove(&self.client.id)
     }
 
     fn confirm(&self, caller: Caller, family: Family, verb: &str, name: Option<&[u8]>) {

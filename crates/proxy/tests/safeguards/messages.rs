@@ -237,22 +237,68 @@ fn a_message_is_passed_on_once_although_two_nodes_deliver_it() {
     assert_eq!(subscriber.read(1), format!("*3 +message +{channel} +8.1"));
 }
 
+/// A message as a node delivers it, which has no stamp if it has passed through an old node.
+fn push(kind: &str, channel: &str, number: u8, is_stamped: bool) -> Vec<u8> {
+    let count = 3 + u8::from(is_stamped);
+    let mut push = format!(">{count}\r\n+{kind}\r\n+{channel}\r\n+{number}\r\n");
+    if is_stamped {
+        push += &format!("$20\r\n{number:020}\r\n");
+    }
+    push.into_bytes()
+}
+
 #[test]
-#[should_panic(expected = "a message has come twice")]
-fn known_bug_a_message_comes_twice_through_nodes_of_8b5a952() {
-    let rig = Rig::new(2, |it| {
-        (it.command == "CLIENT ORDERED ON").then(|| "-ERR unknown subcommand".into())
-    });
-    let (mut subscriber, channel) = (rig.connect(), rig.name_at(0));
-    let push = |text| format!(">3\r\n+message\r\n+{channel}\r\n+{text}\r\n");
-    subscriber.ask(&format!("SUBSCRIBE {channel}"), 1);
-    (rig.await_request("subscribe name", 0)).write(push("first").as_bytes());
-    assert!(subscriber.read(1).ends_with("first"));
-    rig.declare_dead(0);
-    let feed = rig.await_request("subscribe name", 1);
-    feed.write((push("first") + &push("second")).as_bytes());
-    let next = subscriber.read(1);
-    assert!(!next.contains("first"), "a message has come twice");
+fn a_subscriber_is_closed_once_if_a_message_without_a_stamp_may_come_twice() {
+    for (is_first_stamped, is_repeat_stamped) in [(false, false), (false, true), (true, false)] {
+        let rig = Rig::new(2, |_| None);
+        let (mut subscriber, channel) = (rig.connect(), rig.name_at(0));
+        let push = |number, is_stamped| push("message", &channel, number, is_stamped);
+        subscriber.ask(&format!("SUBSCRIBE {channel}"), 1);
+        (rig.await_request("subscribe name", 0)).write(&push(1, is_first_stamped));
+        assert!(subscriber.read(1).ends_with("+1"));
+        // Subscribing again makes no difference.
+        subscriber.ask(&format!("SUBSCRIBE {channel}"), 1);
+        let mut newcomer = rig.connect();
+        newcomer.ask(&format!("SUBSCRIBE {channel}"), 1);
+        rig.declare_dead(0);
+        let feed = rig.await_request("subscribe name", 1);
+        feed.write(&push(1, is_repeat_stamped));
+        assert!(
+            subscriber.is_closed_by_the_proxy(),
+            "a message has come twice"
+        );
+        assert!(newcomer.read(1).ends_with("+1"));
+
+        subscriber = rig.connect();
+        subscriber.ask(&format!("SUBSCRIBE {channel}"), 1);
+        for number in 2..6 {
+            feed.write(&push(number, number == 3));
+            for it in [&mut subscriber, &mut newcomer] {
+                assert!(it.read(1).ends_with(&format!("+{number}")));
+            }
+        }
+    }
+}
+
+/// A sharded channel's messages have no stamps, and reach only one node.
+#[test]
+fn a_subscriber_stays_if_no_message_can_come_twice() {
+    for (prefix, has_heard_one) in [("", false), ("s", true)] {
+        let rig = Rig::new(2, |_| None);
+        let (mut subscriber, channel) = (rig.connect(), rig.name_at(0));
+        let push = |number| push(&format!("{prefix}message"), &channel, number, false);
+        subscriber.ask(&format!("{prefix}subscribe {channel}"), 1);
+        if has_heard_one {
+            rig.await_request("subscribe name", 0).write(&push(1));
+            assert!(subscriber.read(1).ends_with("+1"));
+        }
+        rig.declare_dead(0);
+        let feed = rig.await_request("subscribe name", 1);
+        for number in 2..4 {
+            feed.write(&push(number));
+            assert!(subscriber.read(1).ends_with(&format!("+{number}")));
+        }
+    }
 }
 
 /// Sends commands, in which the node is slow to run the one with `slow`. Returns whether any with a
