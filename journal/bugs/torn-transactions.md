@@ -82,6 +82,7 @@ Someone who did not write that attacked it, in the client port and by reading, a
 A loss that is checked at level 4 now withholds every large collection without a sum, and gives it one. The tests are `nor_is_a_write_to_a_collection_from_below_feature_level_4`, which was an expected failure,
 `a_collection_without_a_sum_is_withheld_by_one_loss_at_level_4_and_then_has_a_sum`, and the simulator's `a_collection_without_a_sum_is_withheld_only_once_the_level_is_raised`.
 - The cost is that the first such loss in a master's log withholds all its collections of that age, whatever the lost segment held. Once released, each is judged by its sum. No write costs more, and no format changes.
+- On real processes, twenty large hashes were written under `8b5a952`, and one after the upgrade. The loss of a segment with other keys withheld the twenty. They were released and changed, and a second loss withheld none.
 - We did not tie the header to the pages of each write. Pages have no ties, so that would miss a loss that takes the new header and one of two pages. A sweep that added the sums would narrow the cost, but a loss could still come before it.
 
 **What remains.**
