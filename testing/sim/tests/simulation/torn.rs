@@ -37,7 +37,7 @@ fn a_collection_without_a_sum_is_withheld_only_once_the_level_is_raised() {
     };
     for is_raised in [false, true] {
         play_with(setup, |world| {
-            let (subject, _) = tear_collection(world);
+            let (subject, _) = write_collections(world);
             if is_raised {
                 world.builds = Builds::New;
                 for id in world.everyone() {
@@ -51,14 +51,23 @@ fn a_collection_without_a_sum_is_withheld_only_once_the_level_is_raised() {
                 assert_eq!(reply, Some(AdminReply::Done));
                 world.run_for(SECOND);
             }
+            // The segment is destroyed only now, since a restart could mend it from the journal.
+            world.run_for(SECOND * 10);
+            let subject = world.subject_of(subject.key);
+            write_in_own_segment(world, subject, "SET @other others-value");
+            write_in_own_segment(world, subject, "SET @string 2");
+            let lost = segment_with(world, subject.log, "others-value");
+            destroy_segment(world, subject.log, lost);
+            world.kill(subject.master);
+            await_missing(world, lost);
             accept_loss(world, subject);
+            world.run_for(SECOND * 5);
+            let owner = world.subject_of(subject.key).master;
             if is_raised {
-                world.run_for(SECOND * 5);
-                let owner = world.subject_of(subject.key).master;
                 expect(world, owner, "ZCARD @whole", "-TORN");
                 expect(world, owner, "RENAME @whole @whole", "OK");
             }
-            expect_only_sound_collections(world, subject);
+            expect(world, owner, "ZCARD @whole", "40");
         });
     }
 }
