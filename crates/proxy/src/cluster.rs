@@ -1,6 +1,7 @@
 //! The proxy's side toward the nodes: the map, and the links that all clients share.
 
 use crate::clients::Clients;
+use crate::closes::Closes;
 use crate::link::{Dial, Link, SILENCE_MAX};
 use crate::map::{Map, Node};
 use crate::pipeline::LeftBehind;
@@ -33,6 +34,7 @@ pub struct Cluster {
     pub departures: RefCell<Departures<Node>>,
     /// The attempts that nobody waits for any more, until they are withdrawn.
     pub abandoned: RefCell<Vec<Unanswered>>,
+    pub closes: Closes,
     /// By slot, the writes that clients have left behind.
     pub left_behind: RefCell<HashMap<Slot, Vec<LeftBehind>>>,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
@@ -104,6 +106,7 @@ impl Cluster {
             answerer: Cell::new(None),
             departures: RefCell::default(),
             abandoned: RefCell::default(),
+            closes: Closes::new()?,
             left_behind: RefCell::default(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),
             generation: Cell::new(0),

@@ -13,6 +13,8 @@ pub struct Input {
     charge: Charge,
     /// A reset has ended it, with no close before that.
     pub was_reset: bool,
+    /// The last read had to wait. So its first byte came before the runtime last polled its sockets.
+    pub has_waited: bool,
 }
 
 impl Input {
@@ -22,11 +24,13 @@ impl Input {
             ahead: Vec::new(),
             charge: Charge::new(client, 0),
             was_reset: false,
+            has_waited: false,
         }
     }
 
     /// Appends to the buffer. False if there will be no more requests.
     pub async fn read(&mut self, buffer: &mut Vec<u8>, client: &Client) -> bool {
+        self.has_waited = false;
         if !self.ahead.is_empty() {
             buffer.extend(std::mem::take(&mut self.ahead));
             self.charge.set(0);
@@ -38,7 +42,11 @@ impl Input {
                 self.was_reset |= matches!(&read, Err(it) if it.kind() == ErrorKind::ConnectionReset);
                 read.is_ok()
             }
-            () = client.ending.wait() => false,
+            // This is reached only if there is nothing to read yet.
+            () = async {
+                self.has_waited = true;
+                client.ending.wait().await
+            } => false,
         }
     }
 

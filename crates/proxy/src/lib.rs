@@ -9,6 +9,7 @@
 //! | `listener`, `clients` | accepting connections, and the memory that they hold |
 //! | `input`, `session` | one client's requests, and how each is run |
 //! | `pipeline`, `output` | the order of one client's effects, and of its replies |
+//! | `closes`, `hang_up` | which clients have hung up, and whether they have given up |
 //! | `batch` | writes to one slot that go together |
 //! | `commands` | whatever cannot simply be passed on |
 //! | `request` | one request's attempts, by the Rust client's rules |
@@ -20,6 +21,7 @@
 mod any_node;
 mod batch;
 mod clients;
+mod closes;
 mod cluster;
 mod commands;
 mod fence;
@@ -150,6 +152,7 @@ impl Proxy {
         };
         tokio::select! {
             () = serve => Ok(()),
+            () = self.cluster.closes.follow() => Ok(()),
             why = self.informants.follow() => Err(io::Error::other(why)),
         }
     }

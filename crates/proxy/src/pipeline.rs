@@ -47,7 +47,12 @@ pub struct Pipeline {
     cluster: Rc<Cluster>,
     /// Only the slots on which something is under way.
     slots: RefCell<HashMap<Slot, Turns>>,
+    /// Its close has arrived.
+    pub has_closed: Latch,
+    /// That close has also been judged.
     pub has_client_left: Latch,
+    /// The next write may have arrived since the runtime last polled its sockets, and so may a close.
+    pub is_ahead_of_poll: Cell<bool>,
     left_at: Cell<Option<Instant>>,
     /// When it was last known not to have hung up.
     pub seen_open_at: Cell<Option<Instant>>,
@@ -128,7 +133,9 @@ impl Pipeline {
             output: Output::new(client),
             cluster,
             slots: RefCell::default(),
+            has_closed: Latch::default(),
             has_client_left: Latch::default(),
+            is_ahead_of_poll: Cell::new(false),
             left_at: Cell::new(None),
             seen_open_at: Cell::new(None),
             has_left_late: Cell::new(false),
@@ -197,10 +204,15 @@ impl Pipeline {
         }
     }
 
-    /// The client has hung up, so later writes must not overtake its own.
     pub fn leave_behind(&self) {
-        if !self.has_client_left.is_set() {
-            self.has_client_left.set();
+        self.has_client_left.set();
+        self.note_close();
+    }
+
+    /// The client has hung up, so later writes must not overtake its own.
+    pub fn note_close(&self) {
+        if !self.has_closed.is_set() {
+            self.has_closed.set();
             self.left_at.set(Some(Instant::now()));
             for (&slot, turns) in self.slots.borrow_mut().iter_mut() {
                 self.update_left_behind(slot, turns);
@@ -231,9 +243,13 @@ impl Pipeline {
     }
 
     fn enqueue_write(self: &Rc<Pipeline>, slot: Slot, work: Work) {
+        match self.is_ahead_of_poll.take() {
+            true => self.cluster.closes.look_afresh(),
+            false => self.cluster.closes.look(),
+        }
         self.go_behind_those_who_left(slot);
         self.enqueue(slot, work, true);
-        if self.has_client_left.is_set() {
+        if self.has_closed.is_set() {
             self.change_turns(slot, |_| {});
         }
     }

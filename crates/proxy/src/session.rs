@@ -92,6 +92,10 @@ pub async fn serve(
     let linger_max = proxy.cluster.timeout;
     let (reader, mut writer) = tokio::io::split(stream);
     let pipeline = Pipeline::new(proxy.cluster.clone(), &client);
+    let cluster = proxy.cluster.clone();
+    if let Err(error) = cluster.closes.watch(&pipeline, socket) {
+        return tracing::warn!(%error, "cannot watch a client's connection");
+    }
     let is_tls = tcp.is_some() && proxy.config.client_tls.is_some();
     pipeline.closes_with_data.set(is_tls);
     let mut session = Session {
@@ -127,6 +131,7 @@ pub async fn serve(
         () = client.killed.wait() => None,
         never = give_up_once_gone(&pipeline, socket, tcp.is_some()) => never,
     };
+    cluster.closes.forget(client.id);
     pipeline.leave_behind();
     if *client.may_have_left.borrow() || client.is_suspected.is_set() {
         pipeline.give_up();
@@ -167,6 +172,8 @@ impl Session {
             self.proxy.has_input.notify_one();
             charge.set(buffer.capacity());
             let (mut arrived, mut start) = (Instant::now(), 0);
+            // A read that has waited vouches for when its first request was sent, but not for the rest.
+            let mut requests_before_look = Some(u8::from(self.input.has_waited));
             loop {
                 if !self.pipeline.output.has_room() {
                     Box::pin(self.await_output(Output::has_room)).await;
@@ -197,6 +204,11 @@ impl Session {
                         let (ranges, request) = (parser.arguments().iter(), &buffer[start..]);
                         let args: SmallVec<[&[u8]; 8]> =
                             ranges.map(|it| &request[it.clone()]).collect();
+                        if requests_before_look == Some(0) {
+                            self.pipeline.is_ahead_of_poll.set(true);
+                        }
+                        requests_before_look =
+                            requests_before_look.and_then(|it| it.checked_sub(1));
                         if !args.is_empty() {
                             let dispatched = self.dispatch(&args, &mut arrived).await;
                             self.answer(dispatched);
@@ -261,7 +273,16 @@ impl Session {
         let mut poll = PATIENCE_MIN;
         loop {
             let waited = output.silence();
-            let is_over = timeout(poll, output.until(holds)).await.is_ok();
+            let is_judged = self.pipeline.has_client_left.is_set();
+            let is_over = tokio::select! {
+                biased;
+                waited = timeout(poll, output.until(holds)) => waited.is_ok(),
+                // It must be judged before the next reply, after which more would be taken.
+                () = self.pipeline.has_closed.wait(), if !is_judged => {
+                    self.note_hang_up(output.silence());
+                    false
+                }
+            };
             poll = HANG_UP_POLL;
             if answered_before_doubt.is_some_and(|it| is_over || it < output.answered()) {
                 sleep(RESET_WAIT).await;

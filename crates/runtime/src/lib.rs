@@ -40,8 +40,8 @@ pub use live::Live;
 pub use notes::Notes;
 pub use spin::Spin;
 pub use sys::{
-    has_gone, has_hung_up, last_traffic, raise_file_limit, take_short_turns, unacknowledged_bytes,
-    yield_cpu,
+    HangUps, has_gone, has_hung_up, last_traffic, raise_file_limit, take_short_turns,
+    unacknowledged_bytes, yield_cpu,
 };
 
 use scatterback_protocol::Addr;

@@ -1,10 +1,12 @@
 //! Settings of the process, and the few system calls that our libraries do not wrap.
 
+use rustix::event::{Timespec, epoll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::Socket;
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
 /// Lets the process open as many files as it may, and returns that number.
 pub fn raise_file_limit() -> usize {
@@ -147,6 +149,47 @@ pub fn has_hung_up(socket: std::os::fd::RawFd) -> bool {
 /// Whether the other side is known to read no more either. Over TCP, only a reset shows that.
 pub fn has_gone(socket: std::os::fd::RawFd) -> bool {
     has_event(socket, libc::POLLHUP)
+}
+
+/// Sockets that are watched for what [`has_hung_up`] shows. It is readable while it has one to report.
+pub struct HangUps(OwnedFd);
+
+impl HangUps {
+    pub fn new() -> io::Result<HangUps> {
+        Ok(HangUps(epoll::create(epoll::CreateFlags::CLOEXEC)?))
+    }
+
+    /// The socket is reported at most once, and leaves the set when it is closed.
+    #[expect(unsafe_code)]
+    pub fn add(&self, socket: std::os::fd::RawFd, id: u64) -> io::Result<()> {
+        // SAFETY: the number is used only for this call, which fails if it is not open.
+        let socket = unsafe { BorrowedFd::borrow_raw(socket) };
+        let events = epoll::EventFlags::RDHUP | epoll::EventFlags::ONESHOT;
+        Ok(epoll::add(
+            &self.0,
+            socket,
+            epoll::EventData::new_u64(id),
+            events,
+        )?)
+    }
+
+    /// Reports those that have hung up since the last call, in that order. It does not wait.
+    pub fn take(&self, mut report: impl FnMut(u64)) {
+        const BATCH: usize = 64;
+        let (mut room, at_once) = ([MaybeUninit::uninit(); BATCH], Timespec::default());
+        while let Ok((events, _)) = epoll::wait(&self.0, &mut room, Some(&at_once)) {
+            events.iter().for_each(|it| report(it.data.u64()));
+            if events.len() < BATCH {
+                break;
+            }
+        }
+    }
+}
+
+impl AsRawFd for HangUps {
+    fn as_raw_fd(&self) -> std::os::fd::RawFd {
+        self.0.as_raw_fd()
+    }
 }
 
 /// How long ago a TCP socket last sent data, last got data, and last got anything, such as a close.

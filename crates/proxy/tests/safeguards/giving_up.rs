@@ -354,6 +354,75 @@ fn no_write_overtakes_those_of_a_client_that_has_closed_at_once() {
 }
 
 #[test]
+fn no_write_overtakes_those_of_a_client_that_has_closed_while_it_was_not_being_read() {
+    let deep = ["SET a 1"; 2000].join(";");
+    for (rest, is_pooled) in [("WATCH a", false), (&deep, false), (&deep, true)] {
+        let node = Overwriting::new(false);
+        let (mut client, pooled) = (node.rig.connect(), is_pooled.then(|| node.rig.connect()));
+        // The writes of a client that wants no replies are never stopped.
+        client.ask(&format!("CLIENT REPLY OFF;SET k old;{rest}"), 0);
+        node.rig.await_request("old", 0);
+        sleep(PATIENCE / 10);
+        drop(client);
+        let mut newer = pooled.unwrap_or_else(|| node.rig.connect());
+        newer.ask("SET k new", 0);
+        node.assert_newer_value_stays(newer, PATIENCE / 5);
+    }
+}
+
+#[test]
+fn no_write_overtakes_those_of_a_client_whose_close_a_busy_proxy_has_yet_to_read() {
+    let node = Overwriting::new(false);
+    let (mut client, mut pooled) = (node.rig.connect(), node.rig.connect());
+    pooled.ask("PING", 1);
+    client.ask("CLIENT REPLY OFF;SET k old", 0);
+    node.rig.await_request("old", 0);
+    node.rig.while_paused(|| {
+        // This gives its connection the first turn.
+        pooled.ask("CLIENT REPLY SKIP;PING", 0);
+        drop(client);
+        pooled.0.set_nodelay(true).unwrap();
+        pooled.ask("SET k new", 0);
+    });
+    node.assert_newer_value_stays(pooled, PATIENCE / 5);
+}
+
+/// The node answers `GET k` as soon as the client has left and its newer write has been acknowledged.
+fn assert_no_write_follows_a_newer_one(leave: impl FnOnce(&Rig)) {
+    let (rig, barrier) = holding("GET k");
+    leave(&rig);
+    assert_eq!(write_newer_value(&rig).read(1), "+OK");
+    barrier.wait();
+    assert!(await_clients(&rig, 0, 60));
+    assert!(rig.seen("old").is_empty(), "an older value has come back");
+}
+
+#[test]
+fn no_more_is_taken_from_a_client_that_has_given_up_just_before_an_outage_ends() {
+    for between in ["WATCH k".into(), ["PING"; 600].join(";")] {
+        assert_no_write_follows_a_newer_one(|rig| {
+            let mut client = rig.connect();
+            client.ask(&format!("GET k;{between};MULTI;SET k old;EXEC"), 0);
+            rig.await_request("GET k", 0);
+            sleep(PATIENCE);
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "an older value has come back")]
+fn known_bug_a_write_that_the_proxy_has_not_taken_replaces_one_through_the_same_proxy() {
+    assert_no_write_follows_a_newer_one(|rig| {
+        let mut client = rig.connect();
+        // The close leaves with the requests, even on a busy machine.
+        SockRef::from(&client.0).set_tcp_cork(true).unwrap();
+        client.ask("GET k;WATCH k;MULTI;SET k old;EXEC", 0);
+        drop(client);
+        rig.await_request("GET k", 0);
+    });
+}
+
+#[test]
 fn a_client_with_a_short_timeout_can_go_on_at_another_proxy() {
     let node = Overwriting::new(false);
     let other = node.rig.other_proxy();
