@@ -26,8 +26,8 @@ Making later writes wait for a whole transaction would make all its slots wait f
   A node cannot decide either, since it does not know that two writes are from one client, and the transaction could not read the key's version before the fault. We built a version that stopped the transaction. It left one half applied whenever a client timed out, which is worse.
   The test is `known_bug_a_split_transaction_replaces_what_its_client_has_since_written_at_another_proxy`.
 - *A write that is on its way.* A request goes before its close, and an attempt before its withdrawal. If the network delays them until the newer write has run, the server sees just what it would see of a living client, and must run the request.
-  A client that has closed at once gives the same packets as one that never wanted a reply. So any limit either drops such clients' writes in a healthy cluster, or leaves a window. Ours is 250 ms, and a connection that is not being read is checked every 50 ms.
-  A write that the proxy has not yet taken, such as one behind a `WATCH`, is not waited for. The test is `known_bug_a_write_that_is_on_its_way_replaces_one_through_another_proxy`.
+  A client that has closed at once gives the same packets as one that never wanted a reply. So any limit either drops such clients' writes in a healthy cluster, or leaves a window. Ours is 250 ms. The test is `known_bug_a_write_that_is_on_its_way_replaces_one_through_another_proxy`.
+- *A write that the proxy has not yet taken*, such as one behind a `WATCH`, [is not waited for](unread-close.md).
 - *A close straight after the last request, and another proxy.* [It looks like the end of a script's input.](urgent-byte.md)
 
 None of this breaks linearizability, under which a request without an answer may take effect at any later time.
@@ -44,5 +44,5 @@ On real processes, 3,000 half-closing clients incremented one key, 64 at a time.
 The proxy now looks once more after a slow command that ran alone (`no_write_follows_a_watch_that_is_answered_just_after_its_client_has_given_up`, which fails without that).
 
 **Seen again.** With 379a7fa, one of four runs of `gone-clients` had two values replaced at a proxy. One client had a pipeline of 2,000 writes and went on at the same proxy. The other had a `GET` and a `SET`, and went on at another.
-Both closed within about 10 ms of when the dead master's keys came back. That fits the write that is on its way, above, since a connection that is not being read is checked only every 50 ms. We judged that from the times in the logs, and did not trace the requests.
-The scenario does not leave out such clients, so it can report P81 as broken whenever a timeout meets the end of a failover.
+Both closed within about 10 ms of when the dead master's keys came back. That fits the write that is on its way, above, since a connection that was not being read was checked only every 50 ms. We judged that from the times in the logs, and did not trace the requests.
+The scenario does not leave out such clients, so it can report P81 as broken whenever a timeout meets the end of a failover. [The case at the same proxy](unread-close.md) has since been reproduced, and fixed for the writes that the proxy has taken.
