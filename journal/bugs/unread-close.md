@@ -13,10 +13,10 @@ The runtime polls that set along with the sockets. So it already knows whether a
 
 **Tests.** `no_write_overtakes_those_of_a_client_that_has_closed_while_it_was_not_being_read`, `no_write_overtakes_those_of_a_client_whose_close_a_busy_proxy_has_yet_to_read` and `no_more_is_taken_from_a_client_that_has_given_up_just_before_an_outage_ends`, in [giving_up.rs](../../crates/proxy/tests/safeguards/giving_up.rs). Each fails without the fix.
 On real processes, clients also closed or reset a TCP connection, or closed a Unix socket, behind four kinds of pipeline. When they left just before the master resumed, 63 of 96 newer values were replaced without the fix, and none with it. TLS was not tried there.
-AUDIT
+The audit's `gone-clients` passed in all of six runs, with seeds 7711 to 7713 and 7721 to 7723. That shows little, since it rarely meets this case.
 
 **Cost.** There is one more system call for each connection, one for each close, and one for each read that brings a pipeline with a write. `strace` showed none for 500 single writes, and 500 for 500 pipelines of 16.
-A client that half-closes after waiting 20 to 70 ms used to go unnoticed if its reply came before the next check. It now gets errors, as the documents say.
+A client that half-closes after waiting 20 ms, while it is not being read, used to go unnoticed if its reply came before the next check. It now counts as having given up and gets errors, as the documents say.
 A loader that half-closes is known to have left while its last requests are still in the socket, so other writes to a slot that it keeps busy can wait for those. Beside 200,000 writes to one slot, the longest wait there was 37 ms, and 38 ms without the fix, on a very busy machine. A larger socket buffer would make that longer.
 
 **What remains, and why.** A write that the proxy has not yet taken is not waited for, and it still runs unless its client counts as having given up. When the same clients left up to 2 ms after the master resumed, so that they had often just been sent a reply, 16 of 96 values were replaced, and 34 without the fix. All 16 older writes were behind a `WATCH` or 600 reads.
