@@ -39,7 +39,7 @@ use scatterback_protocol::admin::{AdminReply, AdminRequest, Status, StoreMember,
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_protocol::store::StoreReply;
-use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevels, Time, Timing};
+use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevel, FeatureLevels, Time, Timing};
 use standby::{RESTART_MIN, Standby};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -125,6 +125,11 @@ impl Turn<'_> {
 }
 
 impl Config {
+    /// Whether it may send the messages about clocks, and the one that checks a prefix.
+    fn supports_safeguards(&self) -> bool {
+        self.feature_levels.contains(FeatureLevel::SAFEGUARDS)
+    }
+
     fn tick(&self) -> Duration {
         self.timing.renewal() / 2
     }

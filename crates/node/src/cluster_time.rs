@@ -28,6 +28,10 @@ impl ClusterTime {
         }
     }
 
+    pub fn forget(&mut self) {
+        (self.correction_ms, self.news, self.has_jumped) = (None, None, false);
+    }
+
     pub fn advance(&mut self, clock: Clock) {
         let last = std::mem::replace(&mut self.last, clock);
         // How far the wall clock is behind what it would be, had it run on steadily since then.

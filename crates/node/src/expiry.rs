@@ -59,9 +59,9 @@ impl ExpiryClock {
         self.time.cluster_ms().is_some()
     }
 
-    /// A node that was declared dead may have been paused, with its clocks standing still.
+    /// The node goes by its own clock until it is told the time again.
     pub fn forget_time(&mut self) {
-        self.time = ClusterTime::default();
+        self.time.forget();
     }
 
     pub fn clock_ahead_ms(&self) -> i64 {
@@ -104,7 +104,7 @@ impl ExpiryClock {
         }
     }
 
-    /// Below the feature level at which coordinators tell the time, a node has only its own clock.
+    /// While no coordinator can tell the time, a node has only its own clock.
     fn now_ms(&self) -> u64 {
         let cluster_ms = (self.time.cluster_ms()).filter(|_| !Mutant::TrustOwnClock.is_on());
         cluster_ms.unwrap_or(self.time.wall_ms())

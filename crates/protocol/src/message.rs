@@ -92,6 +92,9 @@ pub enum ToNode {
         /// Some node has lately been scanned or flushed, from before this version of the map on.
         #[n(6)]
         walked_since: Option<u64>,
+        /// Its build knows [`ToNode::TellTime`]. That of release `8b5a952` does not.
+        #[cbor(n(7), default)]
+        can_tell_time: bool,
     },
     /// The coordinator cannot reach this peer, and wants this node to probe it.
     #[n(2)]

@@ -66,7 +66,12 @@ impl Clocks {
 
     /// Asks new members at once, since they serve nothing until they know the time.
     pub fn follow_map(&mut self, map: &ClusterMap, turn: &mut Turn) {
-        if !map.is_formed() || map.feature_level < FeatureLevel::SAFEGUARDS {
+        // With a node that cannot be asked there might never be a majority. The nodes see that in
+        // the map too, and go by their own clocks.
+        let can_ask_all =
+            turn.config.supports_safeguards() && map.all_up_support(FeatureLevel::SAFEGUARDS);
+        if !map.is_formed() || !can_ask_all {
+            *self = Clocks::default();
             return;
         }
         let mut known = std::mem::take(&mut self.nodes);

@@ -427,6 +427,7 @@ impl Detector {
             can_record,
             grown_bytes_max: limit.map(|it| (contact.log, it.grown_bytes_max)),
             walked_since: self.walked_since(map_version + 1, turn),
+            can_tell_time: turn.config.supports_safeguards(),
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);
@@ -466,6 +467,7 @@ fn ping_the_dead(state: &State, turn: &mut Turn) {
             can_record: false,
             grown_bytes_max: None,
             walked_since: None,
+            can_tell_time: turn.config.supports_safeguards(),
         };
         turn.out.send(dead.profile.peer_addr, ping);
     }

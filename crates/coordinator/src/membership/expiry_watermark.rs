@@ -12,6 +12,7 @@ use super::{Clocks, Detector};
 use crate::Turn;
 use crate::store::{Change, Store};
 use scatterback_probes::Mutant;
+use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::clocks::TOLERANCE_MS;
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::{ClusterMap, MapChange};
@@ -47,7 +48,12 @@ pub fn advance(detector: &Detector, clocks: &Clocks, store: &mut Store, turn: &T
 pub fn bring_back(clocks: &Clocks, store: &mut Store, turn: &Turn) {
     let map = &store.draft().map;
     let is_behind = |now_ms: &u64| now_ms.saturating_add(TOLERANCE_MS) < map.expiry_watermark_ms;
-    let Some(wall_ms) = clocks.now_ms(turn).filter(is_behind) else {
+    // In release `8b5a952` it never goes back, so this waits until no rollback is possible.
+    let may_go_back = map.feature_level >= FeatureLevel::SAFEGUARDS;
+    let Some(wall_ms) = clocks
+        .now_ms(turn)
+        .filter(|it| may_go_back && is_behind(it))
+    else {
         return;
     };
     // No node speaks for the keys of a dead log, or for those that are on their way.

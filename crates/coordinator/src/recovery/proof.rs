@@ -181,9 +181,9 @@ pub fn cut_short(replica_map: &ReplicaMap, segments: &[SegmentInfo]) -> Option<S
 
 /// The backups that have yet to say whether their replicas begin with other backups' shorter ones.
 pub fn prefix_questions(replica_map: &ReplicaMap, record: &LogRecord) -> Vec<(Addr, SegmentInfo)> {
-    let replicas = replica_map.replicas().take_while(|(_, it)| {
-        replica_map.checks_prefixes() && it.segment.id >= record.min_open_segment
-    });
+    let replicas = replica_map
+        .replicas()
+        .take_while(|(_, it)| it.segment.id >= record.min_open_segment);
     let mut questions = Vec::new();
     for (answer, long) in replicas.filter(|(_, it)| matches!(it.state, ReplicaState::Open(_))) {
         let others = open_replicas(replica_map, long.segment.id).map(|(_, it, _)| it);
@@ -258,13 +258,10 @@ fn by_all_backups(
         return None;
     }
     let head = longest(believed().map(|(_, segment, _)| segment).collect())?;
-    let head = match replica_map.checks_prefixes() {
-        true => corroborated(
-            head,
-            believed().map(|(answer, it, _)| (answer, it)).collect(),
-        )?,
-        false => head,
-    };
+    let head = corroborated(
+        head,
+        believed().map(|(answer, it, _)| (answer, it)).collect(),
+    )?;
     if DurableMark::from(head) < durable_mark && !Mutant::IgnoreDurableMark.is_on() {
         return None;
     }

@@ -18,8 +18,6 @@ pub struct ReplicaMap {
     /// Changes whenever the answers do.
     revision: u64,
     began: Time,
-    /// The backups can be asked whether one replica is a prefix of another.
-    checks_prefixes: bool,
 }
 
 /// What one backup said after it had sealed the log.
@@ -33,12 +31,18 @@ pub struct Answer {
     pub is_disk_failed: bool,
     stamp: u64,
     replicas: Vec<Replica>,
+    /// Its build knows [`ToBackup::CheckPrefix`]. Another build would be another incarnation.
+    checks_prefixes: bool,
     /// Whether its own replica of a head begins with these bytes, as far as it has said.
     prefixes: Vec<(SegmentInfo, bool)>,
 }
 
 impl Answer {
+    /// None until the backup has said. One that cannot be asked is believed.
     pub fn begins_with(&self, prefix: SegmentInfo) -> Option<bool> {
+        if !self.checks_prefixes || Mutant::SkipPrefixCheck.is_on() {
+            return Some(true);
+        }
         let found = self.prefixes.iter().find(|(it, _)| *it == prefix);
         found.map(|&(_, matches)| matches)
     }
@@ -57,16 +61,11 @@ impl ReplicaMap {
             unanswered: BTreeMap::new(),
             revision: 0,
             began,
-            checks_prefixes: false,
         }
     }
 
     pub fn revision(&self) -> u64 {
         self.revision
-    }
-
-    pub fn checks_prefixes(&self) -> bool {
-        self.checks_prefixes
     }
 
     pub fn prefix_checked(&mut self, incarnation: LogId, prefix: SegmentInfo, matches: bool) {
@@ -134,8 +133,6 @@ impl ReplicaMap {
     /// Forgets the backups that have died, and asks those that have joined.
     pub fn follow_map(&mut self, view: View, turn: &mut Turn) {
         let map = &view.state.map;
-        self.checks_prefixes =
-            map.feature_level >= FeatureLevel::SAFEGUARDS && !Mutant::SkipPrefixCheck.is_on();
         let dead = self
             .answers
             .values()
@@ -220,6 +217,8 @@ impl ReplicaMap {
                 is_disk_failed: member.is_disk_failed,
                 stamp,
                 replicas,
+                checks_prefixes: turn.config.supports_safeguards()
+                    && (member.profile.feature_levels).contains(FeatureLevel::SAFEGUARDS),
                 prefixes: Vec::new(),
             },
         );

@@ -358,6 +358,7 @@ fn ping(member: &Member, state: &State, turn: &mut Turn) {
         growth_limit: None,
         grown_bytes_max: None,
         walked_since: None,
+        can_tell_time: turn.config.supports_safeguards(),
         can_record: false,
     };
     turn.out.send(member.profile.peer_addr, ping);

@@ -13,22 +13,22 @@ use scatterback_sim::world::process::Step;
 use scatterback_sim::{Setup, World};
 use std::time::Duration;
 
-const HOUR_MS: i64 = 3_600_000;
+pub const HOUR_MS: i64 = 3_600_000;
 
 /// The world checks that no key of this kind expires early.
-fn expiring_subject(world: &mut World) -> Subject {
+pub fn expiring_subject(world: &mut World) -> Subject {
     let key = world.keys(|key| key.kind == KeyKind::Expiring)[0];
     world.subject_of(key)
 }
 
-fn set_expiring(world: &mut World, key: usize, lifetime: Duration) {
+pub fn set_expiring(world: &mut World, key: usize, lifetime: Duration) {
     let command = Command::SetExpiring(world.workload.values.issue(0), lifetime.as_millis() as u64);
     let client = world.begin(&[Request { key, command }]);
     let reply = world.finish(client, SECOND * 20);
     assert!(matches!(reply, Some(Reply::Status(_))), "{reply:?}");
 }
 
-fn exists(world: &mut World, key: usize) -> bool {
+pub fn exists(world: &mut World, key: usize) -> bool {
     let client = world.begin(&[world.workload.read(key)]);
     let reply = world.finish(client, SECOND * 20);
     world.check_history();
@@ -44,7 +44,7 @@ fn stray(world: &mut World, id: Id, error_ms: i64) {
 }
 
 /// The key was given 20 s a moment ago.
-fn expect_its_whole_life_and_no_more(world: &mut World, key: usize) {
+pub fn expect_its_whole_life_and_no_more(world: &mut World, key: usize) {
     world.run_for(SECOND * 5);
     assert!(exists(world, key), "it has expired early");
     world.run_for(SECOND * 18);

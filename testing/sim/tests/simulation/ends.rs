@@ -193,8 +193,15 @@ fn a_longer_replica_with_a_misplaced_record_is_outvoted() {
     play(9, disk_puts_a_later_record_in_the_last_place);
 }
 
-/// Only one backup gets the last, long record, and writes it over the saved one before it.
 pub fn disk_puts_a_later_record_in_the_last_place(world: &mut World) {
+    misplace_a_record_and_stop_everything(world);
+    world.end_faults();
+    world.operator().demand_recovery(false);
+}
+
+/// Only one backup gets the last, long record, and writes it over the saved one before it. Returns
+/// that backup.
+pub fn misplace_a_record_and_stop_everything(world: &mut World) -> Id {
     let first = world.subject();
     world.fill_heads(first, 1);
     let subject = world.subject();
@@ -243,8 +250,7 @@ pub fn disk_puts_a_later_record_in_the_last_place(world: &mut World) {
     let written = disk.execute(&write, world.now, &mut world.rng, |_, _, _| ());
     assert!(written.is_ok());
     world.replace_disk(faulty, disk);
-    world.end_faults();
-    world.operator().demand_recovery(false);
+    faulty
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! The feature level: when it can be raised, and what it keeps out afterwards.
 
-use crate::stage::{SECOND, Stage, play, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use crate::{clocks, ends, failed_disks, races};
 use scatterback_protocol::admin::{AdminReply, AdminRequest};
+use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_protocol::{FeatureLevel, FeatureLevels};
 use scatterback_sim::upgrade::Builds;
 use scatterback_sim::world::Id;
+use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Setup, World};
 
 const HIGHEST: FeatureLevel = FeatureLevels::OF_THIS_BUILD.highest;
@@ -88,7 +90,7 @@ fn old_builds_stop_with_a_reason_once_the_level_is_raised() {
 }
 
 /// Every process runs the new build, but nobody has raised the level.
-fn play_before_the_level_is_raised(setup: fn(u64) -> Setup, script: fn(&mut World)) {
+fn play_before_the_level_is_raised(setup: fn(u64) -> Setup, script: impl Fn(&mut World)) {
     let setup = |seed| Setup {
         mixed_builds: true,
         ..setup(seed)
@@ -103,10 +105,97 @@ fn play_before_the_level_is_raised(setup: fn(u64) -> Setup, script: fn(&mut Worl
     });
 }
 
+fn roll_back(world: &mut World, ids: impl IntoIterator<Item = Id>) {
+    ids.into_iter()
+        .for_each(|id| restart(world, id, Builds::Old));
+}
+
+/// The coordinators, or else one node that does not have the expiring key.
+fn roll_back_a_part(world: &mut World, is_coordinators: bool) {
+    let master = clocks::expiring_subject(world).master;
+    match is_coordinators {
+        true => roll_back(world, world.coordinators()),
+        false => roll_back(world, world.nodes().find(|&id| id != master)),
+    }
+}
+
+#[test]
+fn a_wrong_clock_is_outvoted_before_the_level_is_raised() {
+    play_before_the_level_is_raised(races::setup, clocks::master_jumps_either_way);
+}
+
+#[test]
+fn a_node_waits_for_the_time_before_the_level_is_raised() {
+    play_before_the_level_is_raised(races::setup, clocks::all_restart_and_one_is_fast);
+}
+
+#[test]
+fn a_rollback_leaves_no_node_waiting_for_the_time() {
+    for is_coordinators in [true, false] {
+        play_before_the_level_is_raised(races::setup, |world| {
+            let subject = clocks::expiring_subject(world);
+            clocks::set_expiring(world, subject.key, SECOND * 600);
+            world.obstruct(Fate::Lost, FOREVER, |packet| {
+                matches!(packet.message, Message::Node(ToNode::TellTime { .. }))
+            });
+            world.nodes().for_each(|id| restart(world, id, Builds::New));
+            world.await_recovery_master(subject);
+            roll_back_a_part(world, is_coordinators);
+            assert!(clocks::exists(world, subject.key));
+        });
+    }
+}
+
+/// Nobody would confirm the jump, so a node that took it off would be wrong for good.
+#[test]
+fn after_a_rollback_the_nodes_follow_a_correction_of_all_clocks() {
+    for is_coordinators in [true, false] {
+        play_before_the_level_is_raised(races::setup, |world| {
+            roll_back_a_part(world, is_coordinators);
+            world.operator().demand_recovery(false);
+            let key = clocks::expiring_subject(world).key;
+            clocks::set_expiring(world, key, SECOND * 600);
+            races::set_all_clocks(world, clocks::HOUR_MS);
+            assert!(!clocks::exists(world, key), "it has not expired");
+        });
+    }
+}
+
+#[test]
+fn a_wrong_clock_is_outvoted_again_once_a_rollback_is_undone() {
+    for is_coordinators in [true, false] {
+        play_before_the_level_is_raised(races::setup, |world| {
+            roll_back_a_part(world, is_coordinators);
+            world.operator().demand_recovery(false);
+            for id in world.everyone() {
+                if !world.processes[id].feature_levels().contains(HIGHEST) {
+                    restart(world, id, Builds::New);
+                }
+            }
+            world.operator().demand_recovery(false);
+            clocks::master_jumps_either_way(world);
+        });
+    }
+}
+
+fn a_clock_jumps_after_a_rollback(is_coordinators: bool) {
+    play_before_the_level_is_raised(races::setup, |world| {
+        roll_back_a_part(world, is_coordinators);
+        world.operator().demand_recovery(false);
+        clocks::master_jumps_either_way(world);
+    });
+}
+
 #[test]
 #[should_panic(expected = "expired early")]
-fn known_bug_below_feature_level_4_one_fast_clock_expires_keys() {
-    play_before_the_level_is_raised(races::setup, clocks::master_jumps_either_way);
+fn known_bug_one_fast_clock_expires_keys_beside_a_node_of_8b5a952() {
+    a_clock_jumps_after_a_rollback(false);
+}
+
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_one_fast_clock_expires_keys_under_a_coordinator_of_8b5a952() {
+    a_clock_jumps_after_a_rollback(true);
 }
 
 #[test]
@@ -118,11 +207,69 @@ fn known_bug_below_feature_level_4_a_hung_disk_counts_as_a_copy() {
     );
 }
 
-#[test]
-#[should_panic(expected = "no order explains")]
-fn known_bug_below_feature_level_4_a_misplaced_record_wins_after_a_power_cut() {
+/// `old` says which processes come back as old builds, given the backup with the faulty disk.
+fn a_record_is_misplaced(old: fn(&World, Id) -> Vec<Id>) {
     play_before_the_level_is_raised(
         |seed| Setup::plain(seed, 9),
-        ends::disk_puts_a_later_record_in_the_last_place,
+        |world| {
+            let faulty = ends::misplace_a_record_and_stop_everything(world);
+            roll_back(world, old(world, faulty));
+            world.end_faults();
+            world.operator().demand_recovery(false);
+        },
     );
+}
+
+#[test]
+fn a_misplaced_record_is_outvoted_before_the_level_is_raised() {
+    a_record_is_misplaced(|_, _| Vec::new());
+}
+
+#[test]
+fn a_misplaced_record_is_outvoted_by_old_backups() {
+    a_record_is_misplaced(|world, faulty| world.nodes().filter(|&id| id != faulty).collect());
+}
+
+/// The answers never arrive, so the end cannot be proven until the backups are rolled back.
+#[test]
+fn a_rollback_leaves_no_recovery_waiting_for_the_check_of_a_prefix() {
+    play_before_the_level_is_raised(
+        |seed| Setup::plain(seed, 9),
+        |world| {
+            let subject = world.subject();
+            world.set(subject.key);
+            world.coordinators().for_each(|id| world.kill(id));
+            world.obstruct(Fate::Lost, SECOND, move |it| {
+                it.from == subject.master && it.to != subject.backups[0]
+            });
+            let write = world.new_value(subject.key);
+            world.begin_at(subject.master, write);
+            world.run_for(SECOND / 10);
+            world.nodes().for_each(|id| world.kill(id));
+            world.run_for(SECOND);
+            let is_answer = |it: &Message| {
+                matches!(
+                    it,
+                    Message::Coordinator(ToCoordinator::PrefixChecked { .. })
+                )
+            };
+            world.obstruct(Fate::Lost, FOREVER, move |it| is_answer(&it.message));
+            world.everyone().for_each(|id| world.start(id));
+            world.await_sent(|it| is_answer(&it.message));
+            roll_back(world, subject.backups);
+            world.operator().demand_recovery(false);
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "no order explains")]
+fn known_bug_a_misplaced_record_wins_on_a_backup_of_8b5a952() {
+    a_record_is_misplaced(|_, faulty| vec![faulty]);
+}
+
+#[test]
+#[should_panic(expected = "no order explains")]
+fn known_bug_a_misplaced_record_wins_under_a_coordinator_of_8b5a952() {
+    a_record_is_misplaced(|world, _| world.coordinators().collect());
 }
