@@ -14,10 +14,19 @@ difference to its own clock. A node sees a jump of its wall clock against its mo
 
 **The tests** are the simulator's scripts in `clocks.rs`, with the mutants `TrustOwnClock` and `ServeWithoutTime`. Random seeds now have one clock that is hours or years from the rest, and monotonic clocks that are 1/64 apart.
 
-**The cost.** There are four new messages, at feature level 4, and below that level the bug remains (`known_bug_below_feature_level_4_one_fast_clock_expires_keys`). Each node exchanges two more small messages with the coordinator in each heartbeat. A node that has just joined serves nothing for
+**The cost.** There are four new messages, which release `8b5a952` drops. Each node exchanges two more small messages with the coordinator in each heartbeat. A node that has just joined serves nothing for
 one and a half more round trips to the coordinator, which overlap the opening of its first head.
 
 **What is left.** Clocks within 2 s of the rest are believed. If most machines' clocks are fast together, keys expire early, since nothing tells that from a correction.
+
+**Before the feature level is raised.** At first the messages were sent only at level 4, so a cluster that was upgraded but could still be rolled back kept the bug. They are now sent whenever the active coordinator and all live nodes
+support that level ([compatibility.md](../../docs/compatibility.md#feature-levels)). A node sees the other nodes' builds in the map, and the coordinator's in a new field of its pings. A field in the map would be lost when an old node passed the map on.
+If either is old, the node stops waiting for the time, and forgets what it was told, since nobody would confirm a later correction of all clocks. The expiry watermark still goes back only at level 4.
+The tests are in the simulator's `upgrades.rs`, and `a_wrong_clock_is_outvoted_while_a_rollback_to_8b5a952_is_still_possible` runs the real release.
+This costs such a cluster the same wait for the time as at level 4. If all nodes are new and the coordinator is old, a node that joins waits for one ping.
+
+With an old process the bug remains (`known_bug_one_fast_clock_expires_keys_beside_a_node_of_8b5a952`, `known_bug_one_fast_clock_expires_keys_under_a_coordinator_of_8b5a952`). An old coordinator tells no time, and an old node heeds none
+and may be given any slot. We did not try to protect the new nodes beside an old one: the first to be upgraded would have no majority to wait for, unless the old ones voted through their reports of health.
 
 **What we did not do.** Giving such a node no slots would not cover a jump, and would lose its memory to the cluster.
 

@@ -10,7 +10,11 @@
 
 **The tests.** `a_longer_replica_with_a_misplaced_record_is_outvoted` loses a write with the mutant `SkipPrefixCheck`. `entries_that_repeat_are_out_of_order` checks the other half.
 
-**The cost.** After a power cut, replicas of different lengths cost one more read of the head. The two messages for it need feature level 4, and below that level only the order of the numbers is checked (`known_bug_below_feature_level_4_a_misplaced_record_wins_after_a_power_cut`).
+**The cost.** After a power cut, replicas of different lengths cost one more read of the head. There are two new messages, which release `8b5a952` drops.
+
+**Before the feature level is raised.** At first the messages were sent only at level 4, so a cluster that was upgraded but could still be rolled back kept the bug. Now a backup is asked whenever its build and the coordinator's support
+that level ([compatibility.md](../../docs/compatibility.md#feature-levels)), and any other is believed, as before. The tests are in the simulator's `upgrades.rs`. The bug remains if the faulty disk's node or the coordinator is old
+(`known_bug_a_misplaced_record_wins_on_a_backup_of_8b5a952`, `known_bug_a_misplaced_record_wins_under_a_coordinator_of_8b5a952`). For an old backup, the coordinator could fetch the bytes and check them itself. We did not try that.
 
 **What else was tried.** The order of the numbers alone misses a later or foreign entry in the last place. Taking the shorter of two replicas would trust a disk that has gone back.
 

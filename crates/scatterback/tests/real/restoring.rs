@@ -280,7 +280,7 @@ impl Target {
 }
 
 /// Builds a library that moves the wall clock of a program that preloads it.
-fn shifted_clock(dir: &Path, seconds: i32) -> PathBuf {
+pub fn shifted_clock(dir: &Path, seconds: i32) -> PathBuf {
     const SOURCE: &str = "
         #include <sys/syscall.h>
         #include <time.h>

@@ -2,6 +2,7 @@
 
 use crate::fixture::{Fixture, Home};
 use crate::harness::{PROGRAM, eventually};
+use crate::restoring::shifted_clock;
 use crate::traffic::Traffic;
 use redis::cluster::ClusterConnection;
 use redis::{RedisResult, Value};
@@ -118,6 +119,41 @@ fn the_files_and_the_store_of_every_release_give_the_same_answers() {
         assert!(!archives.is_empty(), "{folder:?} has no cluster");
         archives.iter().for_each(|archive| check_cluster(archive));
     }
+}
+
+/// A node cannot see in the map which build its coordinator is, and waits for the time until it
+/// learns that.
+#[test]
+fn a_wrong_clock_is_outvoted_while_a_rollback_to_8b5a952_is_still_possible() {
+    let mut upgrade = Upgrade::start(&program_of("8b5a952"), None);
+    let [coordinators, nodes] = [Role::Coordinator, Role::Node].map(|it| upgrade.fixture.names(it));
+    upgrade.replace(&nodes, Build::New);
+    upgrade.replace(&coordinators, Build::New);
+    assert!(upgrade.level() < FeatureLevel::SAFEGUARDS);
+
+    let cluster = &mut upgrade.fixture.cluster;
+    let clock = shifted_clock(upgrade.fixture.home.dir.path(), 7200);
+    let mut argv = vec!["env".into(), format!("LD_PRELOAD={}", clock.display())];
+    let node = cluster.processes().iter().find(|it| it.name == "node-0");
+    argv.extend(node.unwrap().argv.clone());
+    assert!(cluster.terminate("node-0").unwrap().success());
+    cluster.restart_with("node-0", argv).unwrap();
+    upgrade.fixture.wait_until_ready();
+    eventually("the node goes by the cluster's time", || {
+        let time = upgrade.fixture.ask("node-0", &redis::cmd("TIME"));
+        let (seconds, _): (u64, u64) = time.map_err(|it| it.to_string())?;
+        let error = seconds.abs_diff(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs());
+        (error < 600).then_some(()).ok_or(format!("{error} s off"))
+    });
+
+    upgrade.replace(&["node-0"], Build::New);
+    upgrade.replace(&coordinators, Build::Old);
+    upgrade.crash(&["node-1"]);
+    upgrade.replace(&coordinators, Build::New);
+    upgrade.replace(&["node-2"], Build::Old);
+    upgrade.crash(&["node-3"]);
+    upgrade.fixture.check_data();
+    upgrade.check();
 }
 
 /// That coordinator does not tell the drained master that others are being scanned.
