@@ -384,6 +384,11 @@ mod tests {
             },
             ..store.committed().logs[&log].clone()
         };
+        // No disk has misplaced anything.
+        for (backup, prefix) in prefix_questions(&replica_map, &record) {
+            let answer = replica_map.answers().find(|it| it.addr == backup);
+            replica_map.prefix_checked(answer.unwrap().incarnation, prefix, true);
+        }
         Some(
             prove(&replica_map, &record, restarted, driver.now)?
                 .head?
