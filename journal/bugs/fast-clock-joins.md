@@ -24,6 +24,8 @@ support that level ([compatibility.md](../../docs/compatibility.md#feature-level
 If either is old, the node stops waiting for the time, and forgets what it was told, since nobody would confirm a later correction of all clocks. The expiry watermark still goes back only at level 4.
 The tests are in the simulator's `upgrades.rs`, and `a_wrong_clock_is_outvoted_while_a_rollback_to_8b5a952_is_still_possible` runs the real release.
 This costs such a cluster the same wait for the time as at level 4. If all nodes are new and the coordinator is old, a node that joins waits for one ping.
+Seeds 0 to 1,999 passed. Their mixed clusters have no stray clock, and seldom only new processes, so we also ran two altered simulators for 120 seeds each. In one, all processes were new below level 4 and a clock strayed.
+In the other, nine starts in ten were new. Both passed.
 
 With an old process the bug remains (`known_bug_one_fast_clock_expires_keys_beside_a_node_of_8b5a952`, `known_bug_one_fast_clock_expires_keys_under_a_coordinator_of_8b5a952`). An old coordinator tells no time, and an old node heeds none
 and may be given any slot. We did not try to protect the new nodes beside an old one: the first to be upgraded would have no majority to wait for, unless the old ones voted through their reports of health.
