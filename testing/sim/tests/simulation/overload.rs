@@ -389,6 +389,25 @@ fn known_bug_a_crash_freezes_writes_for_over_2_s_when_every_disk_is_slow() {
     });
 }
 
+/// A master that has just had a quick write takes slow syncs for a passing delay. So it leaves a
+/// backup that is only busy, and the change of head makes the slow disks slower still.
+#[test]
+#[should_panic(expected = "a write to the dead master's key took")]
+fn known_bug_a_crash_freezes_writes_for_over_2_s_when_every_disk_has_just_turned_slow() {
+    play_with(setup, |world| {
+        let subject = world.subject();
+        world.costs.disk_trip = MS * 90;
+        world.kill(subject.master);
+        let write = world.new_value(subject.key);
+        let took = time_of(world, write);
+        world.costs = Costs::default();
+        assert!(
+            took < SECOND * 2,
+            "a write to the dead master's key took {took:?}"
+        );
+    });
+}
+
 pub fn rebalancing(seed: u64) -> Setup {
     Setup {
         rebalance: true,
