@@ -23,8 +23,8 @@ This rule was in 3f21284 too. With only the first fix, a master found no spare f
 **The scenario again.** With both parts, it passed with seeds 8401 to 8406 in both thread modes, on a machine at load 140 to 250. Other keys waited at most 0.21 s after those 36 crashes. With the first part alone, three of four runs passed.
 That alone proves little, since 24f71d60 and 3f21284 also passed four runs each, with waits of up to 0.60 and 0.50 s. The waits of over a second all came from builds with the added logging and less optimization.
 
-**Cost.** When all disks become slow at the very moment of a crash, masters change their heads more readily for 1.6 s. With syncs of 70 ms from that moment, the simulator's freeze passed 2 s in 3 of 300 seeds, and at worst took 4.0 s. Without the fix it did so in none, and at worst took 1.5 s.
-Disks that had been slow for 5 s gave the same figures as before, at 70, 100 and 300 ms. All this was measured with the first part alone. No message or format has changed.
+**Cost.** When all disks become slow, masters change their heads more readily for 1.6 s. That can break the limit of 2 s, as the attack below shows.
+Disks that had been slow for 5 s gave the same figures as before, at 70, 100 and 300 ms, measured with the first part alone. No message or format has changed.
 
 **Tried and failed.** We lowered the 1 s for a single slow trip to 500 ms for every master. With all disks at 70 ms, the freeze then passed 2 s in 9 of 600 seeds instead of none, and at 100 ms in 11 of 132 instead of one.
 
@@ -33,3 +33,27 @@ Disks that had been slow for 5 s gave the same figures as before, at 70, 100 and
 - A master that has had no quick write for 1.6 s cannot tell a passing delay from disks that are all slow. It still waits 1 s (`known_bug_a_passing_delay_makes_an_idle_master_wait_over_1_s_for_a_straggler`). Backups could report how long their syncs have lately taken. We have not tried that.
 - A backup that has failed a master, or been left by it, is no spare for 1.6 s, because it may be out of reach. If that holds for every spare, writes wait for a straggler meanwhile (`known_bug_a_master_waits_over_1_s_for_a_straggler_if_it_has_just_left_its_only_spare`).
 - We only read this, and no test shows it: a disk that hangs after it has confirmed every write, but before it holds a counter of the store, is given as long as three late disks, at least 0.8 s, unless another write comes.
+
+**Attacked,** at 2eb2e6db. Without each part, its test failed with the figure above. The audit's `hung-disk`, `hung-rack`, `few-machines` and `failing-disks` broke no promise with seed 9341.
+
+Masters do not again change their backups without end. We counted new heads during 20 s of writes in the simulator, with and without the fix, in six or more seeds each.
+The mean counts differed by at most one with all disks at 12, 24, 70 or 300 ms, with saturated disks, with stalls of all disks together or of some at random, and with two stragglers among four, five or eight nodes.
+When all disks changed between quick and slow every 1 to 2 s, they rose by up to a half, for example from 10 to 15.
+
+The first part has caused a new bug. The table counts the simulated runs in which a write waited for 2 s or more, and gives the longest wait. Taking out only the first part gave the same figures as taking out both, wherever we compared them.
+
+| All disks | Without the fix | With it |
+|---|---|---|
+| 50 ms from the moment of a crash | 0 of 1,000, 1.6 s | 0 of 1,000, 1.5 s |
+| the same with other traffic | 0 of 100, 1.0 s | 2 of 100, 2.5 s |
+| 70 ms from the moment of a crash | 1 of 1,000, 2.6 s | 20 of 1,000, 3.6 s |
+| the same with other traffic | 0 of 100, 1.96 s | 8 of 100, 3.6 s |
+| 90 ms from the moment of a crash | 13 of 1,000, 4.7 s | 192 of 1,000, 4.8 s |
+| 100 ms for 2 s of every 4 s, five nodes, no crash | 0 of 20, 1.3 s | 4 of 20, 2.7 s |
+
+`known_bug_a_crash_freezes_writes_for_over_2_s_when_every_disk_has_just_turned_slow` shows it at 90 ms. We have not tried it on real processes.
+After one slow trip, a straggler beside a passing delay looks the same to a master as a busy disk among slow ones. It should leave the one and wait for the other. No small change removed the bug:
+
+- A limit of 600 ms instead of 400 ms left 4 runs of 1,000 at 70 ms, and 58 at 90 ms. A limit of 800 ms from the sending left 8 and 45.
+- Keeping the limit for heads that are not yet open left 10 and 111, or 3 and 43 with 600 ms.
+- At 70 ms, 6 runs of 300 failed. So did 4 to 6 if the limit held only for a lone late backup, only for one change of head, or only until the second or third slow trip.
