@@ -420,5 +420,21 @@ The read-only user's scripts, and the admin's `SET` and `GET`, now follow a node
 Three checks are stricter: the first `SET` must succeed, and `-MOVED` no longer passes for a refusal in P77 or P78. No fault, limit, workload or seed has changed, and the balancer stays on.
 
 On 24f71d60, the corrected scenario passes with seed 8501, and so does a copy that begins at another node. That copy breaks P75 on a build whose scripts do not check the user's role. The scenario itself breaks it on a build that lets a read-only user send `SET`.
+## The requests of evicted clients at the proxy
+
+`the_requests_of_evicted_clients_count_against_the_limit_on_memory` failed once on a loaded machine. The test was wrong. It counted every request that the proxy had ever taken as one that it still held, and each of its clients closed after 20 ms.
+Since it was written, the proxy has learnt to [end the writes of a client that gives up](bugs/gone-client.md) after 20 ms, which rightly makes room for the next. So the test passed only while its clients closed just too soon to have given up.
+With sleeps of 60, 150 and 300 ms it took all 40 requests and failed, although the proxy never counted more than 1 MB of its 4 MB, and evicted nobody.
+
+Its clients now stay connected, and each is sent in when the one before it has been taken or evicted. After each, the proxy may have at most 16 clients, counting the evicted ones whose requests have not ended. The limit, the requests and the bound of 16 are the same.
+It stops after 40 clients, or once 7 s have passed and memory is short. The proxy's timeout is now 600 s, so that no request ends by it. A slow machine can thus make the test try fewer clients, but cannot raise the count.
+It failed in 6 of 6 runs when clients never wait for memory, and in 6 of 6 when the requests of evicted clients are left out of that sum.
+
+Not yet reviewed.
+
+## A close that another test can delay
+
+`no_write_runs_if_its_client_gave_up_while_the_node_was_paused` closed its socket by dropping it. A process that another test is starting holds a copy of every socket until it runs its program, and the close leaves only with the last copy.
+It could then reach the node after the pause. We found that by reading, and did not see it fail. The test now shuts down its sending side first, which sends the same packet at once.
 
 Not yet reviewed.

@@ -1,7 +1,7 @@
 //! Roles, memory, fairness, and nodes that are out of reach.
 
 use crate::rig::{Request, Rig, stay_silent, with_users};
-use std::io::Write;
+use std::io::{ErrorKind::WouldBlock, Write};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -158,7 +158,10 @@ fn the_requests_of_evicted_clients_count_against_the_limit_on_memory() {
     let at_node = is_silent.clone();
     let rig = Rig::with(
         1,
-        |it| it.buffer_bytes_max = 8 * VALUE_BYTES,
+        |it| {
+            it.buffer_bytes_max = 8 * VALUE_BYTES;
+            it.timeout = Duration::from_secs(600);
+        },
         move |it| {
             while it.command.starts_with("SET") && at_node.load(SeqCst) {
                 std::thread::sleep(Duration::from_millis(10));
@@ -169,17 +172,25 @@ fn the_requests_of_evicted_clients_count_against_the_limit_on_memory() {
     let value = "v".repeat(VALUE_BYTES);
     let request = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${VALUE_BYTES}\r\n{value}\r\n");
     assert_eq!(rig.connect().ask("PING", 1), "+PONG");
-    for _ in 0..40 {
-        let mut client = rig.connect().0;
-        let patience = Duration::from_millis(20);
-        client.set_write_timeout(Some(patience)).unwrap();
-        let _ = client.write_all(request.as_bytes());
-        std::thread::sleep(patience);
+    // The clients stay, since the request of one that gives up may end, and make room for another.
+    let (mut clients, began) = (Vec::new(), std::time::Instant::now());
+    // This outlasts a link whose buffer is full.
+    let is_stuck = || began.elapsed().as_secs() >= 7 && rig.stats().buffer_bytes > 8 * VALUE_BYTES;
+    while clients.len() < 40 && !is_stuck() {
+        let (client, earlier) = (rig.connect().0, rig.stats().counters.commands.get());
+        let (mut writer, request) = (client.try_clone().unwrap(), request.clone());
+        std::thread::spawn(move || writer.write_all(request.as_bytes()));
+        (client.set_read_timeout(Some(Duration::from_millis(1)))).unwrap();
+        let is_open = || (client.peek(&mut [0])).is_err_and(|it| it.kind() == WouldBlock);
+        while rig.stats().counters.commands.get() == earlier && is_open() && !is_stuck() {}
+        // Each has one request, and counts until that has ended, even if it was evicted.
+        let held = rig.stats().clients;
+        assert!(held <= 16, "it holds {held} requests, and has room for 8");
+        clients.push(client);
     }
-    let taken = rig.stats().counters.commands.get() - 1;
-    assert!(taken <= 16, "it holds {taken} requests, and has room for 8");
     assert_eq!(rig.connect().ask("GET k", 1), "+OK");
     is_silent.store(false, SeqCst);
+    drop(clients);
     while rig.stats().clients > 0 {
         std::thread::sleep(Duration::from_millis(10));
     }

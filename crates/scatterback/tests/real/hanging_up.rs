@@ -141,6 +141,8 @@ fn no_write_runs_if_its_client_gave_up_while_the_node_was_paused() {
     while_paused(&fixture.cluster, &owner, || {
         (socket.write_all(&b"SET {x}k old\r\n".repeat(2000))).unwrap();
         wait_for_a_reply();
+        // A process that another test is starting may hold a copy of the socket, and delay its close.
+        socket.shutdown(Shutdown::Write).unwrap();
         drop(socket);
         next.write_all(b"SET {x}k new\r\n").unwrap();
     });
