@@ -55,8 +55,9 @@ Each counter was then compared with the replies. No write that was refused had r
 - *The cost also falls on a node that is merely busy.* Other clients' scripts delayed replies by up to 2.6 s. Six clients that hung up a second after their last request had none of their writes run, and two of them had closed without reading, so they saw no error.
   None that hung up at once was refused. On 24f71d60, all 44 were served. The node cannot tell such a client from one that has given up, and it had acknowledged none of those writes, so the fix stays.
 - With repeated pauses of 100 to 500 ms, 3 of 304 clients had the rest of a deep pipeline refused, one of which had hung up at once. Behind the slow link, without loss, 1 of 144 had, and 1 of 131 on 24f71d60.
-- Over TLS, with those pauses, 27 of 250 clients were not served in full, and 24 of 284 on 24f71d60. Nearly all of them had closed without reading anything, which probably resets the connection.
+- Over TLS, with those pauses, 27 of 250 clients were not served in full, and 24 of 284 on 24f71d60. All of them had closed without reading anything, which probably resets the connection.
 - *A pause between the node's poll and its read* was made by delaying that call for 500 ms. A client that gave up behind 8 kB, or just under 32 KiB, kept its newer value in 8 of 8 runs, and in none on 24f71d60.
   Behind 43 or 68 kB it lost that value in 4 of 8 runs (4 of 8 on 24f71d60). That fits the rule on large reads, which the README now states more exactly. Loaders were served.
 
-We did not try the proxy's or the Rust client's own connections, `nc` or `valkey-cli` themselves, or another kernel.
+The four new tests on real processes passed 12 times each, four at a time on two cores of a loaded machine.
+By reading, the proxy and the Rust client end their connections only by a reset. We did not try them, `nc` or `valkey-cli` themselves, or another kernel.
