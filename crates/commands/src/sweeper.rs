@@ -9,7 +9,7 @@ use crate::reply::Reply;
 use crate::request::{Call, Request, Tally};
 use crate::stall::Writing;
 use crate::view::LOOKUP_WORK;
-use scatterback_log::{Kind, Log, ReceiptCursor};
+use scatterback_log::{Kind, Log, OrphanCandidate, ReceiptCursor};
 use scatterback_probes::Mutant;
 use scatterback_protocol::{Clock, Slot, Time};
 use std::time::Duration;
@@ -88,6 +88,11 @@ impl PageSweeper {
         while let Some(candidate) = next.filter(|_| work < allowed && wasted < TURN_WORK)
             && context.host.writes() != Writes::Backlogged
         {
+            let Some(candidate) = first_to_check(context, candidate) else {
+                next = (context.host.log().orphan_candidates()).after_slot_of(candidate);
+                self.is_hindered = true;
+                continue;
+            };
             let mut cost = 0;
             let is_unfinished = run(context, candidate.slot, &[], &mut cost, |call| {
                 if Mutant::KeepDeadPages.is_on() {
@@ -108,6 +113,17 @@ impl PageSweeper {
         }
         // The log is backlogged after every large write, which is just when the credit is needed.
         self.credit = self.credit.saturating_sub(work);
+    }
+}
+
+/// The first candidate of this one's slot that may be checked now. While a slot is being replayed,
+/// those are the collections that clients have made here. All their entries are in memory and
+/// outrank the sources, so nothing is fetched. What came with the slot waits, and does not grow.
+fn first_to_check(context: &mut Context, from: OrphanCandidate) -> Option<OrphanCandidate> {
+    match context.host.access(from.slot) {
+        Access::Open => Some(from),
+        Access::Restoring { .. } => context.host.log().orphan_candidates().first_made_here(from),
+        _ => None,
     }
 }
 
@@ -152,7 +168,8 @@ impl ReceiptSweeper {
                 break;
             };
             work += LOOKUP_WORK;
-            for key in keys {
+            let is_open = context.host.access(cursor.slot) == Access::Open;
+            for key in keys.into_iter().filter(|_| is_open) {
                 run(context, cursor.slot, &key, &mut work, |call| {
                     let (keys, key) = (&mut call.keys, call.args[0]);
                     match keys.get(key)? {
@@ -169,7 +186,7 @@ impl ReceiptSweeper {
     }
 }
 
-/// Runs `body` as a request with one argument. None if the slot is not open or takes no writes.
+/// Runs `body` as a request with one argument. None if it would be held or refused.
 fn run<T>(
     context: &mut Context,
     slot: Slot,
@@ -177,9 +194,6 @@ fn run<T>(
     work: &mut usize,
     body: impl FnOnce(&mut Call) -> Outcome<T>,
 ) -> Option<T> {
-    if context.host.access(slot) != Access::Open {
-        return None;
-    }
     context.arena.reset();
     let mut request = Request {
         args: &[argument],

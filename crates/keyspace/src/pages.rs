@@ -243,7 +243,10 @@ pub fn sweep(keys: &mut View, id: u64) -> Outcome<bool> {
                 break;
             };
             let bytes = if is_leaf {
-                &[0]
+                &[0][..]
+            } else if keys.is_known_to_lack(id, &pages.page_key(keys.slot(), number)) {
+                // Most types have no second tree.
+                &[]
             } else {
                 pages.get(keys, PAGE, number)?
             };

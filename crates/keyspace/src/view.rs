@@ -275,6 +275,13 @@ impl<'a, 'log> View<'a, 'log> {
         Ok((kind == Kind::Page).then_some(bytes))
     }
 
+    /// Whether a collection lacks this page, if that is known without asking the slot's sources.
+    pub(crate) fn is_known_to_lack(&self, collection: u64, page: &[u8]) -> bool {
+        self.is_recovering()
+            && self.log.has_made_collection(self.slot, collection)
+            && self.log.seq_of(self.slot, page).is_none()
+    }
+
     /// The page in which a name probably is. A wrong guess must not hold the request, so there is
     /// none while that could happen.
     #[inline]

@@ -3,8 +3,9 @@
 
 use crate::rig::{Rig, encode};
 use fastrand::Rng;
+use scatterback_commands::{Access, Writes};
 use scatterback_log::{Config, Kind, Log, SlotState, hidden_tag};
-use scatterback_protocol::{AssignmentId, Slot, SlotRange};
+use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// With small segments pages are small too, so a few thousand items make a deep tree.
@@ -349,13 +350,13 @@ fn a_pipeline_gets_the_answers_that_its_commands_get_one_by_one() {
 
 #[test]
 fn the_sweeper_keeps_its_credit_while_the_log_is_backlogged() {
-    use scatterback_commands::{Access, Writes};
     use scatterback_log::Kind::Page;
     let mut rig = Rig::new();
     let members = String::from_iter((0..3000).map(|number| format!(" {number} m{number}")));
-    // While the slot is not open, dead pages pile up, and so does the credit for them.
+    // The log is not told of the replay, so the collections pass for inherited. Their dead pages
+    // pile up, and so does the credit for them.
     rig.host.access = Access::Restoring {
-        final_above: scatterback_protocol::Seq(0),
+        final_above: Seq(0),
         progress: 0,
         blocked: None,
     };
@@ -375,4 +376,93 @@ fn the_sweeper_keeps_its_credit_while_the_log_is_backlogged() {
         rig.serve();
     }
     assert_eq!(rig.count(Page), before / 20);
+}
+
+/// Gives all slots a new assignment whose source has what was saved, and returns the source's
+/// entries. None of them is replayed yet.
+fn begin_replay(rig: &mut Rig, is_source_alive: bool) -> Vec<u8> {
+    let highest = rig.host.log.last_seq();
+    let mut entries = std::mem::take(&mut rig.saved);
+    if is_source_alive {
+        entries.clear();
+        for slot in SlotRange::ALL.iter() {
+            rig.host.log.export(slot, 0, usize::MAX, &mut entries);
+        }
+    }
+    let log = &mut rig.host.log;
+    let assignment = log.assignment(Slot::at(0)).unwrap().next();
+    log.adopt(SlotRange::ALL, assignment, SlotState::Replaying);
+    rig.host.access = Access::Restoring {
+        // A living source sends only the newest entry of each key.
+        final_above: if is_source_alive { Seq(0) } else { highest },
+        progress: 0,
+        blocked: None,
+    };
+    entries
+}
+
+fn pairs(count: usize) -> String {
+    String::from_iter((0..count).map(|number| format!(" {number} m{number}")))
+}
+
+#[test]
+fn pages_that_are_made_and_replaced_during_a_replay_are_freed_during_it() {
+    for (command, is_source_alive) in [("ZADD", true), ("HSET", true), ("HSET", false)] {
+        let mut rig = Rig::new();
+        rig.ask("SET other 1");
+        begin_replay(&mut rig, is_source_alive);
+        let rebuild = format!("SET board 1;DEL board;{command} board{}", pairs(3000));
+        assert_eq!(rig.ask(&rebuild), "+OK :1 :3000");
+        let live = rig.count(Kind::Page);
+        for _ in 0..20 {
+            assert_eq!(rig.ask(&rebuild), "+OK :1 :3000");
+        }
+        rig.wait_ms(100);
+        assert_eq!((rig.count(Kind::Page), rig.count(Kind::Anchor)), (live, 1));
+        assert!(rig.host.fetches.is_empty());
+    }
+}
+
+/// Whatever part of the source has arrived, the sweeper neither frees a page that is in use nor
+/// loses track of one that is not.
+#[test]
+fn inherited_pages_are_left_alone_until_the_replay_has_ended() {
+    for seed in 0..16 {
+        let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(seed));
+        let fill = |key: &str| format!("SET {key} 1;DEL {key};ZADD {key}{}", pairs(1000));
+        for key in ["{t}kept", "{t}old", "{t}replaced", "{t}kept"] {
+            rig.ask(&fill(key));
+        }
+        rig.ask("RENAME {t}old {t}renamed");
+        // What is made here in the first round is inherited in the second.
+        for round in 0..2 {
+            let entries = begin_replay(&mut rig, round == 1 || seed % 2 == 0);
+            rig.ask(&fill("{t}new"));
+            let parts = scatterback_log::entries(&entries).map(|it| it.unwrap().bytes);
+            let mut parts = Vec::from_iter(parts);
+            rng.shuffle(&mut parts);
+            for (at, part) in parts.iter().enumerate() {
+                assert_eq!(rig.host.log.replay(part, usize::MAX), Ok(part.len()));
+                if at % (parts.len() / 8) == 0 {
+                    rig.ask(&fill("{t}new"));
+                    if at >= parts.len() / 2 {
+                        rig.ask("SET {t}replaced 1");
+                    }
+                    rig.wait_ms(20);
+                }
+            }
+            assert!(rig.host.fetches.is_empty());
+            rig.host.access = Access::Open;
+            rig.wait_ms(1000);
+            rig.save();
+            let members = Vec::from_iter((0..1000).map(|number| format!("m{number}")));
+            for key in ["{t}kept", "{t}renamed", "{t}new"] {
+                assert_eq!(ask(&mut rig, &format!("ZRANGE {key} 0 -1")), members);
+            }
+            assert_eq!(rig.count(Kind::Anchor), 3);
+        }
+        rig.ask("DEL {t}kept {t}renamed {t}new");
+        rig.wait_ms(1000);
+        assert_eq!(rig.count(Kind::Page), 0, "seed {seed}");
+    }
 }

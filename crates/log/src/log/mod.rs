@@ -231,6 +231,11 @@ impl Log {
         (self.observers.captures).resume(&self.store, slot, cursor, wall_ms)
     }
 
+    /// See [`OrphanCandidates::is_made_here`].
+    pub fn has_made_collection(&self, slot: Slot, id: u64) -> bool {
+        self.observers.orphans.is_made_here(slot, id)
+    }
+
     /// The paged collections whose keys may be gone.
     pub fn orphan_candidates(&mut self) -> &mut OrphanCandidates {
         &mut self.observers.orphans
@@ -439,6 +444,10 @@ impl Log {
             return Err(AppendError::CleanerBehind);
         }
 
+        if slot_state == SlotState::Replaying && writes.iter().any(|it| it.kind == Kind::Anchor) {
+            let first = Seq(self.last_seq().0 + 1);
+            self.observers.orphans.note_written(slot, first);
+        }
         let (store, observers) = (&mut self.store, &mut self.observers);
         (self.tail).append(store, observers, (slot, assignment), (writes, record.bytes));
         (self.budget).note_growth(memory.store.value_bytes(), store.footprint().value_bytes());

@@ -10,7 +10,7 @@
 
 use crate::store::{KeyHash, Observer};
 use scatterback_format::entry::{Encoded, Entry, Kind};
-use scatterback_protocol::Slot;
+use scatterback_protocol::{Seq, Slot};
 use std::collections::{BTreeMap, BTreeSet, btree_set};
 
 /// So many candidates of dropped slots are freed in one turn.
@@ -41,6 +41,9 @@ pub struct OrphanCandidates {
     queues: BTreeMap<(Reason, Slot), BTreeSet<u64>>,
     /// The sets of dropped slots. After a recovery they hold all of those slots' large collections.
     forgotten: Vec<btree_set::IntoIter<u64>>,
+    /// The number of a write to the slot during its replay. It is above all of the slot's sources
+    /// (rule: writes-outrank-sources), so a collection with this id or a higher one was made here.
+    made_here_from: BTreeMap<Slot, Seq>,
 }
 
 impl OrphanCandidates {
@@ -59,6 +62,24 @@ impl OrphanCandidates {
         use std::ops::Bound::{Excluded, Unbounded};
         let after = (Excluded((candidate.reason, candidate.slot)), Unbounded);
         first_of(self.queues.range(after).next()?, 0)
+    }
+
+    /// Whether the collection is known to have been made in this log, so that no source has any
+    /// part of it. That is known only in slots that got a collection during their replay.
+    pub fn is_made_here(&self, slot: Slot, collection: u64) -> bool {
+        (self.made_here_from.get(&slot)).is_some_and(|first| collection >= first.0)
+    }
+
+    /// The first candidate from this one on that [is made here](Self::is_made_here), and has the
+    /// same slot and urgency.
+    pub fn first_made_here(&self, from: OrphanCandidate) -> Option<OrphanCandidate> {
+        let least = self.made_here_from.get(&from.slot)?.0.max(from.collection);
+        first_of(self.queues.get_key_value(&(from.reason, from.slot))?, least)
+    }
+
+    /// Notes that a record with an anchor begins at this number, in a slot that is being replayed.
+    pub(crate) fn note_written(&mut self, slot: Slot, first: Seq) {
+        self.made_here_from.entry(slot).or_insert(first);
     }
 
     /// The collection is alive, or all its pages are deleted. Returns the next candidate.
@@ -101,6 +122,7 @@ impl OrphanCandidates {
     }
 
     pub(super) fn forget_slot(&mut self, slot: Slot) {
+        self.made_here_from.remove(&slot);
         for reason in [Reason::RootReplaced, Reason::AnchorIsNew] {
             let queue = self.queues.remove(&(reason, slot));
             self.forgotten.extend(queue.map(BTreeSet::into_iter));
