@@ -466,3 +466,38 @@ fn inherited_pages_are_left_alone_until_the_replay_has_ended() {
         assert_eq!(rig.count(Kind::Page), 0, "seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the tombstones of freed pages have filled the node")]
+fn known_bug_the_tombstones_of_freed_pages_fill_a_node_during_a_long_replay() {
+    let mut rig = rig_with(256 << 10, 8 << 20);
+    begin_replay(&mut rig, true);
+    let rebuild = format!("SET board 1;DEL board;ZADD board{}", pairs(3000));
+    assert_eq!(rig.ask(&rebuild), "+OK :1 :3000");
+    let live = rig.count(Kind::Page);
+    for round in 0..1000 {
+        rig.send(0, &rebuild);
+        // The write may wait for the cleaner, and to learn that it replaces nothing in the source.
+        for turn in 0..4 {
+            for key in std::mem::take(&mut rig.host.fetches) {
+                rig.host.log.settle(Slot::of(b"board"), &key, None);
+            }
+            if let Access::Restoring { progress, .. } = &mut rig.host.access {
+                *progress = 4 * round + turn;
+            }
+            rig.save();
+            while rig.host.log.maintain(rig.clock.wall_ms, true) {}
+            while let Some(revision) = rig.host.log.take_revision() {
+                rig.host.log.revision_done(revision.id);
+            }
+            rig.wait_ms(10);
+        }
+        rig.save();
+        let reply = rig.read(0);
+        if reply.contains("-OOM") {
+            assert!(rig.count(Kind::Page) <= live && rig.count(Kind::Tombstone) > 100 * live);
+            panic!("the tombstones of freed pages have filled the node");
+        }
+        assert_eq!(reply, "+OK :1 :3000");
+    }
+}
