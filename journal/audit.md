@@ -157,7 +157,7 @@ The other four could not set up their fault, at a load of over 200. We ran those
 
 **That `-OOM` is the system's fault: dead pages pile up while a slot moves.** Clients may write to a slot that is not yet wholly in memory, but [the page sweeper](bugs/page-garbage.md) passes over it, as it did at 3f21284 and in the last release.
 We ran a copy of the script that records how full the nodes are, six times at a raised priority, and twice of those with rebalancing off. In the four runs in which the slot stayed, no node was more than 27% full.
-In the two in which the balancer moved it, the new owner was 78% and 94% full within about 8 s, with 22 MB of data in 256 MiB. In one of those the slot then moved again with its garbage, and clients got `-OOM` for about 5 s. No node died. We did not try it during a recovery.
+In the two in which the balancer moved it, the new owner was 78% and 94% full within about 8 s, with 22 MB of data in 256 MiB. In one of those the slot then moved again with its garbage, and clients got `-OOM` for about 5 s. No node died. We did not try it during a recovery. It has since been [partly fixed](bugs/dead-pages-during-replay.md).
 
 The ten scripts in [testing/reproductions](../testing/reproductions) behaved, and so did 12 of the 13 of the earlier review. **`restart_many_segments` failed**, at a load of about 150, and was not repeated. Five of its 16 logs were still unavailable 153 s after a restart of everything.
 

@@ -1,0 +1,18 @@
+# Dead pages piled up while a slot moved, until clients got `-OOM`
+
+**State:** partly fixed.
+
+**How it showed.** In [the audit](../audit.md), the balancer moved the slot of `commands/page_garbage`, in which eight clients keep replacing large sorted sets. The new owner was 78% and 94% full within about 8 s, with 22 MB of data in 256 MiB, and once clients got `-OOM` for 5 s. Nothing was lost.
+
+**Cause.** [The page sweeper](page-garbage.md) passed over every slot that was not wholly in memory, although clients may write to such a slot. That holds for a recovery as for a move.
+
+**Fix.** The log notes the sequence number at which it first writes an anchor to a slot that is being replayed. That number is above all of the slot's sources, and a collection's id is the number of its first entry. So a collection with that id or a higher one was made here, and all its pages are in memory. The sweeper now checks those collections during the replay.
+It reads the anchor and the key as any request does, so it decides that a collection is dead only from settled entries. The note is used only to choose the collections, and to skip the look-up of a second tree that does not exist. A wrong note could leave pages behind, but could not free one that is in use.
+Inherited collections still wait for the end of the replay. Checking them would take look-ups from the clients, and their garbage cannot exceed what came with the slot and was added to those collections.
+
+**Test.** `pages_that_are_made_and_replaced_during_a_replay_are_freed_during_it`, in the tests of the client port, found 7,413 pages in place of 353 without the fix. `inherited_pages_are_left_alone_until_the_replay_has_ended` replays a source in random order while the sweeper runs. It fails if every collection passes for one that was made here, or if the note outlives the assignment.
+
+**Cost.** Such writers now share the log's bandwidth with the deletions of their old pages during a replay too, so they are slower then. RUNS
+
+**What is left.** Each freed page leaves a tombstone, and no tombstone is dropped while its slot has a source. In the script's sets a tombstone takes about a third of its page's memory. So the same clients still fill a node if the move lasts long enough, and `known_bug_the_tombstones_of_freed_pages_fill_a_node_during_a_long_replay` shows that.
+No source can have these pages, so their tombstones could go sooner. We did not try that, because it would be an exception to the rule that keeps deleted keys from returning. A collection that expires during a replay also keeps its pages until a request touches its key, or the replay ends.
