@@ -12,7 +12,10 @@ Inherited collections still wait for the end of the replay. Checking them would 
 
 **Test.** `pages_that_are_made_and_replaced_during_a_replay_are_freed_during_it`, in the tests of the client port, found 7,413 pages in place of 353 without the fix. `inherited_pages_are_left_alone_until_the_replay_has_ended` replays a source in random order while the sweeper runs. It fails if every collection passes for one that was made here, or if the note outlives the assignment.
 
-**Cost.** Such writers now share the log's bandwidth with the deletions of their old pages during a replay too, so they are slower then. RUNS
+**Cost.** Such writers now share the log's bandwidth with the deletions of their old pages during a replay too, so they are slower then. The move seems to take longer as well.
+
+**The runs.** `commands/page_garbage` behaves, but its slot seldom moves. So we ran a copy that drains the owner after 10 s, with a `failure-timeout` of 3 s, on a machine with a load of 200 or more on 32 cores. Before the fix, the new owner became 70% and 84% full, the second time with `-OOM`, and the move took 11 and 13 s. After it, the new owner became 35% and 40% full, and the move took 14 and 23 s.
+Three more runs, one of them before the fix, were so short of processor time that they got `-TRYAGAIN` again and again, and the drain did not end. We did not try a recovery with real processes.
 
 **What is left.** Each freed page leaves a tombstone, and no tombstone is dropped while its slot has a source. In the script's sets a tombstone takes about a third of its page's memory. So the same clients still fill a node if the move lasts long enough, and `known_bug_the_tombstones_of_freed_pages_fill_a_node_during_a_long_replay` shows that.
 No source can have these pages, so their tombstones could go sooner. We did not try that, because it would be an exception to the rule that keeps deleted keys from returning. A collection that expires during a replay also keeps its pages until a request touches its key, or the replay ends.
