@@ -130,6 +130,14 @@ impl Recovery {
         }
     }
 
+    pub fn awaits(&self, inventory: &Inventory) -> bool {
+        self.replica_map.awaits(inventory)
+    }
+
+    pub fn is_walking(&self) -> bool {
+        self.locator.as_ref().is_some_and(Locator::is_walking)
+    }
+
     pub fn holders(&self) -> impl Iterator<Item = Addr> {
         self.replica_map
             .answers()

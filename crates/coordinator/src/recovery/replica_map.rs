@@ -93,6 +93,11 @@ impl ReplicaMap {
         self.unanswered.len()
     }
 
+    /// Whether this would be its backup's first answer to the seal.
+    pub fn awaits(&self, inventory: &Inventory) -> bool {
+        inventory.sealed.is_some() && self.unanswered.contains_key(&inventory.incarnation)
+    }
+
     pub fn has_answered(&self, node: NodeId) -> bool {
         self.answers.contains_key(&node)
     }
