@@ -163,7 +163,7 @@ The ten scripts in [testing/reproductions](../testing/reproductions) behaved, an
 
 - Four of them were damaged by the script. It leaves holes in place of digests until its last writes, but its loaders had stopped halfway on nine nodes, and on these four the last writes did not arrive either. So the last heads had holes. We did not find why the loaders stopped, since the script discards their errors.
 - **The fifth log's last heads had no holes, and that is probably the system's fault.** The coordinator had the answers of all 16 backups for logs 10 and 13, and none for logs 14 to 16, although all nodes were up. When we sampled it, it never slept, waited for a core for about 40% of the time, and grew by 3 MB/s to 925 MB.
-  By reading, a backup repeats its whole inventory of a log for as long as one replica is damaged, and the coordinator always takes in the lowest log's inventories first, even those that newer ones replace. If the repeats come faster than it takes them in, higher logs never get a turn. We have not proven that.
+  By reading, a backup repeats its whole inventory of a log for as long as one replica is damaged, and the coordinator always takes in the lowest log's inventories first, even those that newer ones replace. If the repeats come faster than it takes them in, higher logs never get a turn. A test has since confirmed that. [The bug's file](bugs/inventories-starve-logs.md) has the fix, and says why the loaders stop.
 
 ## The audit of the second version
 
