@@ -5,7 +5,7 @@
 **How it showed.** `restart_many_segments` failed once at `24f71d60`, on a very busy machine ([audit](../audit.md)). After a restart of everything, a sound log stayed unavailable for over 153 s with all its backups up.
 The coordinator never slept, and grew by 3 MB/s. Nothing was lost.
 
-**Cause.** A backup sends a log's whole inventory whenever it finds a damaged replica, and again every 16 beats while it has one. In that run the backups found 5,314 damaged replicas in under two minutes, 4,450 of them in log 1.
+**Cause.** A backup sends a log's whole inventory whenever it finds a damaged replica, and again every 0.8 s while it has one. In that run the backups found 5,314 damaged replicas in under two minutes, 4,450 of them in log 1.
 The coordinator kept every inventory, and always took in the lowest log's first. Once they came faster than it could take them in, the first answers for higher logs never had a turn. The same load had two more effects:
 
 - While any inventory of a log waited, the reports of that log's new owners were dropped, and its recovery had no ticks.
