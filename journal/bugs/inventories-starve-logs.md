@@ -1,6 +1,6 @@
 # Repeated inventories of one dead log kept other logs from being recovered
 
-**State:** fixed.
+**State:** fixed in tests, but not confirmed on real processes.
 
 **How it showed.** `restart_many_segments` failed once at `24f71d60`, on a very busy machine ([audit](../audit.md)). After a restart of everything, a sound log stayed unavailable for over 153 s with all its backups up.
 The coordinator never slept, and grew by 3 MB/s. Nothing was lost.
@@ -17,8 +17,12 @@ Of those that wait with the same log, backup and incarnation, only the sealed on
 No proof changes. An inventory is one whole message, and a replica map already kept only the sealed one with the highest stamp. Whatever the queue now drops or delays, the network could have dropped or delayed.
 The time at which a lease ends is counted from when an inventory is taken in, so a delay only makes it later.
 
-**Test.** `repeated_inventories_of_one_log_do_not_keep_another_from_being_proven`, `repeated_walks_of_one_log_do_not_keep_another_from_being_located` and `repeated_inventories_do_not_keep_the_reports_of_new_owners_out` fail without the fix.
+**Test.** `repeated_inventories_of_one_log_do_not_keep_another_from_being_proven`, `repeated_walks_of_one_log_do_not_keep_another_from_being_located` and `repeated_inventories_do_not_keep_the_reports_of_new_owners_out` fail without the fix. The second also fails with the new queue alone.
 Two tests in `inventory_queue.rs` cover reordering, incarnations and unsealed inventories.
+
+**The script has not passed with the fix.** It was run once more at its full size, at a load of about 200 on 32 cores, and failed: 4,096 slots were served after 160 s, and there were 86 takeovers.
+Its loaders had stopped after 62,077 of 320,000 segments. The script means the coordinators to have two cores to themselves, but in their 767 stalls they ran for 34 ms and waited for a core for 191 ms on average.
+So that run says nothing about the fix. With one coordinator and a tenth of the segments, which is too few to show the bug, the script behaved both with and without the fix. It should be run on a quiet machine.
 
 **Cost.** News of a damaged replica waits until the first answers have been taken in. Backups still send as many inventories as before, so many damaged replicas can still keep a coordinator busy.
 
