@@ -23,6 +23,7 @@ Two tests in `inventory_queue.rs` cover reordering, incarnations and unsealed in
 **The script has not passed with the fix.** It was run once more at its full size, at a load of about 200 on 32 cores, and failed: 4,096 slots were served after 160 s, and there were 86 takeovers.
 Its loaders had stopped after 62,077 of 320,000 segments. The script means the coordinators to have two cores to themselves, but in their 767 stalls they ran for 34 ms and waited for a core for 191 ms on average.
 So that run says nothing about the fix. With one coordinator and a tenth of the segments, which is too few to show the bug, the script behaved both with and without the fix. It should be run on a quiet machine.
+A copy with a fifth of the segments, which damages half of the logs on purpose, did not show the bug either. Both builds served all eight sound logs, and the coordinator's peak memory was 101 MiB without the fix and 59 MiB with it.
 
 **Cost.** News of a damaged replica waits until the first answers have been taken in. Backups still send as many inventories as before, so many damaged replicas can still keep a coordinator busy.
 
