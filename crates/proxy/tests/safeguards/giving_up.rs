@@ -423,6 +423,30 @@ fn known_bug_a_write_that_the_proxy_has_not_taken_replaces_one_through_the_same_
 }
 
 #[test]
+#[should_panic(expected = "it waits for all of the loader's input")]
+fn known_bug_a_loader_that_has_hung_up_holds_up_the_other_keys_of_its_slot() {
+    let may_begin = Arc::new(AtomicBool::new(false));
+    let has_begun = may_begin.clone();
+    let rig = Rig::new(1, move |it| {
+        let is_held = it.command.contains("first") && !has_begun.load(SeqCst);
+        (is_held || it.command.contains("last")).then(|| "-TRYAGAIN later".into())
+    });
+    // The last write is beyond the window, and stands for any amount of further input.
+    let many = ["MULTI;SET {k}a 1;EXEC"; 300].join(";");
+    let commands = format!("CLIENT REPLY OFF;SET {{k}}a first;{many};SET {{k}}a last");
+    let _loader = half_close(rig.connect(), &commands);
+    rig.await_request("first", 0);
+    let mut other = rig.connect();
+    other.ask("SET {k}b other", 0);
+    sleep(PATIENCE / 5);
+    may_begin.store(true, SeqCst);
+    rig.await_request("last", 0);
+    sleep(PATIENCE);
+    let has_run = !rig.seen("other").is_empty();
+    assert!(has_run, "it waits for all of the loader's input");
+}
+
+#[test]
 fn a_client_with_a_short_timeout_can_go_on_at_another_proxy() {
     let node = Overwriting::new(false);
     let other = node.rig.other_proxy();
