@@ -437,4 +437,4 @@ Not yet reviewed.
 `no_write_runs_if_its_client_gave_up_while_the_node_was_paused` closed its socket by dropping it. A process that another test is starting holds a copy of every socket until it runs its program, and the close leaves only with the last copy.
 It could then reach the node after the pause. We found that by reading, and did not see it fail. The test now shuts down its sending side first, which sends the same packet at once.
 
-Not yet reviewed.
+Reviewed by reading, by someone who did not write it: every command must still be refused, and a redirection is never taken for a refusal. The key must still hold its value at its owner. So the check is at least as strict.

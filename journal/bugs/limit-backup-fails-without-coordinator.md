@@ -33,7 +33,10 @@ which two old disks could undo. A cluster whose coordinators were stopped first 
 **Attacked.** The first test fails without the fix, and the second if a master never redirects. Eight real nodes lost their coordinator and then a node. Three masters refused reads and writes with `-TRYAGAIN`, no key was redirected in a circle,
 and one of them still sent clients to the masters that served. It went back to `-MOVED` once four of its seven neighbours were silent. All 64 keys that we read had their values 0.6 s after a coordinator was started.
 
-**The fix has a fault, which is open.** A master asks only the first eight other nodes of the map. If it is cut off from the coordinators together with most of those, it answers `-TRYAGAIN`, although the rest of the cluster has declared it dead and serves its keys.
-With the first six of sixteen simulated nodes cut off, a client that could reach both sides and began at the old owner read none of 95 keys. Without the fix it read 43, and was redirected in a circle for the others. With three nodes cut off, the fix made no difference: 9 of 37 keys were redirected in a circle.
-`known_bug_a_master_that_is_cut_off_with_most_of_its_neighbours_does_not_redirect` shows it. No answer is wrong. The master cannot tell silent neighbours that know better from dead ones, and no fix was tried.
-We kept the fix, since the old circle needed no partition, and some of these clients were caught in it too.
+**The fix had a fault.** A master asks only the first eight other nodes of the map. If it was cut off from the coordinators together with most of those, it answered `-TRYAGAIN` for all its keys, although the rest of the cluster had declared it dead and served them.
+With the first six of sixteen simulated nodes cut off, a client that could reach both sides and began at the old owner read none of 95 keys. Before the fix it read 43, and was redirected in a circle for the others.
+
+A slot's clients are now redirected, as before the fix, unless their own neighbour has answered or has refused a connection. `a_master_that_is_cut_off_with_most_of_its_neighbours_redirects_to_the_others` fails without that.
+The cost is that, with no coordinator, the clients of about an eighth of the slots that are unavailable anyway can be sent to a machine that has lost power.
+
+The slots whose neighbour is cut off too are still not redirected to their new owners, as `known_bug_a_master_that_is_cut_off_with_most_of_its_neighbours_does_not_redirect` shows. They get `-TRYAGAIN`, or go in a circle if most neighbours are silent. No answer is wrong.

@@ -40,13 +40,15 @@ impl NodeHost<'_> {
     /// Most clients ask for a new map only when they are redirected, so a node that may be dead
     /// sends them on to any other, which knows better.
     fn send_elsewhere(&self, slot: Slot) -> Access<'_> {
-        if self.master.is_some() && self.neighbours.know_no_better(self.now) {
+        let Some(peer) = neighbours::for_slot(self.map, &self.config.profile.name, slot) else {
+            return Access::Wait;
+        };
+        if self.master.is_some() && self.neighbours.know_no_better(peer.log, self.now) {
             return Access::TryAgain(
                 "this node has lost a backup, and needs a coordinator and the store to replace it",
             );
         }
-        let peer = neighbours::for_slot(self.map, &self.config.profile.name, slot);
-        peer.map_or(Access::Wait, |peer| Access::Moved(peer.profile.client_addr))
+        Access::Moved(peer.profile.client_addr)
     }
 }
 

@@ -8,7 +8,7 @@
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::ToNode;
-use scatterback_protocol::{LogId, Slot, Time, Timing};
+use scatterback_protocol::{Addr, LogId, Slot, Time, Timing};
 use std::collections::BTreeMap;
 
 const NEIGHBOURS: usize = 8;
@@ -17,8 +17,15 @@ pub struct Neighbours {
     timing: Timing,
     /// Until then a coordinator is taken to be there, and able to record its decisions.
     supervised_until: Time,
-    /// Those that have been asked, and until when each one's last answer is believed.
-    asked: BTreeMap<LogId, Time>,
+    asked: BTreeMap<LogId, Asked>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Asked {
+    /// Until when its last answer is believed.
+    believed_until: Time,
+    /// It has refused a connection since that answer.
+    has_stopped: bool,
 }
 
 impl Neighbours {
@@ -46,20 +53,30 @@ impl Neighbours {
             let (addr, have) = (neighbour.profile.peer_addr, map.version);
             out.send(addr, ToNode::ShareMap { have });
             out.send(addr, ToNode::Probe);
-            let believed_until = earlier.get(&neighbour.log).copied();
-            (self.asked).insert(neighbour.log, believed_until.unwrap_or(Time(0)));
+            let asked = earlier.get(&neighbour.log).copied();
+            self.asked.insert(neighbour.log, asked.unwrap_or_default());
         }
     }
 
     pub fn answered(&mut self, log: LogId, now: Time) {
-        if let Some(believed_until) = self.asked.get_mut(&log) {
-            *believed_until = now + self.timing.gossip();
+        if let Some(asked) = self.asked.get_mut(&log) {
+            (asked.believed_until, asked.has_stopped) = (now + self.timing.gossip(), false);
         }
     }
 
-    /// Whether most neighbours have lately shown that a redirection would lead back here.
-    pub fn know_no_better(&self, now: Time) -> bool {
-        self.asked.values().filter(|&&until| now < until).count() * 2 > self.asked.len()
+    pub fn refused(&mut self, peer: Addr, map: &ClusterMap, me: &str) {
+        let neighbour = all(map, me).find(|it| it.profile.peer_addr == peer);
+        if let Some(asked) = neighbour.and_then(|it| self.asked.get_mut(&it.log)) {
+            asked.has_stopped = true;
+        }
+    }
+
+    /// Whether most neighbours have lately shown that a redirection would lead back here, and this
+    /// one is of no more use. A silent one may be on the coordinators' side of a partition.
+    pub fn know_no_better(&self, neighbour: LogId, now: Time) -> bool {
+        let has_answered = |it: &&Asked| now < it.believed_until;
+        self.asked.values().filter(has_answered).count() * 2 > self.asked.len()
+            && (self.asked.get(&neighbour)).is_some_and(|it| has_answered(&it) || it.has_stopped)
     }
 }
 

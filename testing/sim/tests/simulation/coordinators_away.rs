@@ -60,26 +60,47 @@ fn known_bug_a_master_serves_reads_after_losing_a_backup_without_a_coordinator()
 }
 
 /// Six of sixteen nodes are cut off together. They are most of the neighbours that each one asks.
-#[test]
-#[should_panic(expected = "a dead master hides the new owners: Some(-TRYAGAIN")]
-fn known_bug_a_master_that_is_cut_off_with_most_of_its_neighbours_does_not_redirect() {
+/// Returns what their old owners say of their keys, which the other side serves by now.
+fn replies_of_an_island() -> Vec<Option<Reply>> {
     let mut world = World::new(scatterback_sim::Setup::plain(0, 16));
     world.operator().await_service();
     let members = world.observer.map.up().take(6);
     let island: Vec<Id> = members.map(|it| id_of(it.profile.peer_addr)).collect();
     let owner = |world: &World, key: usize| world.observer.owner(world.workload.keys[key].slot);
-    let is_inside = |world: &World, key| island.contains(&owner(world, key).unwrap());
-    let mut keys = world.keys(|_| true).into_iter();
-    let key = keys.find(|&key| is_inside(&world, key)).unwrap();
-    let old_owner = owner(&world, key).unwrap();
+    let keys = world.keys(|_| true).into_iter();
+    let owners = keys.map(|key| (key, owner(&world, key).unwrap()));
+    let inside: Vec<_> = owners.filter(|(_, it)| island.contains(it)).collect();
     world.isolate(&island, FOREVER);
     world.run_for(SECOND * 5);
-    assert!(!is_inside(&world, key));
-    let reply = world.try_get_at(owner(&world, key).unwrap(), key);
-    assert!(reply.is_some_and(|it| it.error().is_none()));
-    let reply = world.try_get_at(old_owner, key);
-    assert!(
-        reply.as_ref().is_some_and(|it| it.is_error("MOVED")),
-        "a dead master hides the new owners: {reply:?}"
-    );
+    let ask = |(key, old_owner)| {
+        let new_owner = owner(&world, key).unwrap();
+        assert!(!island.contains(&new_owner));
+        let reply = world.try_get_at(new_owner, key);
+        assert!(reply.is_some_and(|it| it.error().is_none()));
+        world.try_get_at(old_owner, key)
+    };
+    inside.into_iter().map(ask).collect()
+}
+
+fn is_redirection(reply: &Option<Reply>) -> bool {
+    reply.as_ref().is_some_and(|it| it.is_error("MOVED"))
+}
+
+/// Three of its eight neighbours are on the other side.
+#[test]
+fn a_master_that_is_cut_off_with_most_of_its_neighbours_redirects_to_the_others() {
+    let replies = replies_of_an_island();
+    let redirected = replies.iter().filter(|it| is_redirection(it)).count();
+    assert!(redirected * 4 > replies.len(), "{replies:?}");
+}
+
+#[test]
+#[should_panic(expected = "a dead master hides the new owners: Some(-TRYAGAIN")]
+fn known_bug_a_master_that_is_cut_off_with_most_of_its_neighbours_does_not_redirect() {
+    for reply in replies_of_an_island() {
+        assert!(
+            is_redirection(&reply),
+            "a dead master hides the new owners: {reply:?}"
+        );
+    }
 }
