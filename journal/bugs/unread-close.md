@@ -21,7 +21,14 @@ A loader that half-closes is known to have left while its last requests are stil
 
 **What remains, and why.** A write that the proxy has not yet taken is not waited for, and it still runs unless its client counts as having given up. When the same clients left up to 2 ms after the master resumed, so that they had often just been sent a reply, 16 of 96 values were replaced, and 34 without the fix. All 16 older writes were behind a `WATCH` or 600 reads.
 The proxy does not know the slots of requests that it has not parsed. To wait for them, every write would have to wait, and so for any dead master that a departed loader is waiting for. To drop them would lose the writes of every `printf … | nc -N`.
-Parsing a departed client's input ahead, and holding only the writes to its keys, could close this. We have not built that. The test is `known_bug_a_write_that_the_proxy_has_not_taken_replaces_one_through_the_same_proxy`.
+The test is `known_bug_a_write_that_the_proxy_has_not_taken_replaces_one_through_the_same_proxy`.
+
+**What would not do.** We built a proxy that parses a departed client's input ahead, in about 270 lines. Other writes to its keys waited until all of that input had been answered. In the same trial none of 96 values was replaced, and 14 were without it. But it did harm with no fault at all.
+Beside 16 half-closing loaders of the same keys, a write to one of those keys waited up to 1.3 s, in place of 0.15 s. Beside one client that had left 800 watched transactions and an `INCR`, a write to that counter waited 0.7 s, in place of 13 ms.
+A script that incremented the counter and half-closed after 40 ms then counted as having given up, and got `-INDOUBT` in all three runs. Waiting clients that had hung up also held up the other keys of the slot for 0.6 s.
+A second version held keys only for a client that had closed at least 10 ms after its last request, or was known to be gone. None of 288 values was replaced, and the 16 loaders held up nobody. But when the slow client closed 25 ms after its last request, the script got its error again in all three runs, and the slot waited up to 1.1 s.
+That version also left out a close straight after the last request, keyless scripts, and what TLS had not yet decrypted. We kept neither, since both stop the writes of other clients in a healthy cluster. A further attempt would have to hold keys alone where slots are held now, and not count that wait toward giving up.
+We did not build a check of each late write against the keys that others have written since the close. It could only drop that write, and so would drop a loader's `INCR` whenever another client shared the counter.
 
 ## The attack
 
