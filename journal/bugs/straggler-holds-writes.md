@@ -1,6 +1,6 @@
 # After a crash, a living master's writes waited over a second for one slow or hung disk
 
-**State:** partly fixed.
+**State:** partly fixed. The second cause is fixed. The fix for the first, 1bb15eea, was undone, because it caused a bug that was no better.
 
 **How it showed.** At decfd94, the audit's `straggler` broke P5 with seed 8401 and two threads. One disk was slow, another node crashed, and a write at a living master waited 1.36 s, where 1 s is allowed. The logs were lost.
 We ran the scenario again on an overloaded machine, with a build that logged what each master was waiting for. That showed two causes. Either could explain the first run, and we cannot say which did.
@@ -14,33 +14,32 @@ This rule was in 3f21284 too. With only the first fix, a master found no spare f
 
 **Fix.** A master remembers, across heads, whether some backup has confirmed something within 25 ms in the last 1.6 s. If so, the disks are not all slow, and two things follow.
 
-- Slow trips make it wait for at most 400 ms.
+- Slow trips made it wait for at most 400 ms. This part has been undone.
 - A lone backup that is 400 ms late is left even for a machine that was slow before.
 
-**Tests.** `a_passing_delay_after_a_crash_does_not_make_a_living_master_wait_1_s_for_a_straggler` took 1.08 s without the first part. `a_master_leaves_a_straggler_for_a_spare_that_was_slow_before` took 4.4 s without the second.
-`slow_trips_count_for_little_just_after_a_quick_one` checks the limits.
+**Tests.** `a_master_leaves_a_straggler_for_a_spare_that_was_slow_before` took 4.4 s without the second part. The test of the first part takes 1.08 s without it, and is now an expected failure.
 
 **The scenario again.** With both parts, it passed with seeds 8401 to 8406 in both thread modes, on a machine at load 140 to 250. Other keys waited at most 0.21 s after those 36 crashes. With the first part alone, three of four runs passed.
 That alone proves little, since 24f71d60 and 3f21284 also passed four runs each, with waits of up to 0.60 and 0.50 s. The waits of over a second all came from builds with the added logging and less optimization.
 
-**Cost.** When all disks become slow, masters change their heads more readily for 1.6 s. That can break the limit of 2 s, as the attack below shows.
+**Cost.** With the first part, masters changed their heads more readily for 1.6 s when all disks became slow. That could break the limit of 2 s, as the attack below shows.
 Disks that had been slow for 5 s gave the same figures as before, at 70, 100 and 300 ms, measured with the first part alone. No message or format has changed.
 
 **Tried and failed.** We lowered the 1 s for a single slow trip to 500 ms for every master. With all disks at 70 ms, the freeze then passed 2 s in 9 of 600 seeds instead of none, and at 100 ms in 11 of 132 instead of one.
 
 **What is left.**
 
-- A master that has had no quick write for 1.6 s cannot tell a passing delay from disks that are all slow. It still waits 1 s (`known_bug_a_passing_delay_makes_an_idle_master_wait_over_1_s_for_a_straggler`). Backups could report how long their syncs have lately taken. We have not tried that.
+- A master cannot tell a passing delay from disks that have all turned slow. It still waits 1 s (`known_bug_a_passing_delay_makes_a_busy_master_wait_over_1_s_for_a_straggler`, `known_bug_a_passing_delay_makes_an_idle_master_wait_over_1_s_for_a_straggler`). Backups could report how long their syncs have lately taken. We have not tried that.
 - A backup that has failed a master, or been left by it, is no spare for 1.6 s, because it may be out of reach. If that holds for every spare, writes wait for a straggler meanwhile (`known_bug_a_master_waits_over_1_s_for_a_straggler_if_it_has_just_left_its_only_spare`).
 - We only read this, and no test shows it: a disk that hangs after it has confirmed every write, but before it holds a counter of the store, is given as long as three late disks, at least 0.8 s, unless another write comes.
 
-**Attacked,** at 2eb2e6db. Without each part, its test failed with the figure above. The audit's `hung-disk`, `hung-rack`, `few-machines` and `failing-disks` broke no promise with seed 9341.
+**Attacked,** at 2eb2e6db. Without each part, its test failed. The audit's `hung-disk`, `hung-rack`, `few-machines` and `failing-disks` broke no promise with seed 9341.
 
 Masters do not again change their backups without end. We counted new heads during 20 s of writes in the simulator, with and without the fix, in six or more seeds each.
 The mean counts differed by at most one with all disks at 12, 24, 70 or 300 ms, with saturated disks, with stalls of all disks together or of some at random, and with two stragglers among four, five or eight nodes.
 When all disks changed between quick and slow every 1 to 2 s, they rose by up to a half, for example from 10 to 15.
 
-The first part has caused a new bug. The table counts the simulated runs in which a write waited for 2 s or more, and gives the longest wait. Taking out only the first part gave the same figures as taking out both, wherever we compared them.
+The first part caused a new bug. The table counts the simulated runs in which a write waited for 2 s or more, and gives the longest wait. Taking out only the first part gave the same figures as taking out both, wherever we compared them.
 
 | All disks | Without the fix | With it |
 |---|---|---|
@@ -51,9 +50,11 @@ The first part has caused a new bug. The table counts the simulated runs in whic
 | 90 ms from the moment of a crash | 13 of 1,000, 4.7 s | 192 of 1,000, 4.8 s |
 | 100 ms for 2 s of every 4 s, five nodes, no crash | 0 of 20, 1.3 s | 4 of 20, 2.7 s |
 
-`known_bug_a_crash_freezes_writes_for_over_2_s_when_every_disk_has_just_turned_slow` shows it at 90 ms. We have not tried it on real processes.
+`a_crash_freezes_writes_for_under_2_s_when_every_disk_has_just_turned_slow` fails with the first part, at 90 ms. We have not tried it on real processes.
 After one slow trip, a straggler beside a passing delay looks the same to a master as a busy disk among slow ones. It should leave the one and wait for the other. No small change removed the bug:
 
 - A limit of 600 ms instead of 400 ms left 4 runs of 1,000 at 70 ms, and 58 at 90 ms. A limit of 800 ms from the sending left 8 and 45.
 - Keeping the limit for heads that are not yet open left 10 and 111, or 3 and 43 with 600 ms.
 - At 70 ms, 6 runs of 300 failed. So did 4 to 6 if the limit held only for a lone late backup, only for one change of head, or only until the second or third slow trip.
+
+So the first part was undone. The wait that it prevented is shorter than those that it caused, and needs a straggler and a passing delay together.

@@ -116,11 +116,10 @@ impl Timing {
         slow_disk_max = 64;
         /// The most that one slow write makes a master wait for its backups.
         slow_disk_unproven = 20;
-        /// How long after a quick write slow ones are taken for a passing delay.
+        /// How long one quick write shows that the disks are not all slow.
         lately_quick = 32;
-        /// The most that those make a master wait for its backups. After this, it also leaves a lone
-        /// late backup for a machine that was slow before.
-        passing_delay = 8;
+        /// After this, a lone late backup among quick ones is left for a machine that was slow before.
+        overdue = 8;
         /// How soon the lags that backups have shown count for half as much.
         lag_half_life = 80;
         /// Between the tries of each step of a change of head.

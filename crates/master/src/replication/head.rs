@@ -448,7 +448,7 @@ impl Head {
             return Ok(Trouble::Silent(self.those(|link| now >= stalls_at(link))));
         }
         let lasting = self.separate_trips.into_iter().min().unwrap_or_default();
-        let for_slow_syncs = hedging.wait_for_slow_syncs(self.quickest_trip, lasting, now);
+        let for_slow_syncs = hedging.wait_for_slow_syncs(self.quickest_trip, lasting);
         let Some(oldest) = self.unconfirmed.front() else {
             let Some(counter) = self.counter_awaited() else {
                 return Err(silent_at);
@@ -727,16 +727,6 @@ pub(super) mod tests {
     fn a_backup_is_given_many_trips_if_even_the_quickest_is_slow() {
         assert_eq!(late_after(&[150, 150, 150]), Err(at(52_390)));
         assert_eq!(late_after(&[150]), Err(at(51_150)));
-    }
-
-    #[test]
-    fn slow_trips_count_for_little_just_after_a_quick_one() {
-        let mut hedging = Hedging::new(Timing::default(), at(0));
-        let (quick, slow) = (Duration::from_millis(2), Duration::from_millis(150));
-        hedging.note_trip(quick, at(1000));
-        hedging.note_trip(slow, at(2000));
-        let wait = |ms| hedging.wait_for_slow_syncs(slow, slow, at(ms)).as_millis();
-        assert_eq!((wait(2000), wait(3000)), (400, 2240));
     }
 
     #[test]

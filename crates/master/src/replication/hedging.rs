@@ -27,7 +27,7 @@ pub struct Hedging {
     /// The longest that any other's has. One backup that paused says nothing about the next, but
     /// two say that the network or the processors are overloaded.
     second_slowest: Peak,
-    /// Until then, slow trips are taken for a passing delay, because one has just been quick.
+    /// Until then, the disks are not all taken for slow, because a trip has just been quick.
     quick_until: Time,
 }
 
@@ -65,29 +65,16 @@ impl Hedging {
     /// For any backup, if the quickest has needed this long. A change of head costs three disks
     /// several such trips each, most of them afterwards, and so makes slow disks slower still.
     /// One slow trip may have been a passing delay, so a long wait needs `lasting` slowness.
-    /// Just after a quick trip, the wait leaves time to change the head within a second.
-    pub fn wait_for_slow_syncs(
-        &self,
-        quickest_trip: Duration,
-        lasting: Duration,
-        now: Time,
-    ) -> Duration {
+    pub fn wait_for_slow_syncs(&self, quickest_trip: Duration, lasting: Duration) -> Duration {
         let wait = |trip: Duration| trip.saturating_sub(self.timing.hedge() * 2) * TRIPS_PER_CHANGE;
-        let most = match self.was_lately_quick(now) {
-            true => self.timing.passing_delay(),
-            false => wait(lasting).max(self.timing.slow_disk_unproven()),
-        };
+        let most = wait(lasting).max(self.timing.slow_disk_unproven());
         (wait(quickest_trip).min(most)).min(self.timing.slow_disk_max() * 2)
     }
 
     /// Whether a lone late backup has taken so long, beside quick ones, that a machine which was
     /// slow a while ago is the better choice.
     pub fn is_overdue(&self, waited: Duration, now: Time) -> bool {
-        waited >= self.timing.passing_delay() && self.was_lately_quick(now)
-    }
-
-    fn was_lately_quick(&self, now: Time) -> bool {
-        now < self.quick_until
+        waited >= self.timing.overdue() && now < self.quick_until
     }
 
     /// If all three disks are slow, the next three probably are too.
