@@ -283,6 +283,7 @@ The expected failure built a map with 200 sources for each slot by hand, and dem
 that there can be, and a simulator script crashes all nodes 68 times and shows that there are no more.
 
 Reviewed by reading and running, by someone who did not write it: as strict at feature level 4, since the two tests together give the old one's claim. The old one also stood for the levels below, where the bug remains. An expected failure now does.
+
 ## A power cut now needs a word on the store first
 
 After a power cut, [no coordinator takes over until an operator has vouched for the store](bugs/store-loses-a-commit.md). That changed these checks in the simulator.
@@ -420,6 +421,7 @@ The read-only user's scripts, and the admin's `SET` and `GET`, now follow a node
 Three checks are stricter: the first `SET` must succeed, and `-MOVED` no longer passes for a refusal in P77 or P78. No fault, limit, workload or seed has changed, and the balancer stays on.
 
 On 24f71d60, the corrected scenario passes with seed 8501, and so does a copy that begins at another node. That copy breaks P75 on a build whose scripts do not check the user's role. The scenario itself breaks it on a build that lets a read-only user send `SET`.
+
 ## The requests of evicted clients at the proxy
 
 `the_requests_of_evicted_clients_count_against_the_limit_on_memory` failed once on a loaded machine. The test was wrong. It counted every request that the proxy had ever taken as one that it still held, and each of its clients closed after 20 ms.
@@ -430,7 +432,7 @@ Its clients now stay connected, and each is sent in when the one before it has b
 It stops after 40 clients, or once 7 s have passed and memory is short. The proxy's timeout is now 600 s, so that no request ends by it. A slow machine can thus make the test try fewer clients, but cannot raise the count.
 It failed in 6 of 6 runs when clients never wait for memory, and in 6 of 6 when the requests of evicted clients are left out of that sum.
 
-Not yet reviewed.
+Reviewed by reading, by someone who did not write it: the bound is the same, and is now checked after every client. The longer timeout only keeps more requests in the proxy.
 
 ## A close that another test can delay
 

@@ -39,6 +39,7 @@ Each of these still has a test that is expected to fail.
 
 ## Fixed
 
+- [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
 - [bad-sector-no-start](bad-sector-no-start.md): One unreadable sector in its journal kept a node from ever starting
 - [blocked-out-of-order](blocked-out-of-order.md): Blocked clients were served out of order when the log was backlogged
 - [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone

@@ -315,7 +315,12 @@ impl Backup {
     fn report_silent_masters(&mut self, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {
         let coordinator = map.coordinator.as_ref().map(|it| it.addr);
         let (heads, mut cx) = self.heads(now);
-        heads.report_silent_masters(coordinator, &mut cx, out)
+        let (deadline, abandoned) = heads.report_silent_masters(coordinator, &mut cx, out);
+        // No inventory lists such a file, so nobody else would free it.
+        for key in abandoned {
+            self.delete_if_unfinished(key);
+        }
+        deadline
     }
 
     /// Housekeeping and copies share one lane. Housekeeping goes first, unless it is the copies' turn.

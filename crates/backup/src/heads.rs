@@ -240,13 +240,13 @@ impl Heads {
         }
     }
 
-    /// Returns when the next report is due.
+    /// Returns when the next report is due, and the heads that are now taken to be abandoned.
     pub fn report_silent_masters(
         &mut self,
         coordinator: Option<Addr>,
         cx: &mut Context,
         out: &mut Outbox,
-    ) -> Time {
+    ) -> (Time, Vec<Key>) {
         let mut abandoned = Vec::new();
         for (&key, Watched { report, .. }) in &mut self.open {
             if report.fire(cx.now, self.timing.suspicion()) {
@@ -262,7 +262,7 @@ impl Heads {
             self.give_up(|key| abandoned.contains(&key), cx);
         }
         let reports = self.open.values().map(|watched| watched.report.due());
-        reports.fold(Time::NEVER, Time::min)
+        (reports.fold(Time::NEVER, Time::min), abandoned)
     }
 
     /// Starts a batch on each lane that is free, with what has arrived while its last one was being

@@ -1,4 +1,4 @@
-//! The two lanes that write heads share one disk limit.
+//! The two lanes that write heads share one disk limit, and may hang.
 
 use scatterback_backup::{Backup, Config, JOURNAL_BYTES_MAX, SMALL_WRITE_BYTES};
 use scatterback_protocol::checksum;
@@ -120,4 +120,30 @@ fn neither_small_nor_large_writes_starve_the_other_kind_at_the_disk_limit() {
     let [small, large] = bytes_held([8 << 10, 128 << 10]);
     let tenth = DISK_RATE as u32 / 10;
     assert!(small > tenth && large > tenth, "{small} and {large}");
+}
+
+/// No inventory lists a file whose creation was never confirmed, so no master would free it.
+#[test]
+fn a_head_that_was_abandoned_before_its_file_was_made_is_deleted() {
+    let mut rig = Rig::new();
+    rig.send(ToBackup::Open(Open {
+        log: LogId(1),
+        segment: HEAD,
+        incarnation: INCARNATION,
+        backups: Vec::new(),
+        lease: Duration::from_millis(250),
+        ticket: 0,
+        digest: "digest".into(),
+    }));
+    let files = |rig: &Rig| rig.backup.status(rig.now).disk.replicas;
+    assert_eq!(files(&rig), 1);
+    // The disk hangs, and the master goes on without it.
+    while rig.now < Time(0) + Duration::from_secs(120) {
+        (rig.backup).poll(rig.now, &ClusterMap::default(), &mut rig.out);
+        rig.now = rig.now + Duration::from_millis(50);
+    }
+    for _ in 0..20_000 {
+        assert!(rig.turn().is_empty(), "the head was not given up");
+    }
+    assert_eq!(files(&rig), 0);
 }
