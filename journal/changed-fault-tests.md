@@ -422,6 +422,8 @@ Three checks are stricter: the first `SET` must succeed, and `-MOVED` no longer 
 
 On 24f71d60, the corrected scenario passes with seed 8501, and so does a copy that begins at another node. That copy breaks P75 on a build whose scripts do not check the user's role. The scenario itself breaks it on a build that lets a read-only user send `SET`.
 
+Reviewed by reading, by someone who did not write it: every command must still be refused, and a redirection is never taken for a refusal. The key must still hold its value at its owner. So the check is at least as strict.
+
 ## The requests of evicted clients at the proxy
 
 `the_requests_of_evicted_clients_count_against_the_limit_on_memory` failed once on a loaded machine. The test was wrong. It counted every request that the proxy had ever taken as one that it still held, and each of its clients closed after 20 ms.
@@ -439,4 +441,4 @@ Reviewed by reading, by someone who did not write it: the bound is the same, and
 `no_write_runs_if_its_client_gave_up_while_the_node_was_paused` closed its socket by dropping it. A process that another test is starting holds a copy of every socket until it runs its program, and the close leaves only with the last copy.
 It could then reach the node after the pause. We found that by reading, and did not see it fail. The test now shuts down its sending side first, which sends the same packet at once.
 
-Reviewed by reading, by someone who did not write it: every command must still be refused, and a redirection is never taken for a refusal. The key must still hold its value at its owner. So the check is at least as strict.
+Reviewed by reading, by someone who did not write it: the node sees the same requests and the same close, and the check is unchanged.
