@@ -571,6 +571,33 @@ fn a_collection_without_a_sum_is_withheld_by_one_loss_at_level_4_and_then_has_a_
     assert_eq!(lose_copies(&mut rig, |_| false), [""; 0]);
 }
 
+/// A wrong sum would show only at the next loss.
+#[test]
+fn a_collection_of_an_odd_shape_gets_a_sum_that_later_writes_keep_right() {
+    for seed in 0..6 {
+        let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(seed));
+        for step in 0..1000 {
+            if step == 500 {
+                rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::SAFEGUARDS;
+                let large = rig.count(Kind::Root);
+                let withheld = lose_copies(&mut rig, |_| false);
+                assert!(large > 0 && withheld.len() == large, "seed {seed}");
+                for key in withheld {
+                    assert_eq!(rig.ask(&format!("RENAME {key} {key}")), "+OK");
+                }
+            }
+            for command in odd_change(step, &mut rng).split(';') {
+                rig.send_bytes(0, &encode(&Vec::from_iter(command.split(' '))));
+                rig.save();
+                assert!(!rig.read(0).starts_with("-TORN"));
+            }
+            if step % 10 == 9 {
+                assert!(is_found_sound(&mut rig), "seed {seed}, step {step}");
+            }
+        }
+    }
+}
+
 /// The collection is made at the rig's feature level, and the write at level 4.
 fn lose_a_page_of_a_write(mut rig: Rig) {
     rig.ask(&large_hash("{t}hash"));
