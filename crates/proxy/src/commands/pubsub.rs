@@ -570,10 +570,17 @@ impl Subscriptions {
             .await;
             let made = made.ok().and_then(|state| state.ok()?.clone());
             made.unwrap_or_else(|| Err(Error::NoEffect("no node took the subscription".into())))?;
+            let was_subscribed = self.topics.contains_key(&(family, name.to_vec()));
+            let got = match self.remove(family, name) {
+                Some(earlier) => earlier.got,
+                // It has been dismissed, and must hear no more before its connection closes.
+                None if was_subscribed => break,
+                None => Got::Nothing,
+            };
             let listener = Listener {
                 pipeline: self.pipeline.clone(),
                 resp3: caller.resp3,
-                got: self.remove(family, name).map_or(Got::Nothing, |it| it.got),
+                got,
             };
             (topic.listeners.borrow_mut()).insert(self.client.id, listener);
             self.topics.insert((family, name.to_vec()), (topic, charge));

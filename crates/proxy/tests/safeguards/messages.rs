@@ -2,6 +2,7 @@
 
 use crate::rig::{Connection, Request, Rig, stay_silent};
 use scatterback_client::routing::UNKNOWN_WORD;
+use std::io::Read;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -278,6 +279,37 @@ fn a_subscriber_is_closed_once_if_a_message_without_a_stamp_may_come_twice() {
             }
         }
     }
+}
+
+/// Its `SUBSCRIBE` names the channel again, between two others whose nodes are slow.
+#[test]
+fn a_subscriber_that_is_being_closed_does_not_get_its_channel_back() {
+    let is_renewed = Arc::new(AtomicBool::new(false));
+    let may_answer = is_renewed.clone();
+    let rig = Rig::new(4, move |it| {
+        let is_held = || it.node == 3 || it.node == 2 && !may_answer.load(SeqCst);
+        while it.command.contains("subscribe ") && is_held() {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        None
+    });
+    let (mut subscriber, mut newcomer) = (rig.connect(), rig.connect());
+    let [channel, slow, stuck] = [0, 2, 3].map(|node| rig.name_at(node));
+    let message = push("message", &channel, 1, false);
+    subscriber.ask(&format!("SUBSCRIBE {channel}"), 1);
+    rig.await_request("subscribe name", 0).write(&message);
+    assert!(subscriber.read(1).ends_with("+1"));
+    subscriber.ask(&format!("SUBSCRIBE {slow} {channel} {stuck}"), 0);
+    rig.await_request("subscribe name", 2);
+    rig.declare_dead(0);
+    let feed = rig.await_request("subscribe name", 3);
+    newcomer.ask(&format!("SUBSCRIBE {channel}"), 1);
+    is_renewed.store(true, SeqCst);
+    let mut heard = subscriber.read(1);
+    feed.write(&message);
+    assert!(newcomer.read(1).ends_with("+1"));
+    subscriber.0.read_to_string(&mut heard).unwrap();
+    assert!(!heard.contains("message"), "it has come twice: {heard}");
 }
 
 /// A sharded channel's messages have no stamps, and reach only one node.
