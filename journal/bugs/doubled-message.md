@@ -24,3 +24,9 @@ On seven real nodes of `8b5a952`, we delayed a message on its way to all but the
 Seventeen subscribers then heard over 10,000 messages a second while four nodes were killed, stopped or paused in turn. With old nodes, and with a mix, each fault closed one to three of them, and none was closed between faults. With new nodes none was closed.
 
 **Attacked.** The stamps were read. In 17 short runs on real nodes, four of them with a node killed, a subscriber heard no message twice or out of order, but each run had only some dozens of messages.
+
+Someone who did not write the closing of subscribers attacked it. Its test fails without it. On seven new nodes, at feature levels 3 and 4, 34 subscribers of channels, patterns and sharded channels listened, half of them in RESP3.
+Clients published through the proxy and at every node, plainly, in transactions, and in scripts with and without keys. Each node in turn was killed, stopped, paused or restarted at once. In over 500,000 messages at each level, none came twice and nobody was closed.
+
+That attack found one repeat. A subscriber could be dismissed while its own `SUBSCRIBE` of the same channel waited for other names. That command then gave it the channel back, and it heard the repeat before its connection closed.
+The command now stops at such a name. `a_subscriber_that_is_being_closed_does_not_get_its_channel_back` fails without that.

@@ -85,6 +85,11 @@ A loss that is checked at level 4 now withholds every large collection without a
 - On real processes, twenty large hashes were written under `8b5a952`, and one after the upgrade. The loss of a segment with other keys withheld the twenty. They were released and changed, and a second loss withheld none.
 - We did not tie the header to the pages of each write. Pages have no ties, so that would miss a loss that takes the new header and one of two pages. A sweep that added the sums would narrow the cost, but a loss could still come before it.
 
+Someone who did not write that attacked it, and found no wrong answer. Its tests fail without it. On real processes, 400 large collections of each of the five types were written under `8b5a952`, a third of them with an expiry, and so was a hash of 300,000 or a million fields.
+After the upgrade, a plain crash withheld none, and a loss withheld all. So it did when the new owner was killed or told to stop during the check, and when the master's memory was full. A collection that expired meanwhile was gone.
+Once released, all had their contents and expiries. They were changed, and a second loss withheld none. While the largest hash was checked, no `PING` took over 15 ms.
+`a_collection_of_an_odd_shape_gets_a_sum_that_later_writes_keep_right` was added. An owner that was killed during the check had withheld some 790 keys that no log named, since a thread writes a node's lines later. The manual now says so.
+
 **What remains.**
 - *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value, and the transaction's entries are lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.
   So no check can find it. Keeping tombstones would not help, since they can be lost too. The test is `known_bug_a_deletion_outlasts_the_rest_of_its_transaction`.
