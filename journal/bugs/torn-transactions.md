@@ -89,6 +89,7 @@ Someone who did not write that attacked it, and found no wrong answer. Its tests
 After the upgrade, a plain crash withheld none, and a loss withheld all. So it did when the new owner was killed or told to stop during the check, and when the master's memory was full. A collection that expired meanwhile was gone.
 Once released, all had their contents and expiries. They were changed, and a second loss withheld none. While the largest hash was checked, no `PING` took over 15 ms.
 `a_collection_of_an_odd_shape_gets_a_sum_that_later_writes_keep_right` was added. An owner that was killed during the check had withheld some 790 keys that no log named, since a thread writes a node's lines later. The manual now says so.
+The simulator's test first destroyed the segment before the upgrade, and failed on seed 11. That was the test's fault: the log was recovered during the restarts, and no loss was ever accepted. The present test passed on 60 further seeds.
 
 **What remains.**
 - *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value, and the transaction's entries are lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.
