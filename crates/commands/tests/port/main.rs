@@ -20,6 +20,7 @@ mod saving;
 mod scripts;
 mod slowlog;
 mod sums;
+mod sweeping;
 mod time_limit;
 mod torn;
 mod transactions;
