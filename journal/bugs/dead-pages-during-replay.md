@@ -12,10 +12,18 @@ Inherited collections still wait for the end of the replay. Checking them would 
 
 **Test.** `pages_that_are_made_and_replaced_during_a_replay_are_freed_during_it`, in the tests of the client port, found 7,413 pages in place of 353 without the fix. `inherited_pages_are_left_alone_until_the_replay_has_ended` replays a source in random order while the sweeper runs. It fails if every collection passes for one that was made here, or if the note outlives the assignment.
 
-**Cost.** Such writers now share the log's bandwidth with the deletions of their old pages during a replay too, so they are slower then. The move seems to take longer as well.
+**Cost.** Such writers now share the log's bandwidth with the deletions of their old pages during a replay too, so they are slower then. The replay itself takes two to three and a half times as long under such writers, as measured below. Scans and snapshots of those slots wait that much longer.
 
 **The runs.** `commands/page_garbage` behaves, but its slot seldom moves. So we ran a copy that drains the owner after 10 s, with a `failure-timeout` of 3 s, on a machine with a load of 200 or more on 32 cores. Before the fix, the new owner became 70% and 84% full, the second time with `-OOM`, and the move took 11 and 13 s. After it, the new owner became 35% and 40% full, and the move took 14 and 23 s.
-Three more runs, one of them before the fix, were so short of processor time that they got `-TRYAGAIN` again and again, and the drain did not end. We did not try a recovery with real processes.
+Three more runs, one of them before the fix, were so short of processor time that they got `-TRYAGAIN` again and again, and the drain did not end.
+
+**The attack.** Someone who did not write the fix attacked it, and found no live page freed, no deleted page back, and no torn collection.
+- *A model, in the client port.* Clients add to, rename, copy, restore, replace and expire sorted sets and lists, while one owner after another dies or hands the slot on, often in mid-replay or mid-sweep. Sources arrive in random order, and some owners have a gap. The test is `no_change_of_owner_makes_the_sweeper_free_a_live_page_or_miss_a_dead_one`, which passed 600 seeds and keeps 30.
+  It fails if every collection passes for one that was made here, if the sweeper takes a key that it may not read yet for a missing one, or if it writes before the check that follows a loss. `a_loss_in_the_sources_spares_the_collections_that_were_made_and_swept_beside_it` really loses entries, and passed 1000 seeds.
+- *Real processes.* Six clients did the same to sorted sets, without `RESTORE`, and compared them with a model. We killed the owner, killed the new owner in mid-replay, restarted the old one in mid-replay, and killed either side of a drain. No answer was wrong. A reader of other keys of the slot waited at most 1.54 s, at a load of 100 to 290 on 32 cores.
+- *The time of a replay.* We ran the same build side by side with and without the change to the sweeper, twice each, with 800,000 keys in the slot. After a crash, the replay took 5.4 and 8.0 s against 2.4 and 2.3 s. In a drain, it took 13.9 and 12.6 s against 5.0 and 5.9 s. About as many writes were made during it either way.
+  The replay gets a fixed amount of work in each turn, and the sweeper's share of a turn is bounded, so it slows the replay but cannot stop it. Faults in quick succession do make each replay longer, because the slot takes its tombstones along. The fourth replay of one run and the fifth and sixth of another had not ended after 40 s. Nor had the fourth before the fix, and there clients got `-OOM` too.
+- *By reading only.* The sweeper writes as a request does, so the fence that holds writes until the sources' highest numbers are known holds it too. It can cause look-ups after all, while a source's end is not known, but it then waits for them.
 
 **What is left.** Each freed page leaves a tombstone, and no tombstone is dropped while its slot has a source. In the script's sets a tombstone takes about a third of its page's memory. So the same clients still fill a node if the move lasts long enough, and `known_bug_the_tombstones_of_freed_pages_fill_a_node_during_a_long_replay` shows that.
 No source can have these pages, so their tombstones could go sooner. We did not try that, because it would be an exception to the rule that keeps deleted keys from returning. A collection that expires during a replay also keeps its pages until a request touches its key, or the replay ends.
