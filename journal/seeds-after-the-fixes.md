@@ -31,6 +31,8 @@ No seed is counted twice. They were taken in blocks from 41, 42, 43 and 44 milli
 
 A later sweep took 2,600 storms, 4,500 quiet stories, 2,600 wide storms and 3,000 wide quiet ones, from 61 million on in each range. None failed. It ran at `57dd67b`, and partly with the next fixes to the coordinator and to moves.
 
+At `440e86c`, 20,000 seeds were taken from 71 million on in each range, and one failed. At `24f71d6`, 61,500 were taken from 81 million on, and one failed.
+
 On a busy machine, a second of one core ran about 2.3 storms, wide or not, 7 quiet stories, or 4.5 wide quiet ones. `scripts/soak seeds COUNT FIRST` runs any of the ranges.
 
 ## What failed
@@ -42,6 +44,8 @@ On a busy machine, a second of one core ran about 2.3 storms, wide or not, 7 qui
   Since `69ef5b0` the simulated operator asks the coordinators what they wait for, and no later seed has failed in this way.
 - **2000009000299,** in the trial with two sources below: a log's end could not be proven after two of its head's three disks had been harmed and all power was lost. That is [a stated limit](../docs/guarantees.md#end-cannot-be-proven), but the simulator did not excuse it.
   One of the two disks had its journal damaged just before the head was opened, and `is_known_limit` counted only harm from the opening on. [That check is corrected](changed-fault-tests.md#a-journal-that-was-damaged-before-a-head-was-opened).
+- **71000513:** [a slot outgrew every node while it moved](bugs/slot-outgrows-its-move.md). It is fixed.
+- **3000081051211:** [a backup kept the file of an empty head](bugs/abandoned-head-kept.md). It is fixed.
 
 ## What else was tried
 

@@ -30,3 +30,4 @@ Clients published through the proxy and at every node, plainly, in transactions,
 
 That attack found one repeat. A subscriber could be dismissed while its own `SUBSCRIBE` of the same channel waited for other names. That command then gave it the channel back, and it heard the repeat before its connection closed.
 The command now stops at such a name. `a_subscriber_that_is_being_closed_does_not_get_its_channel_back` fails without that.
+Someone else read that change, and found nothing: a listener leaves its topic in no other way than by being dismissed, which also ends its connection.

@@ -27,7 +27,7 @@ The test is `known_bug_a_write_that_the_proxy_has_not_taken_replaces_one_through
 Beside 16 half-closing loaders of the same keys, a write to one of those keys waited up to 1.3 s, in place of 0.15 s. Beside one client that had left 800 watched transactions and an `INCR`, a write to that counter waited 0.7 s, in place of 13 ms.
 A script that incremented the counter and half-closed after 40 ms then counted as having given up, and got `-INDOUBT` in all three runs. Waiting clients that had hung up also held up the other keys of the slot for 0.6 s.
 A second version held keys only for a client that had closed at least 10 ms after its last request, or was known to be gone. None of 288 values was replaced, and the 16 loaders held up nobody. But when the slow client closed 25 ms after its last request, the script got its error again in all three runs, and the slot waited up to 1.1 s.
-That version also left out a close straight after the last request, keyless scripts, and what TLS had not yet decrypted. We kept neither, since both stop the writes of other clients in a healthy cluster. A further attempt would have to hold keys alone where slots are held now, and not count that wait toward giving up.
+That version also left out a close straight after the last request, keyless scripts, and what TLS had not yet decrypted, and an existing test hung with it. We kept neither, since both stop the writes of other clients in a healthy cluster. A further attempt would have to hold keys alone where slots are held now, and not count that wait toward giving up.
 We did not build a check of each late write against the keys that others have written since the close. It could only drop that write, and so would drop a loader's `INCR` whenever another client shared the counter.
 
 ## The attack
@@ -51,6 +51,7 @@ The test is `known_bug_a_loader_that_has_hung_up_holds_up_the_other_keys_of_its_
 Each write keeps a list of all who left before it, so that work is quadratic. We did not measure how much of the delay that explains, and no test shows it.
 When 32 loaders each sent 10,000 writes to one slot over a Unix socket and half-closed, 3 to 6% of the writes got the crowd's `-INDOUBT`, and 2 to 5% at 24f71d60.
 Over TCP, a few of 64 loaders counted as having given up in one run, in which their closes may have lagged. With each close sent along with the last request, none did in 15 runs, and some did in 2 of 15 at 24f71d60.
+In two other runs at a load of 200, 16 such loaders got 19 and 4 errors in 80,016 replies. Their text was not kept, and 33 further runs of each build had none.
 
 **What held.**
 - Over TLS, clients closed, reset, or sent a farewell and closed, behind the four kinds of pipeline. None of 60 newer values was replaced, and 49 were at 24f71d60.
