@@ -14,6 +14,7 @@ use scatterback_client::routing::{Departures, Senders, Ticket};
 use scatterback_resp::slot::Slot;
 use scatterback_runtime::Live;
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -36,7 +37,9 @@ pub struct Cluster {
     pub abandoned: RefCell<Vec<Unanswered>>,
     pub closes: Closes,
     /// By slot, the writes that clients have left behind.
-    pub left_behind: RefCell<HashMap<Slot, Vec<LeftBehind>>>,
+    pub left_behind: RefCell<HashMap<Slot, BTreeMap<u64, LeftBehind>>>,
+    /// They are numbered in the order in which they were listed. No number is used twice.
+    pub last_left_behind: Cell<u64>,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
     id: u128,
     generation: Cell<i64>,
@@ -108,6 +111,7 @@ impl Cluster {
             abandoned: RefCell::default(),
             closes: Closes::new()?,
             left_behind: RefCell::default(),
+            last_left_behind: Cell::new(0),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),
             generation: Cell::new(0),
             access: config.access.clone(),

@@ -72,6 +72,37 @@ pub struct LeftBehind {
     ended: watch::Receiver<()>,
 }
 
+impl LeftBehind {
+    fn has_left_before(&self, own: Option<Instant>) -> bool {
+        own.is_none_or(|own| self.left_at < own)
+    }
+}
+
+/// What a slot's list held at one moment, without a copy. A copy for each member would take quadratic memory.
+struct Crowd {
+    /// The number of the last.
+    last: u64,
+    /// When the client that waits had left, if it had by then.
+    left_at: Option<Instant>,
+}
+
+impl Crowd {
+    /// Goes from the last to the first. The last usually ends last, so one wait is usually enough.
+    async fn await_end(&self, cluster: &Cluster, slot: Slot) {
+        let last_below = |end| {
+            let by_slot = cluster.left_behind.borrow();
+            let mut rest = by_slot.get(&slot)?.range(..end);
+            let (&number, writes) = rest.rfind(|(_, it)| it.has_left_before(self.left_at))?;
+            Some((number, writes.ended.clone()))
+        };
+        let mut end = self.last + 1;
+        while let Some((number, mut ended)) = last_below(end) {
+            drop(ended.changed().await);
+            end = number;
+        }
+    }
+}
+
 /// One slot of one client.
 #[derive(Default)]
 struct Turns {
@@ -88,6 +119,8 @@ struct Turns {
     awaited: Option<watch::Receiver<()>>,
     /// Other clients' writes wait until this is dropped.
     left_behind: Option<watch::Sender<()>>,
+    /// Its place in the slot's list of those.
+    left_behind_number: u64,
 }
 
 struct Reads {
@@ -107,6 +140,8 @@ enum Work {
     Job(Rc<Job>),
     /// Waits for the writes of clients that have hung up.
     Behind(Vec<LeftBehind>),
+    /// The same, if there are at least [`CHAIN_MAX`] of them.
+    BehindCrowd(Crowd),
 }
 
 struct Single {
@@ -234,8 +269,12 @@ impl Pipeline {
         let mut by_slot = self.cluster.left_behind.borrow_mut();
         let all = by_slot.entry(slot).or_default();
         match turns.left_behind.as_ref().map(watch::Sender::subscribe) {
-            Some(ended) => all.push(LeftBehind { left_at, ended }),
-            None => all.retain(|it| it.ended.has_changed().is_ok()),
+            Some(ended) => {
+                self.cluster.last_left_behind.update(|it| it + 1);
+                turns.left_behind_number = self.cluster.last_left_behind.get();
+                all.insert(turns.left_behind_number, LeftBehind { left_at, ended });
+            }
+            None => drop(all.remove(&turns.left_behind_number)),
         }
         if all.is_empty() {
             by_slot.remove(&slot);
@@ -257,15 +296,23 @@ impl Pipeline {
     /// Work waits only for clients that left before its own did, so no two can wait for each other.
     fn go_behind_those_who_left(self: &Rc<Pipeline>, slot: Slot) {
         let by_slot = self.cluster.left_behind.borrow();
-        let earlier = (by_slot.get(&slot).into_iter().flatten())
-            .filter(|it| self.left_at.get().is_none_or(|own| it.left_at < own));
-        let Some(last) = earlier.clone().next_back().map(|it| it.ended.clone()) else {
+        let left_at = self.left_at.get();
+        let earlier = (by_slot.get(&slot).into_iter().flatten().rev())
+            .filter(|(_, it)| it.has_left_before(left_at));
+        let Some((&number, last)) = earlier.clone().next() else {
             return;
         };
+        let last = last.ended.clone();
         // Waiting again for the same would only keep the writes from going together.
         let is_awaited = |it: &Turns| it.awaited.iter().any(|it| it.same_channel(&last));
         if !self.slots.borrow().get(&slot).is_some_and(is_awaited) {
-            let behind = Work::Behind(earlier.cloned().collect());
+            let behind = match earlier.clone().nth(CHAIN_MAX - 1) {
+                None => Work::Behind(earlier.map(|(_, it)| it.clone()).collect()),
+                Some(_) => Work::BehindCrowd(Crowd {
+                    last: number,
+                    left_at,
+                }),
+            };
             drop(by_slot);
             self.enqueue(slot, behind, false);
             self.change_turns(slot, |turns| turns.awaited = Some(last));
@@ -279,7 +326,7 @@ impl Pipeline {
             turns.awaited = None;
             for work in &turns.waiting {
                 match work {
-                    Work::Behind(_) => break,
+                    Work::Behind(_) | Work::BehindCrowd(_) => break,
                     Work::Write(write) => self.output.put_in_doubt(write.place),
                     Work::Job(job) if job.slots.contains(&(slot, true)) => {
                         self.output.put_in_doubt(job.place)
@@ -404,20 +451,29 @@ impl Pipeline {
             (Work::Behind(earlier), _) => {
                 let pipeline = self.clone();
                 spawn_local(async move {
-                    let is_crowd = earlier.len() >= CHAIN_MAX;
                     let all_ended = async {
                         for mut writes in earlier {
                             drop(writes.ended.changed().await);
                         }
                     };
+                    tokio::select! {
+                        () = all_ended => {}
+                        () = pipeline.is_client_gone.wait() => {}
+                    }
+                    pipeline.release(slot);
+                });
+            }
+            (Work::BehindCrowd(crowd), _) => {
+                let pipeline = self.clone();
+                spawn_local(async move {
                     let is_out_of_time = async {
                         pipeline.has_client_left.wait().await;
                         sleep(CROWD_WAIT).await
                     };
                     tokio::select! {
                         biased;
-                        () = all_ended => {}
-                        () = is_out_of_time, if is_crowd => pipeline.overtake(slot),
+                        () = crowd.await_end(&pipeline.cluster, slot) => {}
+                        () = is_out_of_time => pipeline.overtake(slot),
                         () = pipeline.is_client_gone.wait() => {}
                     }
                     pipeline.release(slot);
@@ -535,5 +591,123 @@ impl Pipeline {
 
     fn answer(&self, place: Place, result: Result<Vec<u8>, Error>) {
         self.output.fill(place, &replies::of(result, &self.cluster));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clients::Clients;
+    use crate::{Access, Config};
+    use scatterback_runtime::Live;
+    use tokio::task::{LocalSet, yield_now};
+
+    fn cluster() -> Rc<Cluster> {
+        let config = Config {
+            seeds: Vec::new(),
+            splits_writes: false,
+            timeout: Duration::MAX,
+            clients_max: usize::MAX,
+            buffer_bytes_max: 1 << 30,
+            access: Live::fixed(Access::default()),
+            client_tls: None,
+        };
+        let clients = Clients::new(config.buffer_bytes_max, config.clients_max);
+        Rc::new(Cluster::new(&config, clients).unwrap())
+    }
+
+    /// A client with one write, which lasts until it is told to end.
+    struct Writer {
+        pipeline: Rc<Pipeline>,
+        has_begun: Rc<Latch>,
+        may_end: Rc<Latch>,
+    }
+
+    impl Writer {
+        fn new(cluster: &Rc<Cluster>) -> Writer {
+            let client = Clients::new(1 << 30, 1).add(String::new());
+            Writer {
+                pipeline: Pipeline::new(cluster.clone(), &client),
+                has_begun: Rc::default(),
+                may_end: Rc::default(),
+            }
+        }
+
+        fn write(&self) {
+            let (has_begun, may_end) = (self.has_begun.clone(), self.may_end.clone());
+            let slots = vec![(Slot::of(b"k"), true)];
+            self.pipeline.submit_job(slots, 0, true, async move {
+                has_begun.set();
+                may_end.wait().await;
+                Ok(Vec::new())
+            });
+        }
+
+        /// The close is never judged, so no wait runs out of time.
+        fn close(&self) {
+            let before = Instant::now();
+            while Instant::now() == before {}
+            self.pipeline.note_close();
+        }
+    }
+
+    async fn settle() {
+        for _ in 0..200 {
+            yield_now().await;
+        }
+    }
+
+    #[tokio::test]
+    async fn what_a_crowd_that_has_left_keeps_of_each_other_grows_only_with_its_size() {
+        let test = async {
+            let cluster = cluster();
+            let crowd = Vec::from_iter((0..1000).map(|_| Writer::new(&cluster)));
+            for writer in &crowd {
+                writer.write();
+                writer.close();
+            }
+            settle().await;
+            let references_to = |it: &Writer| {
+                let slots = it.pipeline.slots.borrow();
+                let writes = slots[&Slot::of(b"k")].left_behind.as_ref();
+                writes.unwrap().receiver_count()
+            };
+            let references: usize = crowd.iter().map(references_to).sum();
+            assert!(references <= 4 * crowd.len(), "{references} references");
+        };
+        LocalSet::new().run_until(test).await
+    }
+
+    #[tokio::test]
+    async fn a_write_waits_for_all_of_a_crowd_that_left_before_it_and_for_nobody_else() {
+        let test = async |slowest: usize| {
+            let cluster = cluster();
+            let crowd = Vec::from_iter((0..2 * CHAIN_MAX).map(|_| Writer::new(&cluster)));
+            let [open, closed, later, latest] = [(); 4].map(|()| Writer::new(&cluster));
+            // These write side by side, so they can end in any order.
+            (crowd.iter().chain([&later, &latest])).for_each(Writer::write);
+            crowd.iter().for_each(Writer::close);
+            open.write();
+            closed.close();
+            later.close();
+            closed.write();
+            latest.close();
+            for (_, writer) in crowd.iter().enumerate().filter(|it| it.0 != slowest) {
+                writer.may_end.set();
+                settle().await;
+            }
+            assert!(!open.has_begun.is_set() && !closed.has_begun.is_set());
+            crowd[slowest].may_end.set();
+            settle().await;
+            assert!(open.has_begun.is_set() && closed.has_begun.is_set());
+            for writer in [open, closed, later, latest] {
+                writer.may_end.set();
+            }
+            settle().await;
+            assert!(cluster.left_behind.borrow().is_empty());
+        };
+        for slowest in 0..2 * CHAIN_MAX {
+            LocalSet::new().run_until(test(slowest)).await
+        }
     }
 }
