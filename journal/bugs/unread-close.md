@@ -48,7 +48,7 @@ The fix stays, since all of that input was sent before the close. Waiting only f
 The test is `known_bug_a_loader_that_has_hung_up_holds_up_the_other_keys_of_its_slot`.
 
 **Crowds are slow, but were so before.** Eight threads made 12,000 connections, most of which wrote to the same one or two slots, and closed or reset each at once. Other writes to those slots waited for up to 13 s, and 19 s at 24f71d60. One run at 3f21284 showed 0.6 s.
-Each write keeps a list of all who left before it, so that work is quadratic. We did not measure how much of the delay that explains, and no test shows it.
+Part of that cost [has since been removed](crowd-lists.md), and the wait itself remains.
 When 32 loaders each sent 10,000 writes to one slot over a Unix socket and half-closed, 3 to 6% of the writes got the crowd's `-INDOUBT`, and 2 to 5% at 24f71d60.
 Over TCP, a few of 64 loaders counted as having given up in one run, in which their closes may have lagged. With each close sent along with the last request, none did in 15 runs, and some did in 2 of 15 at 24f71d60.
 In two other runs at a load of 200, 16 such loaders got 19 and 4 errors in 80,016 replies. Their text was not kept, and 33 further runs of each build had none.

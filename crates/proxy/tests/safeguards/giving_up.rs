@@ -447,6 +447,23 @@ fn known_bug_a_loader_that_has_hung_up_holds_up_the_other_keys_of_its_slot() {
 }
 
 #[test]
+#[should_panic(expected = "it waits for all of the crowd's writes")]
+fn known_bug_a_crowd_that_has_left_holds_up_the_other_keys_of_its_slot() {
+    let node = Overwriting::new(false);
+    // Their writes are refused meanwhile, and stand for a backlog of any size.
+    for _ in 0..8 {
+        node.send_and_close("CLIENT REPLY OFF;SET k old", PATIENCE / 20);
+    }
+    let mut other = node.rig.connect();
+    other.ask("SET {k}b newer", 0);
+    sleep(PATIENCE * 2);
+    let has_run = !node.rig.seen("newer").is_empty();
+    node.is_over.store(true, SeqCst);
+    assert_eq!(other.read(1), "+OK");
+    assert!(has_run, "it waits for all of the crowd's writes");
+}
+
+#[test]
 fn a_client_with_a_short_timeout_can_go_on_at_another_proxy() {
     let node = Overwriting::new(false);
     let other = node.rig.other_proxy();
