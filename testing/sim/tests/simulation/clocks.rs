@@ -39,7 +39,7 @@ pub fn exists(world: &mut World, key: usize) -> bool {
     }
 }
 
-fn stray(world: &mut World, id: Id, error_ms: i64) {
+pub fn stray(world: &mut World, id: Id, error_ms: i64) {
     world.set_stray_wall_clock(world.processes[id].machine, error_ms);
 }
 

@@ -178,6 +178,127 @@ fn a_wrong_clock_is_outvoted_again_once_a_rollback_is_undone() {
     }
 }
 
+fn is_ping(message: &Message, of_new_build: bool) -> bool {
+    matches!(message, Message::Node(ToNode::Ping { can_tell_time, .. }) if *can_tell_time == of_new_build)
+}
+
+fn expect_it_within_2_s(world: &mut World, key: usize) {
+    let began = world.now;
+    assert!(clocks::exists(world, key));
+    let took = world.now - began;
+    assert!(took < SECOND * 2, "the key has waited {took:?}");
+}
+
+/// The nodes wait for the time, and what the last new coordinator sent keeps arriving.
+#[test]
+fn late_pings_from_before_a_rollback_leave_no_node_waiting_for_the_time() {
+    play_before_the_level_is_raised(races::setup, |world| {
+        let subject = clocks::expiring_subject(world);
+        clocks::set_expiring(world, subject.key, SECOND * 600);
+        world.obstruct(Fate::Repeated(SECOND * 4), FOREVER, |it| {
+            is_ping(&it.message, true)
+        });
+        world.obstruct(Fate::Delayed(SECOND * 4), FOREVER, |it| {
+            matches!(it.message, Message::Node(ToNode::TellTime { .. }))
+        });
+        world.nodes().for_each(|id| restart(world, id, Builds::New));
+        world.await_recovery_master(subject);
+        roll_back(world, world.coordinators());
+        expect_it_within_2_s(world, subject.key);
+        world.run_for(SECOND * 5);
+        races::set_all_clocks(world, clocks::HOUR_MS);
+        assert!(!clocks::exists(world, subject.key), "it has not expired");
+    });
+}
+
+/// The master's clock is fast, and the key must outlive the next 10 s.
+fn expect_the_master_to_keep_the_time(world: &mut World) {
+    let subject = clocks::expiring_subject(world);
+    clocks::set_expiring(world, subject.key, SECOND * 600);
+    clocks::stray(world, subject.master, 2 * clocks::HOUR_MS);
+    world.run_for(SECOND * 10);
+    assert!(clocks::exists(world, subject.key), "it has expired early");
+}
+
+#[test]
+fn late_pings_of_an_old_coordinator_make_no_node_forget_the_time() {
+    play_before_the_level_is_raised(races::setup, |world| {
+        roll_back(world, world.coordinators());
+        world.operator().demand_recovery(false);
+        world.obstruct(Fate::Repeated(SECOND * 10), FOREVER, |it| {
+            is_ping(&it.message, false)
+        });
+        world.run_for(SECOND * 2);
+        (world.coordinators()).for_each(|id| restart(world, id, Builds::New));
+        world.run_for(SECOND * 3);
+        expect_the_master_to_keep_the_time(world);
+    });
+}
+
+/// It hears nobody, so it keeps asking the nodes whether it may take over.
+#[test]
+fn the_pings_of_an_old_standby_make_no_node_forget_the_time() {
+    play_before_the_level_is_raised(races::setup, |world| {
+        let active = world.active_coordinator();
+        let standby = world.coordinators().find(|&id| id != active).unwrap();
+        world.obstruct(Fate::Lost, FOREVER, move |it| it.to == standby);
+        roll_back(world, [standby]);
+        world.await_sent(|it| is_ping(&it.message, false));
+        expect_the_master_to_keep_the_time(world);
+    });
+}
+
+#[test]
+fn a_dead_old_node_does_not_keep_a_wrong_clock_from_being_outvoted() {
+    play_before_the_level_is_raised(races::setup, |world| {
+        let master = clocks::expiring_subject(world).master;
+        let old = world.nodes().find(|&id| id != master).unwrap();
+        roll_back(world, [old]);
+        world.operator().demand_recovery(false);
+        world.kill(old);
+        world.run_for(SECOND * 3);
+        expect_the_master_to_keep_the_time(world);
+    });
+}
+
+/// Each time the coordinator forgets the clocks, and the time is too slow to arrive in between.
+#[test]
+fn an_old_node_in_a_crash_loop_leaves_no_node_waiting_for_the_time() {
+    play_before_the_level_is_raised(races::setup, |world| {
+        let subject = clocks::expiring_subject(world);
+        clocks::set_expiring(world, subject.key, SECOND * 600);
+        let old = world.nodes().find(|&id| id != subject.master).unwrap();
+        world.obstruct(Fate::Delayed(SECOND * 8), FOREVER, |it| {
+            matches!(it.message, Message::Node(ToNode::TellTime { .. }))
+        });
+        world.nodes().for_each(|id| restart(world, id, Builds::New));
+        world.await_recovery_master(subject);
+        for _ in 0..5 {
+            roll_back(world, [old]);
+            world.run_for(SECOND / 10);
+            world.kill(old);
+            world.run_for(SECOND / 10);
+        }
+        expect_it_within_2_s(world, subject.key);
+    });
+}
+
+/// A slow clock takes the node's time back by two hours, once it has forgotten the cluster's.
+#[test]
+fn a_key_that_has_expired_stays_gone_when_its_master_forgets_the_time() {
+    for is_coordinators in [true, false] {
+        play_before_the_level_is_raised(races::setup, |world| {
+            let subject = clocks::expiring_subject(world);
+            clocks::stray(world, subject.master, -2 * clocks::HOUR_MS);
+            clocks::set_expiring(world, subject.key, SECOND * 20);
+            clocks::expect_its_whole_life_and_no_more(world, subject.key);
+            roll_back_a_part(world, is_coordinators);
+            world.run_for(SECOND * 3);
+            assert!(!clocks::exists(world, subject.key), "it has come back");
+        });
+    }
+}
+
 fn a_clock_jumps_after_a_rollback(is_coordinators: bool) {
     play_before_the_level_is_raised(races::setup, |world| {
         roll_back_a_part(world, is_coordinators);
