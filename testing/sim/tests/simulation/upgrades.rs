@@ -192,23 +192,25 @@ fn expect_it_within_2_s(world: &mut World, key: usize) {
 /// The nodes wait for the time, and what the last new coordinator sent keeps arriving.
 #[test]
 fn late_pings_from_before_a_rollback_leave_no_node_waiting_for_the_time() {
-    play_before_the_level_is_raised(races::setup, |world| {
-        let subject = clocks::expiring_subject(world);
-        clocks::set_expiring(world, subject.key, SECOND * 600);
-        world.obstruct(Fate::Repeated(SECOND * 4), FOREVER, |it| {
-            is_ping(&it.message, true)
+    for fate in [Fate::Lost, Fate::Delayed(SECOND * 4)] {
+        play_before_the_level_is_raised(races::setup, |world| {
+            let subject = clocks::expiring_subject(world);
+            clocks::set_expiring(world, subject.key, SECOND * 600);
+            world.obstruct(Fate::Repeated(SECOND * 4), FOREVER, |it| {
+                is_ping(&it.message, true)
+            });
+            world.obstruct(fate, FOREVER, |it| {
+                matches!(it.message, Message::Node(ToNode::TellTime { .. }))
+            });
+            world.nodes().for_each(|id| restart(world, id, Builds::New));
+            world.await_recovery_master(subject);
+            roll_back(world, world.coordinators());
+            expect_it_within_2_s(world, subject.key);
+            world.run_for(SECOND * 5);
+            races::set_all_clocks(world, clocks::HOUR_MS);
+            assert!(!clocks::exists(world, subject.key), "it has not expired");
         });
-        world.obstruct(Fate::Delayed(SECOND * 4), FOREVER, |it| {
-            matches!(it.message, Message::Node(ToNode::TellTime { .. }))
-        });
-        world.nodes().for_each(|id| restart(world, id, Builds::New));
-        world.await_recovery_master(subject);
-        roll_back(world, world.coordinators());
-        expect_it_within_2_s(world, subject.key);
-        world.run_for(SECOND * 5);
-        races::set_all_clocks(world, clocks::HOUR_MS);
-        assert!(!clocks::exists(world, subject.key), "it has not expired");
-    });
+    }
 }
 
 /// The master's clock is fast, and the key must outlive the next 10 s.
@@ -261,14 +263,14 @@ fn a_dead_old_node_does_not_keep_a_wrong_clock_from_being_outvoted() {
     });
 }
 
-/// Each time the coordinator forgets the clocks, and the time is too slow to arrive in between.
+/// The time never arrives, and the old node is up only for moments.
 #[test]
 fn an_old_node_in_a_crash_loop_leaves_no_node_waiting_for_the_time() {
     play_before_the_level_is_raised(races::setup, |world| {
         let subject = clocks::expiring_subject(world);
         clocks::set_expiring(world, subject.key, SECOND * 600);
         let old = world.nodes().find(|&id| id != subject.master).unwrap();
-        world.obstruct(Fate::Delayed(SECOND * 8), FOREVER, |it| {
+        world.obstruct(Fate::Lost, FOREVER, |it| {
             matches!(it.message, Message::Node(ToNode::TellTime { .. }))
         });
         world.nodes().for_each(|id| restart(world, id, Builds::New));
