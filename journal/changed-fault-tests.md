@@ -442,3 +442,13 @@ Reviewed by reading, by someone who did not write it: the bound is the same, and
 It could then reach the node after the pause. We found that by reading, and did not see it fail. The test now shuts down its sending side first, which sends the same packet at once.
 
 Reviewed by reading, by someone who did not write it: the node sees the same requests and the same close, and the check is unchanged.
+
+## Two tests of the check of a longer replica
+
+89914279 made the coordinator check prefixes below feature level 4, and two tests changed with it.
+
+- `which_answers_prove_an_end` had run with the check off, since its helper never showed the replica map a feature level. The helper now answers each question with yes (2e556117).
+- `disk_puts_a_later_record_in_the_last_place` in `ends.rs` was split in two, so that other scripts can roll processes back before the cluster restarts.
+
+Reviewed by reading, by someone who did not write it: both are as strict. The first has the same cases and expects the same ends. No question is left open, so a case that expects no end cannot pass for want of an answer.
+The second makes the same steps in the same order, and is still the script of the mutant `SkipPrefixCheck`.

@@ -43,3 +43,15 @@ By reading only, we found nothing in lost messages, in a restart of everything, 
 
 A node that joined just after such a pause was still told the coordinator's old time, since it had none to set against it. Its wall clock now counts as its dissent.
 The test is `a_node_that_joins_after_a_hidden_pause_is_told_only_the_right_time`, which fails without the fix. A node that joins with a wrong clock now waits about one more heartbeat before it serves.
+
+**Attacked below feature level 4** (89914279). We found no node that waited for good, no wait over 2 s, and no key that came back.
+
+- A node takes up or drops its correction in one step. So a fast clock that was outvoted expires its master's keys as soon as one old process joins (`known_bug_a_fast_clock_that_was_outvoted_expires_keys_once_a_rollback_begins`).
+  The deadlines that a slow clock set beside an old process pass as soon as the last of those is gone (`known_bug_the_deadlines_of_a_slow_clock_pass_once_an_upgrade_ends`). Neither needs a key to move. Without the change such clocks do the same harm whenever keys move, as in every roll, so it stays.
+  We did not try to let a node keep its correction until its own clock next jumps, which would mend the first until that node restarts.
+- New scripts in `upgrades.rs` cover late pings from before a rollback and from before an upgrade, an old standby that pings the nodes, a dead old node, and an old node in a crash loop. Each of these five failed on a node that was altered to
+  ignore the field in pings, to believe pings with an older map, to count dead members, or to ignore old ones. A sixth shows that an expired key stays gone when its master's time goes back. We did not see that one fail.
+- In 96 simulated rolls of 14 random restarts each, with pings and the messages about time delayed or repeated, reading every key after a restart took at most 0.43 s.
+- With the real `8b5a952`, the audit's `upgrade` broke nothing (seed 9101). Nor did two scratch scenarios, which rolled the nodes first, crashed coordinators while one was old, rolled the coordinators back first, and had an old node dead or in a crash loop. Their longest wait after a crash was 0.30 s.
+  Two more gave each restarted process a random build, with 103 faults each. One broke P37 with [a known limit](innocent-request-given-up.md), after the level had been raised, as such runs did on 24f71d60. None of these runs had a wrong clock.
+- `a_wrong_clock_is_outvoted_while_a_rollback_to_8b5a952_is_still_possible` fails with the program of 24f71d60, whose node stays 7,200 s off.

@@ -19,3 +19,6 @@ that level ([compatibility.md](../../docs/compatibility.md#feature-levels)), and
 **What else was tried.** The order of the numbers alone misses a later or foreign entry in the last place. Taking the shorter of two replicas would trust a disk that has gone back.
 
 **Attacked.** The test had stopped reaching the check once heads without a journal were doubted, and [was mended](../changed-fault-tests.md). The rest was only read. The part of the longest replica beyond the next longest is still checked only by its entries' checksums and order. No saved write can be there unless a second disk is at fault.
+
+**Attacked below feature level 4** (89914279). By reading, we found no question that a recovery could wait on after a rollback: an old backup is never asked, and its answers die with its incarnation.
+The [runs with the real `8b5a952`](fast-clock-joins.md) crashed all processes of mixed clusters many times, and each cluster healed. They cut no power and misplaced no record, so only the simulator has tested the outvoting itself below level 4.

@@ -322,6 +322,33 @@ fn known_bug_one_fast_clock_expires_keys_under_a_coordinator_of_8b5a952() {
 }
 
 #[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_a_fast_clock_that_was_outvoted_expires_keys_once_a_rollback_begins() {
+    play_before_the_level_is_raised(races::setup, |world| {
+        expect_the_master_to_keep_the_time(world);
+        let key = clocks::expiring_subject(world).key;
+        roll_back_a_part(world, false);
+        world.run_for(SECOND);
+        clocks::exists(world, key);
+    });
+}
+
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_the_deadlines_of_a_slow_clock_pass_once_an_upgrade_ends() {
+    play_before_the_level_is_raised(races::setup, |world| {
+        roll_back(world, world.coordinators());
+        world.operator().demand_recovery(false);
+        let subject = clocks::expiring_subject(world);
+        clocks::stray(world, subject.master, -2 * clocks::HOUR_MS);
+        clocks::set_expiring(world, subject.key, SECOND * 600);
+        (world.coordinators()).for_each(|id| restart(world, id, Builds::New));
+        world.run_for(SECOND * 3);
+        clocks::exists(world, subject.key);
+    });
+}
+
+#[test]
 #[should_panic(expected = "is unanswered after")]
 fn known_bug_below_feature_level_4_a_hung_disk_counts_as_a_copy() {
     play_before_the_level_is_raised(
