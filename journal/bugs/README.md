@@ -85,6 +85,7 @@ Each of these still has a test that is expected to fail.
 - [long-pop](long-pop.md): A pop that had been blocked for ten minutes lost its receipt at once
 - [long-shard-channels](long-shard-channels.md): Long sharded channels stalled a node at each change of the map
 - [long-unsubscribe](long-unsubscribe.md): `UNSUBSCRIBE` without names could garble its own replies
+- [loss-of-answered-log](loss-of-answered-log.md): `accept-loss` could give up a log whose backups had just answered
 - [lost-journal-believed](lost-journal-believed.md): Heads counted as whole although their journal was missing or provably damaged
 - [lost-rename](lost-rename.md): After `accept-loss`, two keys shared one tree, and a `DEL` of one destroyed new writes to the other
 - [lower-initial-nodes](lower-initial-nodes.md): Lowering `initial-nodes` did nothing once the nodes had asked to join

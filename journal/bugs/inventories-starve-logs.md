@@ -31,4 +31,13 @@ A copy with a fifth of the segments, which damages half of the logs on purpose, 
 That loader then tries other nodes over connections that other threads are using, and they read each other's replies or time out. The script discards their errors.
 We saw both steps in copies of the script that print errors: a connection closed after 10.1 s, and loaders that ended with a `-MOVED` for another loader's slot. The first run kept no such record.
 
-**Attacked.** Not yet.
+**Attacked.** The fix held. We found an older bug beside it, [loss-of-answered-log](loss-of-answered-log.md), and a gap in its tests.
+
+- By reading, no end is proven, no loss accepted and no source retired on knowledge that a slow network could not have left as stale before. Proofs never waited for the queue, and sources are dropped on their owners' word.
+  First answers wait for nothing else, and their number is limited, so the other inventories get their turn. Until then, news of damage does not end a new owner's postponement of copying, which the dropped reports used to end by chance.
+- The three tests fail with the fix taken out, and the second fails without the rotation of walks. All of the coordinator's unit tests still passed if no inventory counted as a first answer, or if any waiting inventory held back ticks.
+  `only_first_answers_go_first_and_hold_back_reports_and_ticks` now fails for both, and also if ticks are never held back or an unsealed inventory counts as an answer.
+- We ran the simulator with a coordinator that takes in one inventory and walks one segment in a turn, and that pauses between inventories. With a pause of 0.2 ms, seeds 0 to 999 passed. With 5 ms, seeds 1,000 to 1,999 passed.
+  With 25 ms, 2 of seeds 2,000 to 2,499 missed the deadline for recovery, and 59 did without the fix. Those two, 2080 and 2253, were still proving one log after another when time ran out. No seed broke any other promise.
+- Restarts are no slower. In `simulate full-size`, every key answered after 35.4 s with the fix and 35.5 s without it among 400 nodes, and after 13.1 s and 13.2 s among 100. Each is one seed on a busy machine.
+  Both programs were built without link-time optimisation, so the times do not compare with [the recorded ones](../full-size.md). We did not run 1,000 nodes, nor the script.
