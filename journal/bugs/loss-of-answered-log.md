@@ -13,4 +13,4 @@
 
 **Cost.** An operator may have to repeat the command. `status` still shows such a log as incomplete until the answers have been taken in.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading. The refusal changes no state, and cannot last: an answer is awaited only until its backup's first one has been taken in, and those go before all others. Nothing was found.
