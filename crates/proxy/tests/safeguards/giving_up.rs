@@ -552,6 +552,25 @@ fn a_client_that_has_half_closed_gets_no_ok_by_overtaking_a_crowd_that_has_left(
     }
 }
 
+#[test]
+#[should_panic(expected = "a write that nothing can replace is in doubt")]
+fn known_bug_a_client_that_has_half_closed_gets_indoubt_behind_a_crowd_on_other_keys() {
+    let node = Overwriting::new(false);
+    // Their writes are refused meanwhile, and stand for a backlog of any size.
+    for _ in 0..4 {
+        node.send_and_close("CLIENT REPLY OFF;SET k old", PATIENCE / 20);
+    }
+    let mut client = half_close(node.rig.connect(), "SET {k}b newer");
+    node.rig.await_request("newer", 0);
+    node.is_over.store(true, SeqCst);
+    let reply = client.read(1);
+    assert!(
+        !reply.starts_with("-INDOUBT"),
+        "a write that nothing can replace is in doubt"
+    );
+    assert_eq!(reply, "+OK");
+}
+
 fn half_close(mut client: Connection, commands: &str) -> Connection {
     // Like a client behind a firewall that clears the flag, it would read urgent data.
     (SockRef::from(&client.0).set_out_of_band_inline(true)).unwrap();
