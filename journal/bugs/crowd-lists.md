@@ -29,3 +29,17 @@ Two more runs at 24f71d60 ended when one of the script's connections was closed.
 **What remains, and why.** A write still waits until the proxy has worked off all that the crowd left on its slot, whatever the keys. That is what keeps an older value from replacing it. Only holding keys in place of slots could shorten the wait.
 The test is `known_bug_a_crowd_that_has_left_holds_up_the_other_keys_of_its_slot`.
 A write still steps over the entries of clients that left after its own, and wakes once for each entry if they end from last to first. Neither stood out in a profile with the fix.
+
+## The attack
+
+Someone who did not write 44e4e384 looked for a write that overtakes one that it used to wait for, a wait without end, and an entry that is never freed. They found none.
+
+- **A comparison with the old code.** In 1,500 random schedules, 6 to 23 clients made 80,958 jobs on up to three slots. They closed, were gone or gave up at random, and the jobs ended in a random order. A list had four or more entries in 65% of the steps.
+  Every job began at the same step as with the code before 44e4e384. Every schedule ended with no slot busy and no entry left. A version that waits only for the last of a crowd differed in 1,012 schedules.
+  The comparison drove `Pipeline` with jobs alone, and no wait ran out of time in it. It needs the old code, so it is not kept as a test.
+- **Real processes, one run each.** After 12,000 connections had written and left, all their clients were gone, and no other client's write had waited more than 0.6 s.
+  In [the trial of single clients](unread-close.md), none of 96 newer values was replaced when they left before the master resumed. When they left just after, 10 of 96 were, all behind a `WATCH` or 600 reads, which is the known issue.
+- **In the code.** An entry is removed in the same step in which its channel closes, and one that is listed again gets a higher number. So the entries up to a write's number are exactly those of the old copy that have not ended.
+
+A client that has hung up still waits only 500 ms for a crowd, and then gets `-INDOUBT` even if its keys are not theirs. That is older than this fix, and [loaders meet it with no fault](unread-close.md#the-attack).
+The test is `known_bug_a_client_that_has_half_closed_gets_indoubt_behind_a_crowd_on_other_keys`. It failed as expected in 60 runs of 60, six at a time on two cores, and turned red when the write was not put in doubt.
