@@ -43,4 +43,19 @@ But nearly every median is worse, so there is probably a smaller cost to the oth
 
 An `MSET` now [ties its keys together](bugs/torn-transactions.md). Each bug's own file gives its cost in availability and formats.
 
+The last fixes added system calls to connections and to the proxy's pipelines. In these runs all ranges overlap. The medians suggest that the proxy is 6 to 15% slower.
+
+| | 3f21284 | fcd18ff |
+|---|---|---|
+| A lone `GET`, µs | 51 (51–60) | 49 (46–53) |
+| A lone `SET`, µs | 476 (465–502) | 458 (452–522) |
+| Pipelined `GET`s, thousands a second | 1,521 (1,224–1,663) | 1,475 (1,318–1,552) |
+| Pipelined `SET`s | 494 (406–523) | 486 (411–523) |
+| Through the proxy: a lone `GET`, µs | 66 (66–83) | 76 (75–81) |
+| Through the proxy: a lone `SET`, µs | 602 (492–684) | 656 (605–668) |
+| Through the proxy: pipelined `GET`s, thousands a second | 1,479 (1,197–1,480) | 1,351 (1,229–1,391) |
+| Through the proxy: pipelined `SET`s | 293 (275–295) | 275 (259–295) |
+
+A thousand nodes on one machine [need about a quarter more processor time](bugs/thousand-on-one-machine.md).
+
 On nodes that are 70% full, writes under `--durability memory` [pay much more](workloads-after-the-fixes.md#churn).

@@ -3,7 +3,7 @@
 **Summary.** We ran each of [the 28 workloads](workloads.md) once at 57dd67b, after most of [the fixes](bugs/README.md). No answer was wrong, and no process died unasked.
 21 passed and 7 failed. A roll from release `8b5a952` also missed its limit. Five of the seven also failed with 3f21284, from before the fixes.
 **One failure is a cost of the fixes:** under `--durability memory`, writes to nearly full nodes are much slower, and waited up to 3.9 s after a crash.
-*Thousand* and *flood* broke the promise of 2 s on an overloaded machine, and still need a run on a quiet one.
+*Thousand* and *flood* broke the promise of 2 s on an overloaded machine. On a quiet one, at fcd18ff, *flood* passed with 898 ms, but [*thousand* still broke it](bugs/thousand-on-one-machine.md).
 
 ## How they ran
 

@@ -33,6 +33,7 @@ Each of these still has a test that is expected to fail.
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
 - [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
 - [straggler-holds-writes](straggler-holds-writes.md): After a crash, a living master's writes waited over a second for one slow or hung disk
+- [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
 - [torn-transactions](torn-transactions.md): After `accept-loss`, transactions were left half applied
 - [crowd-lists](crowd-lists.md): A crowd of clients that wrote and closed took quadratic time and memory at the proxy
 - [unread-close](unread-close.md): A write overtook those of a closed client at the same proxy, which was not reading that connection

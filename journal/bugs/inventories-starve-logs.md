@@ -41,3 +41,5 @@ We saw both steps in copies of the script that print errors: a connection closed
   With 25 ms, 2 of seeds 2,000 to 2,499 missed the deadline for recovery, and 59 did without the fix. Those two, 2080 and 2253, were still proving one log after another when time ran out. No seed broke any other promise.
 - Restarts are no slower. In `simulate full-size`, every key answered after 35.4 s with the fix and 35.5 s without it among 400 nodes, and after 13.1 s and 13.2 s among 100. Each is one seed on a busy machine.
   Both programs were built without link-time optimisation, so the times do not compare with [the recorded ones](../full-size.md). We did not run 1,000 nodes, nor the script.
+
+**On a quiet machine,** at fcd18ff, `restart_many_segments` behaved at its full size of 320,160 segments. Its loaders finished, so it had no damaged logs, and that run does not test this fix.

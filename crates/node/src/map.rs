@@ -14,6 +14,9 @@ pub struct MapCopy {
     map: ClusterMap,
     /// Whose map this is, which can change only until the node has joined for the first time.
     cluster: ClusterId,
+    /// How often all members have been searched for a name.
+    #[cfg(test)]
+    pub searches: std::cell::Cell<usize>,
 }
 
 /// The changes that lead from one version of the map to another, as they are sent.
@@ -64,6 +67,8 @@ impl MapCopy {
 
     /// The member of this name, whether it is alive or not.
     pub fn entry_of(&self, name: &str) -> Option<&Member> {
+        #[cfg(test)]
+        self.searches.update(|it| it + 1);
         let mut members = self.map.members.values();
         members.find(|member| member.profile.name == name)
     }
