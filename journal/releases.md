@@ -12,3 +12,4 @@ turn. Nothing can be upgraded from before the first one, such as [the baseline](
 |---|---|---|
 | `301c64db00edb6b47e501377ed42f120344995d7` | 2027-01-01 | Let all nodes come back at new addresses with three coordinators, or at each other's |
 | `8b5a952df2b29a5a0dca3c3877109f901f6be1df` | 2027-01-01 | Racks, the web page, the replication thread, and [a fix for lost writes](head-journal.md#a-restart-could-undo-a-close) |
+| `be3a1d565d53e8295326be69809f16084dc375e4` | 2027-01-02 | Feature level 4, and [fixes for lost writes and wrong answers](bugs/README.md) |
