@@ -8,7 +8,7 @@ the second version, no acknowledged write was lost and no read was stale, but th
 the memory that is kept free for recoveries, that hard disks caused long stalls, and that an expired value could be seen
 in one case. Those are fixed. Later runs found that a crash under bulk loaders could take over 2 s, and that a published
 message could overtake another. Those are fixed too. That audit kept all its 52 promises at be3bba2, but a review then found about a hundred bugs, and a stricter audit
-found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no illegal history. Its last whole run, at 24f71d60, broke P5, which is a known issue, and P75 through a fault of the audit's own. Two of the reviews' scripts showed that dead pages pile up while a slot moves, and that a sound log can wait behind incomplete ones.
+found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no illegal history. Its last whole run, on release `be3a1d5`, kept 78 promises and broke P5, which is a known issue.
 Some runs before it broke P5 beside a slow disk, and P81, since a departed client's write can still replace an acknowledged one.**
 
 ## The audit in this repository
@@ -28,6 +28,7 @@ raised priority. Before 6737967, two timed scenarios ran at once, beside untimed
 | [954f715](#the-run-at-954f715) | 8301 | 1 | 80 to 180 | 21,863,759 | 427 | P5; P21, P28 and P34. P3 was undecided. |
 | [decfd94](#the-interrupted-run-at-decfd94), interrupted | 8401 | 2 | high | not known | not known | P5, in `straggler` |
 | [24f71d60](#the-run-at-24f71d60) | 8501 | 1 | 77 to 220 | 26,018,433 | 461 | P5; P75, through the audit's fault |
+| [be3a1d5](#the-run-at-be3a1d5) | 8601 | 2 | 128 to 297; 35 to 140 in the timed scenarios | 24,371,196 | 469 | P5 |
 
 | finding | cause |
 |---|---|
@@ -164,6 +165,16 @@ The ten scripts in [testing/reproductions](../testing/reproductions) behaved, an
 - Four of them were damaged by the script. It leaves holes in place of digests until its last writes, but its loaders had stopped halfway on nine nodes, and on these four the last writes did not arrive either. So the last heads had holes. We did not find why the loaders stopped, since the script discards their errors.
 - **The fifth log's last heads had no holes, and that is probably the system's fault.** The coordinator had the answers of all 16 backups for logs 10 and 13, and none for logs 14 to 16, although all nodes were up. When we sampled it, it never slept, waited for a core for about 40% of the time, and grew by 3 MB/s to 925 MB.
   By reading, a backup repeats its whole inventory of a log for as long as one replica is damaged, and the coordinator always takes in the lowest log's inventories first, even those that newer ones replace. If the repeats come faster than it takes them in, higher logs never get a turn. A test has since confirmed that. [The bug's file](bugs/inventories-starve-logs.md) has the fix, and says why the loaders stop.
+
+Since then, the [dead pages](bugs/dead-pages-during-replay.md) are partly fixed, [the order of inventories](bugs/inventories-starve-logs.md) is fixed, and [the check of P75](changed-fault-tests.md#the-audits-intruder-follows-redirections) is corrected.
+
+### The run at be3a1d5
+
+After the last fix, someone who wrote none of the fixes ran all 67 scenarios once. The program was built just before that commit, which adds only a test and documents to it. **78 promises were kept, P5 was broken, and none was undecided.** P12 and P80 are not checked.
+No scenario was in error, and 1,575 forgeries were caught. The longest timed waits within their limits were 0.61 s for a dead master's keys, and 0.30 s for others. P5 broke twice in `no-coordinator`, which is [the known issue](bugs/limit-backup-fails-without-coordinator.md).
+
+Of the review's 98 scripts, 93 behaved. `loss/paused_clock` failed, which is [a known issue](bugs/paused-clock.md). The other four are those [with faults of their own](#the-run-at-954f715), and their corrected copies behaved.
+So did all 12 scripts in [testing/reproductions](../testing/reproductions), and 12 of the earlier review's. Its `restart_many_segments` had behaved one commit earlier, on a quiet machine. Nothing was repeated.
 
 ## The audit of the second version
 
