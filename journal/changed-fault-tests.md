@@ -452,3 +452,10 @@ Reviewed by reading, by someone who did not write it: the node sees the same req
 
 Reviewed by reading, by someone who did not write it: both are as strict. The first has the same cases and expects the same ends. No question is left open, so a case that expects no end cannot pass for want of an answer.
 The second makes the same steps in the same order, and is still the script of the mutant `SkipPrefixCheck`.
+
+## A round of certificates that the proxy never saw
+
+`a_generated_cluster_runs_and_takes_new_users_and_authorities_without_a_restart` failed once, because the proxy had reloaded its files three times and not four. The test was wrong. It began each round once the nodes and coordinators had reloaded, without waiting for the proxy.
+A process acts on files only when it has seen them twice, half a second apart. The second round restarts nothing, so it can be over before that. By the times in its log, the proxy went from the first round straight to the third.
+
+The test now waits for the proxy in each round too. Its last check, for four reloads, is unchanged.

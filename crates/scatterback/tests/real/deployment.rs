@@ -114,6 +114,7 @@ fn a_generated_cluster_runs_and_takes_new_users_and_authorities_without_a_restar
     leaver.await_close();
     site.await_reloads("node", "the users", 1);
     site.await_reloads("coordinator", "the users", 1);
+    site.await_reloads("proxy", "the access to the cluster", 1);
     assert_eq!(
         ["newcomer", "leaver"].map(|user| site.open_page(user)),
         ["200", "401"]
@@ -141,6 +142,7 @@ fn a_generated_cluster_runs_and_takes_new_users_and_authorities_without_a_restar
         site.push(certificates, users);
         site.await_reloads("node", "the certificate for clients", round);
         site.await_reloads("coordinator", "the certificates for peers", round);
+        site.await_reloads("proxy", "the access to the cluster", 1 + round);
         // etcd reads its authorities only when it starts.
         for host in site.hosts_of("store").into_iter().filter(|_| round != 2) {
             site.kill(&host, "store");
