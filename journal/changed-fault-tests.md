@@ -459,3 +459,5 @@ The second makes the same steps in the same order, and is still the script of th
 A process acts on files only when it has seen them twice, half a second apart. The second round restarts nothing, so it can be over before that. By the times in its log, the proxy went from the first round straight to the third.
 
 The test now waits for the proxy in each round too. Its last check, for four reloads, is unchanged.
+
+Reviewed by someone who did not write it: it only adds waits that can fail. Some other reloads are still not awaited, but by reading they have at least 6 s before anything needs them.

@@ -32,7 +32,7 @@ No seed is counted twice. They were taken in blocks from 41, 42, 43 and 44 milli
 A later sweep took 2,600 storms, 4,500 quiet stories, 2,600 wide storms and 3,000 wide quiet ones, from 61 million on in each range. None failed. It ran at `57dd67b`, and partly with the next fixes to the coordinator and to moves.
 
 At `440e86c`, 20,000 seeds were taken from 71 million on in each range, and one failed. At `24f71d6`, 61,500 were taken from 81 million on, and one failed.
-At `49b3928`, 71,500 were taken from 82 million on, and none failed.
+At `49b3928`, 71,500 were taken from 82 million on, and none failed. Nor did any of 96,500 from 83 million on, at release `be3a1d5`. We had meant to run 200,000 on that release, and did not.
 
 On a busy machine, a second of one core ran about 2.3 storms, wide or not, 7 quiet stories, or 4.5 wide quiet ones. `scripts/soak seeds COUNT FIRST` runs any of the ranges.
 

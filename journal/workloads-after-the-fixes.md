@@ -54,6 +54,20 @@ The three later runs failed too: two missed the limit for every key, with 161 an
 
 *Spinning* has the same setting, and fewer writes. It was much the same with both programs.
 
+## On release `be3a1d5`
+
+The 26 workloads other than *thousand* and *flood* ran once more, two at a time and on the machine's own disk, beside a sweep of seeds and other tests. No answer was wrong, and no process died unasked.
+12 passed. The other 14 missed a limit on time or throughput: *bad-disks*, *blackout*, *churn*, *cold*, *crash*, *deep*, *few*, *first*, *game-day*, *huge*, *leaderboard*, *limping*, *sidecar* and *storm*. The first ten of those began at a load of 100 to 300.
+Keys were back within 2 s in all but *churn* and *crash*, and *crash* had one false death. We ran the three slowest again, one at a time, at a load of about 30. The first runs remain their results.
+
+| workload | every key back in the first run, ms | in the second | verdict of the second |
+|---|---|---|---|
+| churn | 5,078 | 92 | It passed. |
+| crash | 2,674 | 198 | It missed two limits. One was for a sample of keys, with 136 ms against 120. |
+| bad-disks | 1,700 | 297 | It passed. |
+
+The applications below worked on this release too, both directly and through the proxy.
+
 ## Applications
 
 Seven applications that others wrote ran unchanged, without faults: BullMQ, Colyseus, Django's cache, redis_exporter, express-session, a rate limiter and redis-rank.
