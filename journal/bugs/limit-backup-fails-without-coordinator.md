@@ -39,7 +39,7 @@ With the first six of sixteen simulated nodes cut off, a client that could reach
 A slot's clients are now redirected, as before the fix, unless their own neighbour has answered or has refused a connection. `a_master_that_is_cut_off_with_most_of_its_neighbours_redirects_to_the_others` fails without that.
 The cost is that, with no coordinator, the clients of about an eighth of the slots that are unavailable anyway can be sent to a machine that has lost power.
 
-The slots whose neighbour is cut off too are still not redirected to their new owners, as `known_bug_a_master_that_is_cut_off_with_most_of_its_neighbours_does_not_redirect` shows. They get `-TRYAGAIN`, or go in a circle if most neighbours are silent. No answer is wrong.
-
 Someone who did not write the redirection to a silent neighbour attacked it, and found no bug. Its test fails without it. The script behaved, and the audit's `no-coordinator` (seed 9931) broke only P5.
 In six runs, eight real nodes lost their coordinator and then two nodes, one of which was started again and could not join. No `-MOVED` named either of them. A paused neighbour was named for an eighth of the refused reads, which is the cost above.
+
+The slots whose neighbour was cut off too had [a fix of their own](island-hides-new-owners.md).

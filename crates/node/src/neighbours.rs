@@ -4,6 +4,10 @@
 //! redirected. So it sends them to one of a few *neighbours*, which may know better. But without a
 //! coordinator it can be stuck for long while its neighbours know nothing newer, and they would
 //! send the clients straight back. So it then asks them.
+//!
+//! Those that answer may be cut off with it. If the cluster goes on elsewhere, it does so on nodes
+//! that are silent here. So the master looks for such nodes in the rest of the map too, and sends
+//! its clients to them.
 
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
@@ -12,6 +16,10 @@ use scatterback_protocol::{Addr, LogId, Slot, Time, Timing};
 use std::collections::BTreeMap;
 
 const NEIGHBOURS: usize = 8;
+/// So many nodes beyond the neighbours are newly asked in one round. Each may cost a connection.
+const DRAWN_PER_ROUND: usize = 2;
+/// One node alone can serve no keys, because it needs a backup for its lease.
+const SILENT_MIN: usize = 2;
 
 pub struct Neighbours {
     timing: Timing,
@@ -20,12 +28,39 @@ pub struct Neighbours {
     asked: BTreeMap<LogId, Asked>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Asked {
+    peer_addr: Addr,
+    client_addr: Addr,
+    is_neighbour: bool,
     /// Until when its last answer is believed.
     believed_until: Time,
     /// It has refused a connection since that answer.
     has_stopped: bool,
+    /// In how many rounds it has been asked since that answer.
+    unanswered: u32,
+}
+
+impl Asked {
+    fn new(member: &Member) -> Asked {
+        Asked {
+            peer_addr: member.profile.peer_addr,
+            client_addr: member.profile.client_addr,
+            is_neighbour: false,
+            believed_until: Time(0),
+            has_stopped: false,
+            unanswered: 0,
+        }
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.unanswered > 0 && !self.has_stopped
+    }
+
+    /// It has let a whole round pass.
+    fn is_silent(&self) -> bool {
+        self.is_awaited() && self.unanswered > 1
+    }
 }
 
 impl Neighbours {
@@ -45,47 +80,69 @@ impl Neighbours {
         now < self.supervised_until
     }
 
-    /// To be called again and again while the master has no lease. A neighbour that has a newer
-    /// map sends it, besides answering the probe.
-    pub fn ask(&mut self, now: Time, map: &ClusterMap, me: &str, out: &mut Outbox) {
+    /// To be called again and again while the master has no lease. A node that has a newer map sends
+    /// it, besides answering the probe.
+    pub fn ask(
+        &mut self,
+        now: Time,
+        (map, me): (&ClusterMap, &str),
+        rng: &mut fastrand::Rng,
+        out: &mut Outbox,
+    ) {
         let earlier = std::mem::take(&mut self.asked);
-        for neighbour in all(map, me).filter(|_| now >= self.supervised_until) {
-            let (addr, have) = (neighbour.profile.peer_addr, map.version);
-            out.send(addr, ToNode::ShareMap { have });
-            out.send(addr, ToNode::Probe);
-            let asked = earlier.get(&neighbour.log).copied();
-            self.asked.insert(neighbour.log, asked.unwrap_or_default());
+        if self.is_supervised(now) {
+            return;
+        }
+        let is_awaited = |it: &&Member| earlier.get(&it.log).is_some_and(Asked::is_awaited);
+        let (kept, rest): (Vec<_>, Vec<_>) = others(map, me).skip(NEIGHBOURS).partition(is_awaited);
+        let wanted = NEIGHBOURS.saturating_sub(kept.len()).min(DRAWN_PER_ROUND);
+        let further = kept.into_iter().chain(rng.choose_multiple(rest, wanted));
+        let neighbours = others(map, me).take(NEIGHBOURS).map(|it| (it, true));
+        for (member, is_neighbour) in neighbours.chain(further.map(|it| (it, false))) {
+            let mut asked = (earlier.get(&member.log).copied()).unwrap_or(Asked::new(member));
+            out.send(asked.peer_addr, ToNode::ShareMap { have: map.version });
+            out.send(asked.peer_addr, ToNode::Probe);
+            asked.is_neighbour = is_neighbour;
+            asked.unanswered = asked.unanswered.saturating_add(1);
+            self.asked.insert(member.log, asked);
         }
     }
 
     pub fn answered(&mut self, log: LogId, now: Time) {
         if let Some(asked) = self.asked.get_mut(&log) {
-            (asked.believed_until, asked.has_stopped) = (now + self.timing.gossip(), false);
+            asked.believed_until = now + self.timing.gossip();
+            (asked.has_stopped, asked.unanswered) = (false, 0);
         }
     }
 
-    pub fn refused(&mut self, peer: Addr, map: &ClusterMap, me: &str) {
-        let neighbour = all(map, me).find(|it| it.profile.peer_addr == peer);
-        if let Some(asked) = neighbour.and_then(|it| self.asked.get_mut(&it.log)) {
-            asked.has_stopped = true;
+    pub fn refused(&mut self, peer: Addr) {
+        for asked in self.asked.values_mut() {
+            asked.has_stopped |= asked.peer_addr == peer;
         }
+    }
+
+    /// A node for this slot's clients that may be on the coordinators' side of a partition.
+    pub fn silent_node(&self, slot: Slot) -> Option<Addr> {
+        let silent = || self.asked.values().filter(|it| it.is_silent());
+        let count = Some(silent().count()).filter(|&count| count >= SILENT_MIN)?;
+        silent().nth(slot.index() % count).map(|it| it.client_addr)
     }
 
     /// Whether most neighbours have lately shown that a redirection would lead back here, and this
     /// one is of no more use. A silent one may be on the coordinators' side of a partition.
     pub fn know_no_better(&self, neighbour: LogId, now: Time) -> bool {
+        let neighbours = || self.asked.values().filter(|it| it.is_neighbour);
         let has_answered = |it: &&Asked| now < it.believed_until;
-        self.asked.values().filter(has_answered).count() * 2 > self.asked.len()
+        neighbours().filter(has_answered).count() * 2 > neighbours().count()
             && (self.asked.get(&neighbour)).is_some_and(|it| has_answered(&it) || it.has_stopped)
     }
 }
 
 /// The neighbour to which this slot's clients are sent.
 pub fn for_slot<'a>(map: &'a ClusterMap, me: &'a str, slot: Slot) -> Option<&'a Member> {
-    all(map, me).take(slot.index() % NEIGHBOURS + 1).last()
+    others(map, me).take(slot.index() % NEIGHBOURS + 1).last()
 }
 
-fn all<'a>(map: &'a ClusterMap, me: &'a str) -> impl Iterator<Item = &'a Member> {
-    let others = map.up().filter(move |member| member.profile.name != me);
-    others.take(NEIGHBOURS)
+fn others<'a>(map: &'a ClusterMap, me: &'a str) -> impl Iterator<Item = &'a Member> {
+    map.up().filter(move |member| member.profile.name != me)
 }

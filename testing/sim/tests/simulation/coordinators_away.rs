@@ -95,12 +95,35 @@ fn a_master_that_is_cut_off_with_most_of_its_neighbours_redirects_to_the_others(
 }
 
 #[test]
-#[should_panic(expected = "a dead master hides the new owners: Some(-TRYAGAIN")]
-fn known_bug_a_master_that_is_cut_off_with_most_of_its_neighbours_does_not_redirect() {
+fn a_master_that_is_cut_off_with_most_of_its_neighbours_redirects_every_client() {
     for reply in replies_of_an_island() {
         assert!(
             is_redirection(&reply),
             "a dead master hides the new owners: {reply:?}"
         );
+    }
+}
+
+/// The nodes that are cut off are the first of the map, so every neighbour of theirs answers.
+#[test]
+fn a_master_that_is_cut_off_with_all_its_neighbours_leads_its_clients_to_the_other_side() {
+    let mut world = World::new(scatterback_sim::Setup::plain(0, 24));
+    world.operator().await_service();
+    let members = world.observer.map.up().take(9);
+    let island: Vec<Id> = members.map(|it| id_of(it.profile.peer_addr)).collect();
+    let owner = |world: &World, key: usize| world.observer.owner(world.workload.keys[key].slot);
+    let keys = world.keys(|_| true).into_iter();
+    let mut moved: Vec<_> = keys.map(|key| (key, owner(&world, key).unwrap())).collect();
+    world.isolate(&island, FOREVER);
+    world.run_for(SECOND * 5);
+    moved.retain(|&(key, old)| owner(&world, key).is_some_and(|new| new != old));
+    moved.retain(|(_, old)| island.contains(old));
+    assert!(moved.len() > 10);
+    for (key, old_owner) in moved {
+        let reply = world.try_get_at(old_owner, key);
+        assert!(is_redirection(&reply), "{reply:?}");
+        let text = reply.as_ref().and_then(Reply::error).unwrap();
+        let next = id_of(text.rsplit(' ').next().unwrap().parse().unwrap());
+        assert!(!island.contains(&next), "{text}");
     }
 }

@@ -1,0 +1,15 @@
+# A dead master that was cut off with other nodes did not lead its clients to the new owners
+
+**State:** fixed.
+
+**How it showed.** In the simulator, the first six of sixteen nodes were cut off together. A client that could reach both sides, and had the old map, got `-TRYAGAIN` for some of their keys, or was redirected in a circle. No answer was wrong.
+
+**Cause.** A master without a lease [sent each slot's clients to one fixed neighbour](limit-backup-fails-without-coordinator.md) among the map's first eight nodes, even if that one had shown that it was on the same side.
+
+**Fix.** If the cluster goes on elsewhere, it does so on nodes that are silent to this master. So while no coordinator can help, the master also asks two nodes from the rest of the map in each round, at random, and goes on asking up to eight that do not answer.
+Once two nodes have been silent for a round, it sends all its clients to the silent ones. One is not enough, since a node alone can hold no lease. Only the target of a redirection changes, and nothing is served that was not before.
+
+**Tests.** `a_master_that_is_cut_off_with_most_of_its_neighbours_redirects_every_client` was the expected failure. `a_master_that_is_cut_off_with_all_its_neighbours_leads_its_clients_to_the_other_side` also checks where the clients are sent. Both fail without the fix.
+
+**Cost.** Such a master sends up to 32 small messages every 200 ms instead of 16, and may open two connections in that time. It cannot tell a partition from machines that have lost power.
+So if two or more do while no coordinator can help, the clients of keys that are unavailable anyway are sent to those machines, and time out instead of getting `-TRYAGAIN`. No message has changed.
