@@ -14,7 +14,6 @@ Each of these still has a test that is expected to fail.
 - [drain-under-overload](drain-under-overload.md): A drain during an overload made reads of the moving slots wait for seconds
 - [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
 - [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
-- [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
 - [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
@@ -69,6 +68,7 @@ Each of these still has a test that is expected to fail.
 - [foreign-counter](foreign-counter.md): A new node that had once asked another cluster stopped all coordinators of the right one
 - [full-delete](full-delete.md): At `-OOM`, commands that added nothing failed through the proxy
 - [full-disk-no-start](full-disk-no-start.md): A node whose disk had filled up could not restart
+- [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [head-disks-go-back](head-disks-go-back.md): Disks that went back a moment passed for whole
 - [home-slot](home-slot.md): One node out of reach stopped all logins at some proxies
 - [hung-disk](hung-disk.md): Under `--durability memory`, a hung disk silenced its whole node

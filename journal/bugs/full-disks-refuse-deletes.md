@@ -1,6 +1,6 @@
 # With full disks even deletes were refused
 
-**State:** partly fixed.
+**State:** fixed.
 
 **How it showed.** In the simulator, with 30 segments of room on every disk, `DEL` got `-TRYAGAIN a write needs three other machines whose disks are not nearly full`.
 
@@ -15,6 +15,13 @@ On six real nodes with disks of 200 MB, a flood stopped at 29 to 43 segments of 
 
 **Cost.** An acknowledgement has one more optional field. A backup of release `8b5a952` does not send it, so deletes that need that backup are refused as before. On full disks the cleaner may rewrite much data to free little.
 
-**The limit.** A delete takes room, so it is still refused while one backup of its master's head has under 24 segments, for example because another program has filled that disk. The master does not look for other backups then (`known_bug_one_fuller_disk_among_full_disks_refuses_a_masters_deletes`).
+**Attacked,** in the simulator. One disk with under 24 segments of room made a master refuse deletes for as long as it held the head, although other backups had the room.
 
-**Attacked,** in the simulator, which confirmed that limit.
+**The second fix.** A master now leaves a backup that has been that full for 0.4 s, and keeps the other two. Deletes wait for that change of head, which is an ordinary one. For 3.2 s such a disk is chosen for a head only if no other spreads the head as well over racks. It is never ruled out, so no lease depends on this.
+Only a new head shows how full a disk is, and each takes room. So the search rests while three disks are known to be too full. It is not made without a coordinator either, since a head on a dead node would then cost the reads too.
+The tests are `one_fuller_disk_among_full_disks_does_not_refuse_a_masters_deletes`, which was the expected failure, and `a_master_seldom_changes_its_head_in_a_vain_search_for_room`.
+
+**Its cost.** A search that finds nothing took up to 12 changes of head in 20 s. Deletes are still refused for the first 0.4 s at each such disk, and while the search rests. No message has changed.
+
+**What else was tried.** `deleting_keys_frees_full_disks` demands that every disk ends with 40 segments of room, which depends on where the last segments happen to lie. Of 120 seeds, one missed that before the second fix, and three do with it.
+Nine did when masters left a disk at once and kept copies off it too, and three of 60 when they only left it at once.

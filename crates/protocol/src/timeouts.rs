@@ -144,6 +144,8 @@ impl Timing {
         avoid_slow = 128;
         /// How long it believes a backup that said that its disk is nearly full.
         avoid_full_disk = 64;
+        /// How long a disk must have been too full for deletes before a master leaves it for that.
+        lastingly_full = 8;
         /// How long a head that has two backups in one rack is kept, though it could do better.
         crowded_head = 32;
         /// Between the searches for closed segments that could be in more racks.

@@ -69,6 +69,8 @@ pub struct Chain {
     changes: u32,
     /// How many heads in a row have been left for a slow disk.
     slow_heads_left: u32,
+    /// A disk of the head is too full for deletes, and the head is to be left for that.
+    seeks_room_for_removals: bool,
     heads_abandoned: u64,
     supervised_until: Time,
     coordinator: Option<Leader>,
@@ -133,6 +135,7 @@ impl Chain {
             changed: now,
             changes: 0,
             slow_heads_left: 0,
+            seeks_room_for_removals: false,
             heads_abandoned: 0,
             supervised_until: Time::NEVER,
             coordinator: None,
@@ -157,6 +160,11 @@ impl Chain {
 
     pub fn last_appended(&self) -> Seq {
         self.last_appended
+    }
+
+    /// Whether deletes can be saved, if only once the head has been changed.
+    pub fn takes_removals(&self) -> bool {
+        self.head().is_some_and(Head::takes_removals) || self.seeks_room_for_removals
     }
 
     pub fn heads_abandoned(&self) -> u64 {
@@ -273,6 +281,8 @@ impl Chain {
             if answer.is_disk_low {
                 placement.note_disk_low(backup, turn);
             }
+            let has_room = !answer.is_disk_low || answer.takes_removals;
+            placement.note_room_for_removals(backup, has_room, turn.now);
         }
         let takes_writes = head.takes_writes();
         if head.is_open()
@@ -286,6 +296,20 @@ impl Chain {
             let ask = Retry::at(turn.now + wait);
             self.stage = Stage::Fencing { ask };
         }
+        self.seeks_room_for_removals = self.could_take_removals(placement, turn);
+    }
+
+    /// Whether another head might take the deletes for which this one has no room.
+    fn could_take_removals(&self, placement: &mut Placement, turn: &Turn) -> bool {
+        let Some(head) = self.head().filter(|head| !head.takes_removals()) else {
+            return false;
+        };
+        let keep = head.backups_for_removals();
+        let is_settled = |it| keep.contains(&it) || placement.is_too_full(it, turn.now);
+        head.backups().all(is_settled)
+            && !placement.has_room()
+            && !self.needs_closes(turn.now)
+            && placement.may_find_room_for_removals(keep, turn)
     }
 
     pub fn closed(&mut self, from: Addr, id: SegmentId, now: Time) {
@@ -391,7 +415,9 @@ impl Chain {
         } else if !self.head_is_outdated(parts, turn) {
             self.send_appends(parts.log, turn);
         } else if self.head().is_none_or(Head::is_drained) {
-            let backups = self.next_backups(&[], parts.placement, turn);
+            let too_full = self.head().filter(|_| self.seeks_room_for_removals);
+            let keep = too_full.map(Head::backups_for_removals).unwrap_or_default();
+            let backups = self.next_backups(&keep, parts.placement, turn);
             self.slow_heads_left = 0;
             self.change_head(&backups, false, parts, turn);
         }
@@ -552,6 +578,7 @@ impl Chain {
         let is_eligible = |backup| parts.placement.is_still_eligible(backup);
         parts.segments.has_ready_revision(parts.log) && self.may_publish()
             || !head.backups().all(is_eligible)
+            || self.seeks_room_for_removals
             || self.could_be_in_more_racks(head, parts.placement, turn)
     }
 
@@ -593,6 +620,7 @@ impl Chain {
     ) {
         let may_publish = self.may_publish();
         self.end_head(parts, turn);
+        self.seeks_room_for_removals = false;
         (self.stage, self.changed) = (Stage::Opening { after_trouble }, turn.now);
         if backups.is_empty() {
             return;

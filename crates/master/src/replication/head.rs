@@ -263,7 +263,12 @@ impl Head {
 
     /// Whether no backup has said that it lacks the room even for writes that only remove data.
     pub fn takes_removals(&self) -> bool {
-        (self.links.iter()).all(|link| !link.is_disk_low || link.takes_removals)
+        self.links.iter().all(Link::has_room_for_removals)
+    }
+
+    /// The backups that have not said so.
+    pub fn backups_for_removals(&self) -> Vec<BackupId> {
+        self.those(Link::has_room_for_removals)
     }
 
     /// Whether every backup has said how full its disk is.
@@ -596,6 +601,12 @@ impl Head {
     fn those(&self, chosen: impl Fn(&Link) -> bool) -> Vec<BackupId> {
         let links = self.links.iter().filter(|link| chosen(link));
         links.map(|link| link.backup).collect()
+    }
+}
+
+impl Link {
+    fn has_room_for_removals(&self) -> bool {
+        !self.is_disk_low || self.takes_removals
     }
 }
 

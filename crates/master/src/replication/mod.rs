@@ -93,7 +93,7 @@ impl Replication {
     }
 
     pub fn takes_removals(&self) -> bool {
-        self.chain.head().is_some_and(Head::takes_removals)
+        self.chain.takes_removals()
     }
 
     /// Whether the head's disks may have no room for the writes that the master takes.

@@ -8,7 +8,7 @@ use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::map::{ClusterMap, Duty, Member, Profile};
 use scatterback_protocol::probes::Probes;
 use scatterback_protocol::{COPIES, LogId, NodeId, Penalties, Retry, Time, Timing};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Placement {
     me: Profile,
@@ -28,6 +28,10 @@ pub struct Placement {
     /// Backups that have told this master of a nearly full disk. The map says so too, but later,
     /// and not at all without a coordinator.
     disk_low: Penalties<LogId>,
+    /// Since when some of them have lacked the room even for writes that only remove data.
+    too_full_since: BTreeMap<NodeId, Time>,
+    /// Those for which that has lasted, and which have lately said so.
+    too_full: Penalties<LogId>,
     /// Backups that have lately failed this master.
     failed: Penalties<BackupId>,
     /// Machines that have lately been slow, and are chosen only if there is no other.
@@ -45,11 +49,21 @@ enum Standard {
     Any,
 }
 
+/// What a backup is chosen for.
+#[derive(Clone, Copy)]
+enum Use {
+    /// It may have failed this master so often lately.
+    Head { strikes_max: u32 },
+    /// A disk that is too full for deletes still takes its share of copies.
+    Other,
+}
+
 /// What speaks against a backup that could be chosen, the weightiest first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Drawbacks {
     is_rack_unreached: bool,
     crowding: usize,
+    is_too_full: bool,
     is_slow: bool,
 }
 
@@ -66,6 +80,8 @@ impl Placement {
             least_crowding: 0,
             standard: Standard::Staying,
             disk_low: Penalties::default(),
+            too_full_since: BTreeMap::new(),
+            too_full: Penalties::default(),
             failed: Penalties::default(),
             slow: Penalties::default(),
             unreached: Unreached::default(),
@@ -135,7 +151,7 @@ impl Placement {
         let is_better = |it: Drawbacks| !it.is_rack_unreached && it.crowding < crowding;
         crowding > 0
             && self
-                .choose(others, 0, turn)
+                .choose(others, Use::Other, turn)
                 .is_some_and(|(_, it)| is_better(it))
     }
 
@@ -147,6 +163,32 @@ impl Placement {
         if is_news || have_ended {
             self.follow_map(turn.map);
         }
+    }
+
+    /// A merge takes room before it frees any, so a disk is often too full only for a moment.
+    pub fn note_room_for_removals(&mut self, backup: BackupId, has_room: bool, now: Time) {
+        if has_room {
+            self.too_full_since.remove(&backup.node);
+            return;
+        }
+        let since = *self.too_full_since.entry(backup.node).or_insert(now);
+        if now >= since + self.timing.lastingly_full() {
+            (self.too_full).penalize(backup.incarnation, now, self.timing.avoid_full_disk());
+        }
+    }
+
+    pub fn is_too_full(&self, backup: BackupId, now: Time) -> bool {
+        self.too_full.is_avoided(&backup.incarnation, now)
+    }
+
+    /// Whether backups that may have room for deletes could join these. Only a new head shows
+    /// whether they have, and it takes room itself. So the search rests while several have had none.
+    pub fn may_find_room_for_removals(&mut self, keep: Vec<BackupId>, turn: &Turn) -> bool {
+        if self.too_full.avoided(turn.now).count() >= COPIES {
+            return false;
+        }
+        let chosen = self.choose_all(keep, 0, turn);
+        chosen.len() == COPIES && !chosen.iter().any(|&it| self.is_too_full(it, turn.now))
     }
 
     pub fn forget_disk_low(&mut self, turn: &Turn) {
@@ -242,12 +284,13 @@ impl Placement {
 
     /// One more backup for a segment that has these.
     pub fn another(&mut self, others: &[BackupId], turn: &Turn) -> Option<BackupId> {
-        self.choose(others, 0, turn).map(|(backup, _)| backup)
+        self.choose(others, Use::Other, turn)
+            .map(|(backup, _)| backup)
     }
 
     /// Whether there is another machine than these, against which nothing is known.
     pub fn has_spare(&mut self, others: impl Iterator<Item = BackupId>, turn: &Turn) -> bool {
-        let found = self.choose(&others.collect::<Vec<_>>(), 0, turn);
+        let found = self.choose(&others.collect::<Vec<_>>(), Use::Other, turn);
         found.is_some_and(|(_, drawbacks)| !drawbacks.is_slow)
     }
 
@@ -299,7 +342,7 @@ impl Placement {
         turn: &Turn,
     ) -> Vec<BackupId> {
         while chosen.len() < COPIES
-            && let Some((backup, _)) = self.choose(&chosen, strikes_max, turn)
+            && let Some((backup, _)) = self.choose(&chosen, Use::Head { strikes_max }, turn)
         {
             chosen.push(backup);
         }
@@ -310,9 +353,13 @@ impl Placement {
     fn choose(
         &mut self,
         others: &[BackupId],
-        strikes_max: u32,
+        purpose: Use,
         turn: &Turn,
     ) -> Option<(BackupId, Drawbacks)> {
+        let (is_for_head, strikes_max) = match purpose {
+            Use::Head { strikes_max } => (true, strikes_max),
+            Use::Other => (false, 0),
+        };
         let racks = Racks::of(&self.me, others, turn.map);
         let unreached = self.unreached.racks(turn.map, turn.now);
         let mut best: Option<(BackupId, Drawbacks)> = None;
@@ -325,6 +372,7 @@ impl Placement {
             let drawbacks = Drawbacks {
                 is_rack_unreached: rack.is_some_and(|rack| unreached.contains(&rack)),
                 crowding: racks.added_by(rack.filter(|_| !Mutant::IgnoreRacks.is_on())),
+                is_too_full: is_for_head && self.is_too_full(backup, turn.now),
                 is_slow: self.slow.is_avoided(&member.profile.machine, turn.now),
             };
             if best.is_none_or(|(_, best)| drawbacks < best)

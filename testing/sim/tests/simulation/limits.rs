@@ -1,7 +1,7 @@
 //! The rules about how much disk and memory may be used.
 
 use crate::races;
-use crate::stage::{SECOND, Stage, play_with};
+use crate::stage::{SECOND, Stage, play, play_with};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::{Promise, Setup, World};
@@ -160,8 +160,7 @@ fn with_full_disks_deletes_are_still_taken() {
 
 /// Four other backups have the room.
 #[test]
-#[should_panic(expected = "the delete was refused")]
-fn known_bug_one_fuller_disk_among_full_disks_refuses_a_masters_deletes() {
+fn one_fuller_disk_among_full_disks_does_not_refuse_a_masters_deletes() {
     play_with(small_memories, |world| {
         let key = world.subject().key;
         give_room(world, world.nodes(), 30);
@@ -173,6 +172,43 @@ fn known_bug_one_fuller_disk_among_full_disks_refuses_a_masters_deletes() {
         let reply = world.try_at(subject.master, Request { key, command });
         let reply = reply.expect("it answers");
         assert!(!reply.is_refusal(), "the delete was refused: {reply:?}");
+        world
+            .nodes()
+            .for_each(|node| world.processes[node].disk.capacity_bytes = None);
+    });
+}
+
+/// Each new head takes room on three disks. Only two disks have room for deletes, so none can help.
+#[test]
+fn a_master_seldom_changes_its_head_in_a_vain_search_for_room() {
+    play(10, |world| {
+        let subject = world.subject();
+        give_room(world, world.nodes(), 20);
+        for backup in &subject.backups[..2] {
+            give_room(world, *backup..backup + 1, 30);
+        }
+        world.run_for(SECOND * 8);
+        let head = |world: &World| {
+            world
+                .observer
+                .head(subject.log)
+                .expect("it has one")
+                .open
+                .segment
+                .0
+        };
+        let (first, key, mut refused) = (head(world), subject.key, 0);
+        for _ in 0..40 {
+            let command = Command::Delete;
+            let reply = world.try_at(subject.master, Request { key, command });
+            refused += usize::from(reply.expect("it answers").is_error("TRYAGAIN"));
+            let reply = world.try_get_at(subject.master, key);
+            assert!(reply.is_some_and(|it| it.error().is_none()));
+            world.run_for(SECOND / 2);
+        }
+        assert_eq!(refused, 40);
+        let changes = head(world) - first;
+        assert!(changes < 20, "{changes}");
         world
             .nodes()
             .for_each(|node| world.processes[node].disk.capacity_bytes = None);
