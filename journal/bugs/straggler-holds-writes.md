@@ -30,7 +30,7 @@ Disks that had been slow for 5 s gave the same figures as before, at 70, 100 and
 **What is left.**
 
 - A master cannot tell a passing delay from disks that have all turned slow. It still waits 1 s (`known_bug_a_passing_delay_makes_a_busy_master_wait_over_1_s_for_a_straggler`, `known_bug_a_passing_delay_makes_an_idle_master_wait_over_1_s_for_a_straggler`). Backups could report how long their syncs have lately taken. We have not tried that.
-- A backup that has failed a master, or been left by it, is no spare for 1.6 s, because it may be out of reach. If that holds for every spare, writes wait for a straggler meanwhile (`known_bug_a_master_waits_over_1_s_for_a_straggler_if_it_has_just_left_its_only_spare`).
+- A backup that has failed a master, or been left by it, is no spare for 1.6 s unless it closes one of its heads meanwhile, because it may be out of reach. If that holds for every spare, writes wait for a straggler. No test shows this.
 - We only read this, and no test shows it: a disk that hangs after it has confirmed every write, but before it holds a counter of the store, is given as long as three late disks, at least 0.8 s, unless another write comes.
 
 **Attacked,** at 2eb2e6db. Without each part, its test failed. The audit's `hung-disk`, `hung-rack`, `few-machines` and `failing-disks` broke no promise with seed 9341.
@@ -58,3 +58,13 @@ After one slow trip, a straggler beside a passing delay looks the same to a mast
 - At 70 ms, 6 runs of 300 failed. So did 4 to 6 if the limit held only for a lone late backup, only for one change of head, or only until the second or third slow trip.
 
 So the first part was undone. The wait that it prevented is shorter than those that it caused, and needs a straggler and a passing delay together.
+
+## A spare that had only just been left
+
+A backup that a master had left for being late was no spare for 1.6 s, even if it had caught up at once. With no other spare, writes waited that long for a hung disk.
+A backup that closes a head has shown that it is in reach and that its disk works. The master now notes that, and forgives such backups when a lone straggler is 400 ms late and there is no other spare. Nothing changes before that point.
+
+`a_master_leaves_a_straggler_for_a_spare_that_it_has_just_left` was the expected failure, and passes in 100 seeds. No message has changed.
+
+We looked for the harm that the first part had done. With all disks slow from the moment of a crash, writes waited 2 s or more in the same runs with and without this fix: 1 of 1,000 at 70 ms, 13 of 1,000 at 90 ms, and none of 100 with other traffic at 50 or 70 ms.
+With five nodes whose disks took 100 ms for 2 s of every 4 s, it was the same 2 of 100.

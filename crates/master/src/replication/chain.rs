@@ -490,7 +490,7 @@ impl Chain {
                     && head.takes_writes()
                     && self.hedging.is_overdue(head.waited(turn.now), turn.now) =>
             {
-                placement.has_any_spare(head.backups(), turn)
+                placement.find_any_spare(head.backups(), turn)
             }
             // A slow backup is better than none.
             Trouble::Late(late) => {

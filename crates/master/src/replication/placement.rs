@@ -7,7 +7,7 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::map::{ClusterMap, Duty, Member, Profile};
 use scatterback_protocol::probes::Probes;
-use scatterback_protocol::{COPIES, LogId, NodeId, Penalties, Retry, Time, Timing};
+use scatterback_protocol::{Addr, COPIES, LogId, NodeId, Penalties, Retry, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Placement {
@@ -34,6 +34,8 @@ pub struct Placement {
     too_full: Penalties<LogId>,
     /// Backups that have lately failed this master.
     failed: Penalties<BackupId>,
+    /// Those of them that have since closed a head, so that they are in reach and their disks work.
+    caught_up: BTreeSet<BackupId>,
     /// Machines that have lately been slow, and are chosen only if there is no other.
     slow: Penalties<String>,
     unreached: Unreached,
@@ -83,6 +85,7 @@ impl Placement {
             too_full_since: BTreeMap::new(),
             too_full: Penalties::default(),
             failed: Penalties::default(),
+            caught_up: BTreeSet::new(),
             slow: Penalties::default(),
             unreached: Unreached::default(),
             probes: Probes::default(),
@@ -219,8 +222,14 @@ impl Placement {
     pub fn penalize(&mut self, backup: BackupId, now: Time) {
         self.failed
             .penalize(backup, now, self.timing.avoid_failed());
+        (self.caught_up).retain(|it| *it != backup && self.failed.contains(it));
         self.unreached
             .note_failure(backup.node, now, self.timing.avoid_slow());
+    }
+
+    pub fn note_closed(&mut self, from: Addr, now: Time) {
+        let avoided = self.failed.avoided(now);
+        self.caught_up.extend(avoided.filter(|it| it.addr == from));
     }
 
     /// It has put something on its disk. A mere answer does not show that its rack can.
@@ -294,9 +303,16 @@ impl Placement {
         found.is_some_and(|(_, drawbacks)| !drawbacks.is_slow)
     }
 
-    /// The same, though it may have been slow a while ago.
-    pub fn has_any_spare(&mut self, others: impl Iterator<Item = BackupId>, turn: &Turn) -> bool {
-        self.another(&others.collect::<Vec<_>>(), turn).is_some()
+    /// The same, though it may have been slow a while ago. If there is none, the backups that have
+    /// caught up since they failed this master are forgiven.
+    pub fn find_any_spare(&mut self, others: impl Iterator<Item = BackupId>, turn: &Turn) -> bool {
+        let others: Vec<BackupId> = others.collect();
+        if self.another(&others, turn).is_some() {
+            return true;
+        }
+        let caught_up = std::mem::take(&mut self.caught_up);
+        self.failed.forgive_all(|it| caught_up.contains(it));
+        !caught_up.is_empty() && self.another(&others, turn).is_some()
     }
 
     pub fn any_of(&mut self, backups: &[BackupId]) -> Option<BackupId> {

@@ -371,10 +371,9 @@ fn a_master_leaves_a_straggler_for_a_spare_that_was_slow_before() {
     write_with_a_spare_that_was_slow(SECOND * 2);
 }
 
-/// The master cannot tell a spare that has only just failed it from one that is out of reach.
+/// That spare has since closed the head in which it was late.
 #[test]
-#[should_panic(expected = "a write at a living master took")]
-fn known_bug_a_master_waits_over_1_s_for_a_straggler_if_it_has_just_left_its_only_spare() {
+fn a_master_leaves_a_straggler_for_a_spare_that_it_has_just_left() {
     write_with_a_spare_that_was_slow(MS * 200);
 }
 
