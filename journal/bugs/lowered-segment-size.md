@@ -12,9 +12,12 @@
 
 **Cost.** None for other writes, and no format changed.
 
-**What remains.** `RENAME` of such a value, and a request that writes several such keys, still get the error that names the limits, and have no effect.
-`known_bug_a_value_from_larger_segments_cannot_be_renamed` and `known_bug_one_request_cannot_write_two_values_from_larger_segments` show that. No fix was tried.
+**The second fix.** `RENAME` of such a value was still refused, and so was a request that wrote several such keys. A value may now also be as long as one that its record deletes, and any number of writes may exceed the limit on a value.
+`a_value_from_larger_segments_can_be_renamed` and `values_from_larger_segments_are_moved_whole_but_not_multiplied` fail without that. It costs other writes nothing, and has not been attacked.
 
-**Attacked.** Six real nodes were restarted with segments of 64 KiB in place of 4 MiB. Values of 1 MB, keys of 60 KB and paged collections with elements of 200 KB were changed, expired and deleted, some under `ONCE`.
+**What remains.** All of a record but its largest write must still fit a segment, as `known_bug_one_request_cannot_write_two_values_from_larger_segments` shows.
+The index has no bits for an entry that begins further into its buffer, and a record cannot span two buffers. We did not try to change either.
+
+**The first fix was attacked.** Six real nodes were restarted with segments of 64 KiB in place of 4 MiB. Values of 1 MB, keys of 60 KB and paged collections with elements of 200 KB were changed, expired and deleted, some under `ONCE`.
 All was the same after a crash and after another restart, and the space came back. A copy of the log's model test whose crashes change the segment size passed 600 seeds, with 15,000 records beyond the limits.
 Nothing was found. The proxy was not tried.

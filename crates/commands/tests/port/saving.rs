@@ -272,9 +272,28 @@ fn demand_after_lowering_the_segment_size(request: &str) {
 }
 
 #[test]
-#[should_panic(expected = "key, value or request too large: a value may have")]
-fn known_bug_a_value_from_larger_segments_cannot_be_renamed() {
+fn a_value_from_larger_segments_can_be_renamed() {
     demand_after_lowering_the_segment_size("RENAME {k}a {k}c");
+}
+
+#[test]
+fn values_from_larger_segments_are_moved_whole_but_not_multiplied() {
+    let mut rig = Rig::new();
+    for (key, bytes) in [("{k}a", 100_000), ("{k}b", 20_000), ("{k}c", 20_001)] {
+        rig.send_bytes(0, &encode(&["SET", key, &"v".repeat(bytes)]));
+        assert_eq!(rig.ask("PING"), "+OK +PONG");
+    }
+    rig.recover_with_segments_of(64 << 10);
+    assert!(rig.ask("COPY {k}a {k}x").contains("too large"));
+    let reply = rig.ask("MULTI;DEL {k}b;COPY {k}c {k}x;EXEC");
+    assert!(reply.contains("too large"), "{reply}");
+    let reply = rig.ask("MULTI;RENAME {k}a {k}x;RENAME {k}b {k}y;EXPIRE {k}c 100;EXEC");
+    assert!(!reply.contains('-'), "{reply}");
+    for _ in 0..2 {
+        let reply = rig.ask("EXISTS {k}a {k}b;STRLEN {k}x;STRLEN {k}y;STRLEN {k}c");
+        assert_eq!(reply, ":0 :100000 :20000 :20001");
+        rig.recover_with_segments_of(64 << 10);
+    }
 }
 
 #[test]
