@@ -101,6 +101,7 @@ Each of these still has a test that is expected to fail.
 - [old-member-outvotes](old-member-outvotes.md): One old disk outvoted a commit although all five members of etcd returned
 - [old-member-votes-at-once](old-member-votes-at-once.md): A member with an old disk could vote before coordinators had begun to doubt the store
 - [one-address-twice](one-address-twice.md): A node that advertised another's peer address had the sound node declared dead
+- [one-node-in-transaction](one-node-in-transaction.md): In a transaction at the proxy, `SCRIPT` and `PUBSUB` spoke for one node only
 - [operator-message](operator-message.md): An operator's certificate was enough to have a node declared dead
 - [outage-never-ends](outage-never-ends.md): After an outage, one node in a crash loop kept an absent node's keys unassigned
 - [page-garbage](page-garbage.md): A node with 22 MB of data in 256 MiB answered `-OOM`, because dead pages piled up
@@ -130,6 +131,7 @@ Each of these still has a test that is expected to fail.
 - [rivals-share-a-disk](rivals-share-a-disk.md): The rivals of a slow copy of a log's end could make it slower
 - [rust-client-script](rust-client-script.md): After a script, the Rust client acknowledged a write that it never applied
 - [script-error](script-error.md): A script's own error passed for a refusal by the cluster
+- [script-error-text](script-error-text.md): A script ran twice if its own error read like a refusal of `ONCE`
 - [script-twice](script-twice.md): A script without declared keys could run twice
 - [scrubs-hold-up-writes](scrubs-hold-up-writes.md): On a slow disk without a limit, scrubbing held writes up
 - [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
@@ -163,4 +165,5 @@ Each of these still has a test that is expected to fail.
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount
 - [unreadable-disk-returns](unreadable-disk-returns.md): A disk that could write but not read was taken to work again, and counted as a copy
 - [vacated-log-short-of-copies](vacated-log-short-of-copies.md): A log that was ended to find an heir had only two copies, so two more failures lost saved writes
+- [watch-keeps-login](watch-keeps-login.md): At the proxy, a watched transaction ran under an earlier login and protocol
 - [watch-refused](watch-refused.md): A transaction ran unguarded after a `WATCH` that got `-CROSSSLOT` or was too large

@@ -13,3 +13,5 @@
 **The cost.** A node takes 512 KiB of patterns at most, which bounds how much they can delay its messages. The count in the reply to `PUBLISH` is too high when there is no time to match all patterns.
 
 **Attacked.** On real processes. A message that 110,000 subscriptions were too costly to match took 35 ms. But the closing of subscribers for whom there is no room [could have a node declared dead](subscriptions-stall-node.md), which is now fixed.
+
+**Attacked again.** Beside 200 patterns of over 1,500 bytes and 3,000 short ones, an ordinary subscriber got all 60 messages of a channel of 4,000 bytes from another node, in order.

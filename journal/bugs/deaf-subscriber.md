@@ -12,4 +12,4 @@
 
 **The cost.** Subscribers must reconnect when the proxy's connection to a living node breaks. A renewal waits for the verdict on the node, even if the channel's slot has moved elsewhere.
 
-**Attacked.** Only by reading, which found nothing.
+**Attacked.** On real processes, 180 subscribers to channels, patterns and sharded channels went through 30 crashes, stops and pauses of nodes and of their proxy. After each, all of them got the next message. A change of password was not tried again.

@@ -12,4 +12,4 @@
 
 **Cost, and what remains.** As for [scans](scan-outrun.md). Only scans have expected failures for it.
 
-**Attacked.** By reading, the cursor of a flush had the same short stamp as [that of a scan](scan-outrun.md). It has the new one now.
+**Attacked.** By reading, the cursor of a flush had the same short stamp as [that of a scan](scan-outrun.md). It has the new one now. Through the proxy, 70 flushes during crashes and stops [left no key](late-flush.md).

@@ -16,6 +16,6 @@ Until then they are passed over. `RESET` is charged for its subscriptions. Block
 **The cost.** For some turns after such an exit, `PUBLISH`, `PUBSUB` and `INFO` still count what the closed connections had, as [the manual](../../docs/commands.md) says. All blocked clients of a node together can wait for about 450,000 keys.
 
 **Attacked.** Queued transactions were still freed argument by argument. On real processes, 31 connections with 160,000 arguments each stalled a node for 121 ms when they closed. A transaction now keeps its arguments in one buffer.
-`a_queued_transaction_is_freed_in_a_few_steps` failed before. The reuse of a connection's id while its old entries are being removed was only read, and nothing was found.
+`a_queued_transaction_is_freed_in_a_few_steps` failed before. In 89 rounds on real processes, new connections took the place of closed ones with 8,000 subscriptions, watches or blocked keys each. They got their own messages and elements, and no others.
 The script itself still showed one turn of 230 ms, since the C library's allocator merged all the small blocks that had been freed over many turns in one call. Its fast bins are now turned off
 (`a_server_lets_no_freed_blocks_pile_up_...`). With that setting, the script's bystander waited 10 ms in two runs, and without it 120 to 220 ms in three. What that costs in speed was not measured.

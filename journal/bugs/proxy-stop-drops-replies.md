@@ -14,3 +14,4 @@ Twelve further stops under that load, two of them after a node was killed, lost 
 **Cost.** A client that reads nothing can delay the proxy's exit by `--timeout` with fewer unread replies than before.
 
 **Attacked.** A client with 3 MB of unread replies ended by `QUIT`, by a half-close, by a protocol error and by the proxy's SIGTERM. In all but the half-close it kept sending. It got the reply to every applied write each time. That was on real processes, without TLS.
+Later, two proxies, one of them with TLS, got SIGTERM 77 times while nodes failed. No increment, push, move or pop was applied without its reply.

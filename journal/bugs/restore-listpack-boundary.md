@@ -12,4 +12,4 @@
 
 **The cost.** No bytes are valid in both forms. Redis 7, Valkey before 9.1 and our own releases up to `8b5a952` cannot load a new snapshot that has such a value, and those releases may misread it.
 
-**Attacked.** By reading only. A size never begins with a zero unless it is padded, so the reader cannot mistake one form for the other. Nothing was found.
+**Attacked.** Streams, lists, hashes and sorted sets with values of 16,370 to 16,391 bytes went from a file of Valkey 9.1 into a cluster, and through a snapshot back into Valkey, unchanged. A size never begins with a zero unless it is padded, so the reader cannot mistake one form for the other. Nothing was found.

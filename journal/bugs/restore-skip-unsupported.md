@@ -12,4 +12,4 @@
 
 **The cost.** None.
 
-**Attacked.** By reading only, and without files from real modules. For what the check still passed, see [the values that stopped a restore](restore-own-values.md).
+**Attacked.** A file of Valkey 9.1 had a consumer group, a field that expires, a library of functions, a key in database 1 and a string of 2 MiB. Those five were skipped, and the other 528 keys were loaded. No file from a real module was tried. For what the check still passed, see [the values that stopped a restore](restore-own-values.md).

@@ -13,4 +13,4 @@ A later attempt deletes what the marker names. Random names alone would leave an
 
 **The cost.** None in requests, since the marker's takes the place of the one that began the collection.
 
-**Attacked.** By reading only: a deletion of the staging key before each of the steps, a marker that another run deletes or replaces, and a snapshot that holds staging keys. None gives a wrong key.
+**Attacked.** On real processes, two runs overlapped, one of them was killed, and a third followed, while nodes failed. In 32 such rounds, every key then equalled Valkey's copy of the file. A deletion of the staging key before each step, and a snapshot that holds staging keys, were only read, and give no wrong key.

@@ -20,3 +20,5 @@ An old proxy or Rust client passes a new node's refusal on, so an operator who h
 
 **Attacked.** Counters in scripts with and without declared keys, some of which publish first, never skipped or repeated a number while connections were cut and two nodes were killed. With `EARLIER`, that was repeated on nodes of this build and of `8b5a952`.
 A later attack read the change again, and ran a transaction with such a script at nodes of `8b5a952`. It ran once, and the refusal left no transaction open on the shared connection.
+
+**Attacked again.** Scripts that read the time before their first key never counted twice [while clocks jumped](future-watermark.md). But [a script's own error](script-error-text.md) could make one run twice.

@@ -42,3 +42,5 @@ By reading too, the page sweeper does not run in a slot before the check has end
 **Attacked again,** for the telling of owners before a loss. Nothing was found. In 432 simulated runs, the owner, another owner or the coordinator died up to 300 ms after the operator's word, and no write that came after the loss had taken effect was lost.
 `a_loss_waits_for_a_deaf_owner_although_the_coordinator_or_another_owner_dies` is kept as a test. On real processes, the command succeeded with owners of `8b5a952` and with mixed ones.
 With an owner that was stopped, it failed after 21 s, gave nothing up, and succeeded when run again. The announcement for a log whose last head is lost was not attacked.
+
+**Against Valkey.** After each of 39 accepted losses on real processes, the collections that were left [behaved like their copies in Valkey](lost-rename.md).

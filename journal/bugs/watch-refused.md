@@ -12,4 +12,4 @@
 
 **The cost.** None. A `WATCH` that names no key at all still has no effect, as in Valkey.
 
-**Attacked.** Only by reading. Nothing was found. As after any refused `WATCH`, the connection's next transaction fails even if it has nothing to do with that `WATCH`, unless `UNWATCH` comes first.
+**Attacked.** On real processes, three clients made 9,700 watched increments through two proxies, and sent a refused `WATCH` before one try in ten. No transaction ran after one, and no increment was lost, through cut connections and crashes. [A change of login after `WATCH`](watch-keeps-login.md) was a bug of its own. As after any refused `WATCH`, the connection's next transaction fails even if it has nothing to do with that `WATCH`, unless `UNWATCH` comes first.

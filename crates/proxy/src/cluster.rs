@@ -99,6 +99,13 @@ pub struct PrivateLink {
     caller: Caller,
 }
 
+impl PrivateLink {
+    /// Whether it is logged in as this caller's user, and speaks its protocol.
+    pub fn suits(&self, caller: Caller) -> bool {
+        (self.caller.user, self.caller.resp3) == (caller.user, caller.resp3)
+    }
+}
+
 impl Cluster {
     pub fn new(config: &Config, clients: Rc<Clients>) -> std::io::Result<Cluster> {
         let map = Rc::new(Map::empty());

@@ -735,7 +735,7 @@ impl Session {
     }
 
     fn queue(&mut self, entry: &Entry, name: &str, args: Args) -> Result<Vec<u8>, Error> {
-        if !entry.fits_transaction() && name != "unwatch" {
+        if !entry.fits_transaction() && name != "unwatch" || needs_several_nodes(name, args) {
             return Err(self.spoil(mistake(format!(
                 "ERR Command '{name}' not allowed inside a transaction"
             ))));
@@ -827,6 +827,16 @@ impl Session {
         self.requests_as_unauthenticated = 0;
         self.authenticate_by = Instant::now() + UNAUTHENTICATED_TIMEOUT;
         b"+RESET\r\n".to_vec()
+    }
+}
+
+/// A transaction would take such a command to one node, which knows only its own scripts and
+/// subscribers.
+fn needs_several_nodes(name: &str, args: Args) -> bool {
+    match name {
+        "pubsub" => true,
+        "script" => matches!(Keyword::new(args[1]).as_str(), "exists" | "show" | "flush"),
+        _ => false,
     }
 }
 

@@ -128,6 +128,60 @@ fn a_script_whose_slot_may_vary_runs_without_once_and_is_never_repeated() {
 }
 
 #[test]
+fn a_script_whose_own_error_reads_like_a_refusal_of_once_runs_once() {
+    let script = "redis.call('INCR', 'a') return redis.error_reply(ARGV[1])";
+    for text in [
+        &CANNOT_SETTLE[1..],
+        scatterback_commands::UNREPEATABLE,
+        "ERR within ONCE, a script must declare a key",
+    ] {
+        let rig = Rig::new(LONG_TIMEOUT, |_, _| RUN.into());
+        let reply = (rig.connect()).ask(&format!("EVAL \"{script}\" 0 \"{text}\""), 1);
+        assert!(reply.ends_with(text), "{reply}");
+        assert_eq!(rig.node.port.ask("GET a"), "$1 1", "{text}");
+    }
+}
+
+#[test]
+fn a_watch_is_lost_when_its_client_changes_its_user_or_its_protocol() {
+    for (change, expected) in [
+        ("AUTH other secret", "*-1"),
+        ("HELLO 3", "_"),
+        ("AUTH game secret", "*1 :1"),
+        ("HELLO 2", "*1 :1"),
+    ] {
+        let rig = Rig::with_users(|request, _| match request {
+            "CLIENT ROLE" => "+read-write".into(),
+            _ if request.ends_with("EXEC") => "*1\r\n:1".into(),
+            _ => "+OK".into(),
+        });
+        let mut client = rig.connect();
+        client.ask(&format!("AUTH game secret;WATCH a;{change}"), 3);
+        let reply = client.ask("MULTI;INCR a;EXEC", 3);
+        assert_eq!(reply, format!("+OK +QUEUED {expected}"), "{change}");
+        assert_eq!(rig.count("ONCE"), usize::from(expected == "*1 :1"));
+    }
+}
+
+#[test]
+fn a_command_that_needs_several_nodes_fails_its_transaction() {
+    let rig = Rig::new(LONG_TIMEOUT, |_, _| RUN.into());
+    let mut client = rig.connect();
+    for command in [
+        "SCRIPT EXISTS name",
+        "SCRIPT SHOW name",
+        "script flush",
+        "PUBSUB NUMSUB news",
+    ] {
+        let reply = client.ask(&format!("MULTI;{command};INCR a;EXEC"), 4);
+        assert!(reply.contains("not allowed inside"), "{reply}");
+        assert!(reply.contains("-EXECABORT"), "{reply}");
+    }
+    let reply = client.ask("MULTI;SCRIPT LOAD return;INCR a;EXEC", 4);
+    assert!(reply.ends_with(" :1"), "{reply}");
+}
+
+#[test]
 fn a_script_without_keys_runs_at_an_old_node_without_once_and_is_never_repeated() {
     for (commands, count) in [("EVAL script 0", 1), ("MULTI;EVAL script 0;EXEC", 3)] {
         for (answer, expected) in [("*1\r\n:1", "*1 :1"), (HANG_UP, "-INDOUBT")] {

@@ -40,6 +40,9 @@ const RESERVED_CODES: [&str; 14] = [
     "UNAVAILABLE",
 ];
 
+/// The same for how the errors begin after which a client sends a script again without `ONCE`.
+const RESERVED_TEXTS: [&[u8]; 2] = [b"ERR within ONCE", b"ERR seq, acked and sent-ms"];
+
 /// Runs a script's commands.
 struct Gateway<'c, 'a, 'log> {
     call: &'c mut Call<'a, 'log>,
@@ -195,7 +198,9 @@ fn disown_reserved_code(reply: &mut Vec<u8>) {
         return;
     };
     let code = text.split(u8::is_ascii_whitespace).next();
-    if RESERVED_CODES.iter().any(|it| Some(it.as_bytes()) == code) {
+    if RESERVED_CODES.iter().any(|it| Some(it.as_bytes()) == code)
+        || RESERVED_TEXTS.iter().any(|it| text.starts_with(it))
+    {
         reply.splice(1..1, *b"ERR ");
     }
 }

@@ -88,7 +88,8 @@ impl Watch {
         origin: Origin,
         transaction: &Request<'_>,
     ) -> Result<Option<Vec<u8>>, Error> {
-        let Some(private) = self.private else {
+        // The client may have sent `AUTH` or `HELLO` since the watch began.
+        let Some(private) = self.private.filter(|it| it.suits(origin.caller)) else {
             return Ok(None);
         };
         let mut attempts = transaction.attempts(cluster, origin);

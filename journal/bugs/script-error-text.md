@@ -1,0 +1,13 @@
+# A script ran twice if its own error read like a refusal of `ONCE`
+
+**State:** fixed.
+
+**How it showed.** A script without declared keys counted, and then returned the error that its argument named. Through the proxy, two texts made it count twice, with no fault at all: `ERR seq, acked and sent-ms must be whole numbers`, and any that began `ERR within ONCE, a script must declare a key`.
+
+**The cause.** A node refuses with those texts a script that it cannot make safe to repeat. The proxy and the Rust client then send it again without `ONCE`. [The earlier fix](script-error.md) reserved only the first words of errors.
+
+**The fix.** The node also puts `ERR ` before a script's own error that begins like one of these two.
+
+**The test.** `a_script_whose_own_error_reads_like_a_refusal_of_once_runs_once`, in `scatterback-proxy`.
+
+**The cost.** None. Nodes of earlier releases keep the bug, whatever the proxy.
