@@ -14,6 +14,7 @@ use crate::lookahead::{self, DRY_RUN_WORK};
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::output::Output;
 use crate::parser::Parsed;
+use crate::precedence::Precedence;
 use crate::pubsub::Subscribed;
 use crate::request::{Request, Tally};
 use crate::shared::{Config, Shared};
@@ -45,6 +46,10 @@ pub struct Connection {
     has_input_ended: bool,
     /// The client has left replies unread, so its close would come at once, as a reset.
     is_socket_full: bool,
+    /// All that has been read came before the claim with this number. None after new input.
+    input_rank: Option<u64>,
+    /// The front request's, once it has been run.
+    rank: Option<u64>,
 }
 
 /// What commands remember about their connection.
@@ -160,12 +165,30 @@ impl Session {
 impl Connection {
     /// Runs the front request, if there is one and there is room for its reply.
     pub fn step(&mut self, context: &mut Context) -> Step {
+        let step = self.try_front(context);
+        // Others wait only for a client that can still write, and that does not wait itself.
+        let is_stuck = matches!(step, Step::AwaitsMap | Step::Blocked(_)) || !self.has_room();
+        if is_stuck || self.session.quitting || self.session.is_late {
+            (context.shared.precedence).release(self.session.origin.client);
+        }
+        step
+    }
+
+    pub fn receive(&mut self, bytes: &[u8]) {
+        self.input.push(bytes);
+        self.input_rank = None;
+    }
+
+    fn has_room(&self) -> bool {
+        self.output.has_room() || self.session.has_hung_up && !self.output.is_full()
+    }
+
+    fn try_front(&mut self, context: &mut Context) -> Step {
         // A blocked request that did not run when its key is written would lose its place in line.
         if self.session.wait.is_none() {
             self.output.throttle(context.host.log().unsaved_bytes());
         }
-        let has_room = self.output.has_room() || self.session.has_hung_up && !self.output.is_full();
-        if self.session.quitting || !has_room {
+        if self.session.quitting || !self.has_room() {
             // Only a reply that is sent would bring a reset from a client that has gone.
             let is_kept_back = self.output.first_gate().is_some() || self.output.awaits_delivery();
             self.session.is_late |= self.session.has_hung_up && is_kept_back;
@@ -220,6 +243,10 @@ impl Connection {
         if self.session.has_hung_up
             && tally.may_block
             && matches!(outcome, Err(Stop::Blocked(_) | Stop::Held(..)))
+            && !matches!(
+                outcome,
+                Err(Stop::Held(_, Cause::Precedence | Cause::Reset))
+            )
         {
             self.stop_waiting();
             return Step::Worked(work);
@@ -259,7 +286,7 @@ impl Connection {
             Stop::Held(slot, cause) => match self.hold_until(cause, now) {
                 Some(until) => {
                     Mark::RequestHeld.hit();
-                    self.input.note_wait(now);
+                    self.note_hold(slot, cause, &mut context.shared.precedence, now);
                     self.session.began.get_or_insert(now);
                     return Some(Step::Held(Hold {
                         slot,
@@ -279,6 +306,33 @@ impl Connection {
             },
         }
         None
+    }
+
+    fn note_hold(&mut self, slot: Slot, cause: Cause, precedence: &mut Precedence, now: Time) {
+        let (client, has_hung_up) = (self.session.origin.client, self.session.has_hung_up);
+        let may_hide_close = !has_hung_up && self.may_hide_close() && !self.input.has_room();
+        match cause {
+            Cause::Reset => self.input.note_put_off(false, now),
+            Cause::Precedence => {
+                self.input.note_put_off(may_hide_close, now);
+                precedence.add_waiter(client, slot, self.rank.unwrap_or_default());
+            }
+            _ => self.input.note_wait(now),
+        }
+        match cause {
+            // A client that outlasts the wait for a reset has not gone. The others hold no write.
+            Cause::Reset | Cause::OldMap | Cause::Announcing => precedence.release(client),
+            _ if has_hung_up => {}
+            _ if may_hide_close || precedence.number_of(client).is_some() => {
+                precedence.claim_slot(client, slot)
+            }
+            _ => {}
+        }
+    }
+
+    /// Those who send `CLIENT NO-HOLD` reset the connections that they give up.
+    fn may_hide_close(&self) -> bool {
+        !self.session.no_hold && !self.is_socket_full
     }
 
     /// The front request has its reply. Keeps that back until what it shows is saved, and removes
@@ -310,7 +364,10 @@ impl Connection {
                 .consider(args, &self.session, began, context.clock);
         }
         (self.session.requests, self.session.wait) = (self.session.requests + 1, None);
-        self.session.listing = None;
+        (self.session.listing, self.rank) = (None, None);
+        if !self.session.has_hung_up {
+            (context.shared.precedence).release(self.session.origin.client);
+        }
         self.input.pop()
     }
 
@@ -364,6 +421,15 @@ impl Connection {
         if self.session.wait.is_some() {
             self.stop_waiting();
         }
+    }
+
+    /// Returns whether the front request is to go before others' writes.
+    pub fn note_neglect(&mut self) -> bool {
+        let may_hide_close = !self.session.has_hung_up && self.may_hide_close();
+        if may_hide_close {
+            self.input.note_neglect();
+        }
+        may_hide_close && !self.session.quitting
     }
 
     pub fn end_input(&mut self) {
@@ -452,11 +518,18 @@ impl Connection {
                 *stall = Stall::default();
             }
             self.session.is_late |= self.session.has_hung_up && stall.is_long(context.clock.now);
-            // Those who send `CLIENT NO-HOLD` reset the connections that they give up.
             if !self.session.no_hold {
                 writing = stall.writing(!self.output.is_empty(), context.clock.now);
             }
         }
+        let precedence = &context.shared.precedence;
+        let input_rank = *self.input_rank.get_or_insert(precedence.next_rank());
+        let own_claim = precedence.number_of(self.session.origin.client);
+        let rank = self
+            .rank
+            .unwrap_or(input_rank)
+            .min(own_claim.unwrap_or(u64::MAX));
+        self.rank = Some(rank);
         let is_first_in_line =
             self.output.first_gate().is_none() || Mutant::SavedReadPassesOwnWrite.is_on();
         let mut request = Request {
@@ -469,6 +542,7 @@ impl Connection {
             arena: context.arena,
             is_first_in_line,
             writing,
+            rank,
             scope: None,
             tally: Tally::default(),
         };
@@ -500,6 +574,7 @@ impl Connection {
             arena: context.arena,
             is_first_in_line: false,
             writing: Writing::Allowed,
+            rank: 0,
             scope: None,
             tally: Tally::default(),
         };

@@ -39,8 +39,10 @@ impl Situation {
             (Cause::OldMap, _) => front + ALONE,
             // Every request waits for that, so it cannot be refused at once.
             (Cause::Unconfirmed, _) if self.has_hung_up => front + AHEAD_OF_OTHERS,
+            // These waits keep the writes in order, whether or not the client has gone.
+            (Cause::Reset | Cause::Precedence, _) => front + FOR_BACKLOG,
             _ if self.has_hung_up => now,
-            (Cause::Backlog | Cause::Cleaner | Cause::Reset, _) => front + FOR_BACKLOG,
+            (Cause::Backlog | Cause::Cleaner, _) => front + FOR_BACKLOG,
             (Cause::Unconfirmed, _) => front + ALONE,
             _ if self.prefers_refusal => now,
             // A refusal would help no healthy key, and would send the request to the back of the

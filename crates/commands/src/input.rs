@@ -258,16 +258,27 @@ impl Input {
 
     /// Notes that what has arrived cannot be run yet.
     pub fn note_wait(&mut self, now: Time) {
-        if self.len() > 0 {
+        if !self.is_empty() {
             let is_full = !self.has_room();
             (self.arrivals.get_or_insert_default().stall).note_wait(is_full, now);
         }
     }
 
+    /// See [`Stall::note_put_off`].
+    pub fn note_put_off(&mut self, may_hide_close: bool, now: Time) {
+        (self.arrivals.get_or_insert_default().stall).note_put_off(may_hide_close, now);
+    }
+
+    /// See [`Stall::note_neglect`].
+    pub fn note_neglect(&mut self) {
+        self.arrivals.get_or_insert_default().stall.note_neglect();
+    }
+
     /// Notes that what is left waits for the connection's next turn.
     pub fn note_turn_ended(&mut self, now: Time) {
-        if self.len() > 0 {
-            (self.arrivals.get_or_insert_default().stall).note_turn_ended(now);
+        if !self.is_empty() {
+            let is_full = !self.has_room();
+            (self.arrivals.get_or_insert_default().stall).note_turn_ended(is_full, now);
         }
     }
 
@@ -282,9 +293,13 @@ impl Input {
 
     /// Gives back the room beyond `spare_bytes`, if none of it is in use.
     pub fn trim(&mut self, spare_bytes: usize) {
-        if self.len() == 0 && self.bytes.capacity() > spare_bytes {
+        if self.is_empty() && self.bytes.capacity() > spare_bytes {
             (self.bytes, self.start, self.arrivals) = (Vec::new(), 0, None);
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
     }
 
     fn len(&self) -> usize {

@@ -18,6 +18,7 @@
 //! | `clients` | all connections, and whose turn it is |
 //! | `shared` | the configuration, and what commands share among connections |
 //! | `connection`, `hold` | one of them, and how long its request may be held |
+//! | `stall`, `precedence` | keeping the writes of a client that has gone from replacing later ones |
 //! | `input` | from bytes to requests |
 //! | `output` | from replies to bytes, once they are saved |
 //! | `request` | running one request on a `View` of the `keyspace` crate |
@@ -50,6 +51,7 @@ mod lookahead;
 mod new_keys;
 mod next_map;
 mod output;
+mod precedence;
 mod pubsub;
 mod receipts;
 mod request;

@@ -31,6 +31,8 @@ pub struct Request<'a> {
     /// No earlier reply on its connection is waiting to be saved.
     pub is_first_in_line: bool,
     pub writing: Writing,
+    /// Its writes wait for the claims with lower numbers. See [`crate::precedence`].
+    pub rank: u64,
     /// The slots to which `INSLOTS` confines it.
     pub scope: Option<SlotRange>,
     pub tally: Tally,
@@ -405,6 +407,9 @@ impl<'a> Request<'a> {
             Writing::Allowed => {}
             Writing::Held => return Err(Stop::Held(slot, Cause::Reset)),
             Writing::Refused => return Err(refused("TRYAGAIN writes were backed up")),
+        }
+        if self.shared.precedence.holds(slot, self.rank) {
+            return Err(Stop::Held(slot, Cause::Precedence));
         }
         let log = self.host.log();
         let unsaved_before = log.unsaved_bytes();

@@ -7,6 +7,7 @@ use crate::latency::Latencies;
 use crate::new_keys::NewKeys;
 use crate::next_map::EncodedMap;
 use crate::parser::Parser;
+use crate::precedence::Precedence;
 use crate::pubsub::{PubSub, Subscribed};
 use crate::receipts::Withdrawn;
 use crate::script_cache::ScriptCache;
@@ -74,6 +75,7 @@ pub struct Shared {
     /// Likewise, how many requests within `ONCE` found no receipts of their client in their slot.
     pub receipts_begun: usize,
     pub withdrawn: Withdrawn,
+    pub precedence: Precedence,
     pub walks: Walks,
     pub new_keys: NewKeys,
     /// When a write was last refused for lack of memory.

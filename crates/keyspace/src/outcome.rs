@@ -47,6 +47,8 @@ pub enum Cause {
     Cleaner,
     /// The client may have closed the connection, which a reset would soon show.
     Reset,
+    /// The writes of a client that may have gone are to run first.
+    Precedence,
     /// A scan or flush is to begin, and the map may lack slots that this node has got.
     OldMap,
     /// `CLUSTER NEXTMAP` waits for the map to change.

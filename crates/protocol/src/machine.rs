@@ -93,6 +93,10 @@ pub trait ClientPort {
     /// had `waited` at least so long without a reply.
     fn hang_up(&mut self, client: ClientId, waited: std::time::Duration);
 
+    /// What was just received may have filled the socket for so long that the client has given up, and
+    /// its close may be stuck behind more.
+    fn note_neglect(&mut self, client: ClientId);
+
     /// The client sends nothing more. It may have gone, or may still read its replies.
     fn end_input(&mut self, client: ClientId);
 

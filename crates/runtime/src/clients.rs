@@ -2,10 +2,11 @@
 
 use crate::driver::Source;
 use crate::listener::Listener;
-use crate::patience::Patience;
+use crate::patience::{LARGE_READ_BYTES, NEGLECT_MIN, Patience};
 use crate::readiness::Readiness;
 use crate::send_thread::SendThread;
 use crate::stream::Stream;
+use crate::sys::has_hung_up;
 use crate::tls::Acceptor;
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -40,14 +41,18 @@ pub struct Clients {
     sockets_max: usize,
     to_read: VecDeque<usize>,
     to_write: VecDeque<usize>,
+    /// The port is told of these before it gets any input that came later.
+    hung_up: Vec<usize>,
+    /// When the last turn that read began.
+    received_at: Time,
 }
 
 struct Socket {
     stream: Stream,
     readiness: Readiness,
     broken: bool,
-    /// The port knows that the client has hung up.
-    has_hung_up: bool,
+    /// Since when input may have been waiting, if none has been read since an event told of it.
+    unread_since: Option<Time>,
     patience: Patience,
     /// Whether its key is in the queue of that name already.
     in_to_read: bool,
@@ -64,6 +69,8 @@ impl Clients {
             sockets_max: files_max - FILES_RESERVED.min(files_max / 2),
             to_read: VecDeque::new(),
             to_write: VecDeque::new(),
+            hung_up: Vec::new(),
+            received_at: Time(0),
         }
     }
 
@@ -71,8 +78,14 @@ impl Clients {
         let Some(socket) = self.sockets.get_mut(key) else {
             return;
         };
-        let was_full = socket.readiness.full;
+        let (was_full, was_ending) = (socket.readiness.full, socket.readiness.ending);
         socket.readiness.notice(event);
+        if socket.readiness.ending && !was_ending {
+            self.hung_up.push(key);
+        }
+        if socket.readiness.readable {
+            socket.unread_since.get_or_insert(self.received_at);
+        }
         socket.broken |= event.is_error();
         if was_full && !socket.readiness.full {
             self.plan_write(key);
@@ -82,15 +95,22 @@ impl Clients {
 
     pub fn receive(&mut self, now: Time, scratch: &mut [u8], port: &mut dyn ClientPort) {
         for stream in self.listener.accept(now) {
-            self.admit(stream, port);
+            self.admit(stream, now, port);
+        }
+        for key in self.hung_up.drain(..) {
+            if let Some(socket) = self.sockets.get(key).filter(|it| it.readiness.ending) {
+                let waited = socket.patience.waited(socket.stream.socket.as_raw_fd());
+                port.hang_up(ClientId(key), waited);
+            }
         }
         let mut bytes = 0;
         for _ in 0..self.to_read.len().min(READS_PER_TURN_MAX) {
             let Some(key) = self.to_read.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else {
                 break;
             };
-            bytes += self.read(key, &mut scratch[..READ_BYTES_MAX], port);
+            bytes += self.read(key, now, &mut scratch[..READ_BYTES_MAX], port);
         }
+        self.received_at = now;
     }
 
     /// Sends a few short replies, ahead of the turn's other sends. Long ones are passed over, since
@@ -133,13 +153,14 @@ impl Clients {
         }
         let is_idle = !poll_again && self.to_read.is_empty() && self.to_write.is_empty();
         if is_idle {
-            self.listener.due()
+            // A longer gap between turns then shows a pause, whatever the failure timeout.
+            self.listener.due().min(self.received_at + NEGLECT_MIN / 2)
         } else {
             Time(0)
         }
     }
 
-    fn admit(&mut self, mut stream: TcpStream, port: &mut dyn ClientPort) {
+    fn admit(&mut self, mut stream: TcpStream, now: Time, port: &mut dyn ClientPort) {
         if self.sockets.len() >= self.sockets_max {
             drop(stream.write(b"-ERR max number of clients reached\r\n"));
             return;
@@ -152,12 +173,20 @@ impl Clients {
             .send_thread
             .register(stream, Source::Client(key).into())
         {
-            let readiness = Readiness::default();
+            // Its first event comes only with the next turn, after others' later requests have run.
+            let is_neglected = now >= self.received_at + NEGLECT_MIN;
+            let ending = has_hung_up(stream.as_raw_fd());
+            self.hung_up.extend(ending.then_some(key));
+            let readiness = Readiness {
+                readable: ending || is_neglected,
+                ending,
+                full: false,
+            };
             self.sockets.insert(Socket {
                 stream: Stream::new(stream, session.map(Into::into)),
                 readiness,
                 broken: false,
-                has_hung_up: false,
+                unread_since: Some(self.received_at),
                 patience: Patience::default(),
                 in_to_read: false,
                 in_to_write: false,
@@ -166,22 +195,28 @@ impl Clients {
             if let Ok(addr) = addr {
                 port.set_address(ClientId(key), addr);
             }
+            self.plan_read(key);
         }
     }
 
     /// Makes one read, and returns how many bytes that counts as in this turn.
-    fn read(&mut self, key: usize, buffer: &mut [u8], port: &mut dyn ClientPort) -> usize {
+    fn read(
+        &mut self,
+        key: usize,
+        now: Time,
+        buffer: &mut [u8],
+        port: &mut dyn ClientPort,
+    ) -> usize {
         let Some(socket) = self.sockets.get_mut(key) else {
             return 0;
         };
         socket.in_to_read = false;
-        if socket.readiness.ending && !std::mem::replace(&mut socket.has_hung_up, true) {
-            let waited = socket.patience.waited(socket.stream.socket.as_raw_fd());
-            port.hang_up(ClientId(key), waited);
-        }
+        // The port counts the time for which it wants no input.
+        let unread_since = socket.unread_since.take();
         if !socket.broken && !port.wants_input(ClientId(key)) {
             return 0;
         }
+        let is_neglected = unread_since.is_some_and(|it| now >= it + NEGLECT_MIN);
         let result = socket.stream.read(buffer);
         let tls_work = socket.stream.take_tls_work();
         match result {
@@ -191,6 +226,9 @@ impl Clients {
                     .after_read(length == buffer.len() || socket.stream.stopped_early());
                 socket.patience.after_read(length);
                 port.receive(ClientId(key), &buffer[..length]);
+                if is_neglected && length >= LARGE_READ_BYTES {
+                    port.note_neglect(ClientId(key));
+                }
                 self.plan_read(key);
                 return length + tls_work;
             }

@@ -2,7 +2,7 @@
 //!
 //! The kernel records when a socket last got data, and when it last got any packet. That packet need not
 //! be the close. Where it may be something else, the wait is understated, since a client that has only
-//! ended its input must have its requests run.
+//! ended its input must have its requests run. The port then runs them ahead of any later writes.
 
 use crate::sys::{TcpInfo, tcp_info};
 use std::os::fd::RawFd;
@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 /// How long a client's kernel may delay the acknowledgement of a reply.
 const ACK_DELAY_MAX: Duration = Duration::from_millis(200);
 /// A read of so much may have emptied a socket that had no room for the close.
-const LARGE_READ_BYTES: usize = 32 << 10;
+pub const LARGE_READ_BYTES: usize = 32 << 10;
+/// A client may give up if its requests lie unread for so long.
+pub const NEGLECT_MIN: Duration = Duration::from_millis(100);
 /// A write counts as so much more, for the framing of TLS.
 const WRITE_OVERHEAD_BYTES: usize = 32;
 
@@ -103,18 +105,6 @@ mod tests {
         assert_eq!(waited_ms(|it, _| it.round_trip = ms(150)), 0);
         assert_eq!(waited_ms(|it, _| it.has_unacknowledged = true), 0);
         assert_eq!(waited_ms(|it, _| it.acknowledged_bytes = 32_000), 0);
-    }
-
-    /// The client has really waited 150 ms, after a late reply, large replies or a large read.
-    #[test]
-    #[should_panic(expected = "the wait is missed")]
-    fn known_bug_a_wait_is_missed_if_the_last_packet_need_not_be_a_late_close() {
-        let found = [
-            waited_ms(|it, _| it.since_sent = ms(996)),
-            waited_ms(|it, _| it.acknowledged_bytes = 32_000),
-            waited_ms(|_, large_read| *large_read = ms(900)),
-        ];
-        assert!(found.iter().all(|&it| it >= 100), "the wait is missed");
     }
 
     #[test]

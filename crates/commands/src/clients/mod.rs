@@ -124,6 +124,7 @@ impl Clients {
         if self.unauthenticated_due <= clock.now {
             self.close_unauthenticated(clock.now);
         }
+        self.free_writes(clock.now);
         let conditions_of = |slot| Conditions::of(slot, host);
         let on_due = |client| self.shared.waiters.offer_reserved(client);
         let mut wake = self.scheduler.retry_held(clock.now, conditions_of, on_due);
@@ -145,6 +146,7 @@ impl Clients {
         };
         self.sweeper.sweep(&mut context);
         wake = wake.min(self.take_turns(clock, host));
+        wake = wake.min(self.free_writes(clock.now));
         wake = wake.min(self.map_waiters.wake_at());
         wake = wake.min(self.shared.waiters.next_due());
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
@@ -240,6 +242,16 @@ impl Clients {
         self.sweeper = Sweeper::default();
         self.shared.pubsub.abandon_log();
         self.shared.latencies.abandon_unsaved();
+    }
+
+    /// Ends the holds of the writes that no claim is ahead of. Returns when to be called again.
+    fn free_writes(&mut self, now: Time) -> Time {
+        let mut wake = self.shared.precedence.advance(now);
+        for client in self.shared.precedence.take_freed() {
+            self.scheduler.make_due(client);
+            wake = now;
+        }
+        wake
     }
 
     fn release_saved(&mut self, host: &mut dyn Host) {
@@ -567,6 +579,7 @@ impl Clients {
     fn abort(&mut self, client: ClientId) {
         self.scheduler.end_hold(client);
         self.shared.waiters.remove(client);
+        self.shared.precedence.release(client);
         self.update(client, Connection::abort);
     }
 
@@ -646,7 +659,7 @@ impl ClientPort for Clients {
             .get(client)
             .is_some_and(|connection| !connection.session.quitting)
         {
-            self.update(client, |connection| connection.input.push(bytes));
+            self.update(client, |connection| connection.receive(bytes));
             // A blocked request that ran now could pass those that are ahead of it in line.
             if !self.shared.waiters.has(client) || self.scheduler.held_until(client).is_some() {
                 self.schedule(client);
@@ -656,13 +669,26 @@ impl ClientPort for Clients {
 
     fn hang_up(&mut self, client: ClientId, waited: Duration) {
         self.shared.waiters.remove(client);
+        if (self.connections.get(client)).is_some_and(|it| !it.session.has_hung_up) {
+            self.shared.precedence.claim(client, None);
+        }
         self.update(client, |connection| connection.hang_up(waited));
         self.schedule(client);
+    }
+
+    fn note_neglect(&mut self, client: ClientId) {
+        if (self.connections.get_mut(client)).is_some_and(Connection::note_neglect) {
+            self.shared.precedence.claim(client, None);
+            self.schedule(client);
+        }
     }
 
     fn end_input(&mut self, client: ClientId) {
         self.hang_up(client, Duration::ZERO);
         self.update(client, Connection::end_input);
+        if (self.connections.get(client)).is_some_and(|it| it.input.is_empty()) {
+            self.shared.precedence.release(client);
+        }
     }
 
     fn close(&mut self, client: ClientId) {
@@ -671,6 +697,7 @@ impl ClientPort for Clients {
         };
         connection.session.unregister(&mut self.shared);
         self.scheduler.forget(client);
+        self.shared.precedence.release(client);
         self.shared.waiters.remove(client);
         self.shared.connections -= 1;
         self.shared.buffer_bytes = self.connections.buffer_bytes();

@@ -52,6 +52,13 @@ impl Scheduler {
         self.held.insert(client, hold);
     }
 
+    /// Has the next [`Self::retry_held`] schedule the client's request, if it is held.
+    pub fn make_due(&mut self, client: ClientId) {
+        if let Some(hold) = self.held.get_mut(&client) {
+            hold.until = Time(0);
+        }
+    }
+
     #[inline]
     pub fn end_hold(&mut self, client: ClientId) {
         self.held.remove(&client);

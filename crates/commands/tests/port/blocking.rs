@@ -187,8 +187,7 @@ fn no_write_runs_late_if_the_close_is_behind_many_waiting_requests() {
 }
 
 #[test]
-#[should_panic(expected = "a closed client's write has replaced a later one")]
-fn known_bug_a_write_runs_late_if_a_close_stays_on_the_clients_machine_for_under_a_second() {
+fn nor_if_the_close_stays_on_the_clients_machine_for_under_a_second() {
     close_behind_waiting_requests(900);
 }
 
@@ -219,21 +218,22 @@ fn close_behind_waiting_requests(backlog_ms: u64) {
 
 #[test]
 fn a_wait_counts_although_a_busy_node_was_still_running_the_pipeline() {
-    assert_eq!(value_after_closing_at_a_busy_node(0, 100), "$3 new");
+    assert!(is_refused_after_closing_at_a_busy_node(0, 100));
     // One that has not waited may only have ended its input.
-    assert_eq!(value_after_closing_at_a_busy_node(0, 99), "$3 old");
+    assert!(!is_refused_after_closing_at_a_busy_node(0, 99));
 }
 
 #[test]
 fn a_wait_counts_although_a_node_has_not_begun_the_pipeline() {
-    assert_eq!(value_after_closing_at_a_busy_node(200, 0), "$3 new");
-    assert_eq!(value_after_closing_at_a_busy_node(100, 0), "$3 new");
-    assert_eq!(value_after_closing_at_a_busy_node(99, 0), "$3 old");
+    assert!(is_refused_after_closing_at_a_busy_node(200, 0));
+    assert!(is_refused_after_closing_at_a_busy_node(100, 0));
+    assert!(!is_refused_after_closing_at_a_busy_node(99, 0));
 }
 
 /// The node gets to a pipeline after `before_ms`, and has one turn. After `after_ms` more, the client
 /// has closed and writes anew. The driver tells only of the first wait, so that the port must count the second.
-fn value_after_closing_at_a_busy_node(before_ms: u64, after_ms: u64) -> String {
+/// The newer value must stay, whether the rest of the pipeline is refused or runs.
+fn is_refused_after_closing_at_a_busy_node(before_ms: u64, after_ms: u64) -> bool {
     let mut rig = Rig::new();
     (rig.clients).receive(ClientId(1), &b"SET k old\r\n".repeat(4000));
     rig.clock.now = rig.clock.now + Duration::from_millis(before_ms);
@@ -241,8 +241,10 @@ fn value_after_closing_at_a_busy_node(before_ms: u64, after_ms: u64) -> String {
     rig.clock.now = rig.clock.now + Duration::from_millis(after_ms);
     rig.clients
         .hang_up(ClientId(1), Duration::from_millis(before_ms));
+    rig.clients.end_input(ClientId(1));
     assert_eq!(rig.ask("SET k new"), "+OK");
-    rig.ask("GET k")
+    assert_eq!(rig.ask("GET k"), "$3 new");
+    rig.read(1).contains("-TRYAGAIN")
 }
 
 /// Client 1 sends more writes than the port reads ahead, and they wait for so long.
@@ -327,7 +329,7 @@ fn a_client_that_has_left_its_replies_unread_is_not_waited_for() {
 
 #[test]
 fn a_silence_counts_from_the_last_reply() {
-    for (silent_ms, first) in [(999, ":1 "), (1000, "-TRYAGAIN")] {
+    for (silent_ms, first) in [(999, ":1"), (1000, "-TRYAGAIN")] {
         let mut rig = Rig::new();
         rig.send(1, "SET k 1");
         stall_deep_pipeline(&mut rig, 500);

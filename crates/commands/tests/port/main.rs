@@ -14,6 +14,7 @@ mod maps;
 mod messages;
 mod operating;
 mod ordering;
+mod precedence;
 mod prices;
 mod rig;
 mod saving;

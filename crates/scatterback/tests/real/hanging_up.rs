@@ -70,11 +70,15 @@ fn no_write_runs_after_a_close_that_is_behind_unread_requests() {
     let nodes = fixture.cluster.nodes().iter().map(|it| it.name.as_str());
     let others: Vec<_> = nodes.filter(|&it| it != owner).collect();
     (others.iter()).for_each(|it| fixture.cluster.pause(it).unwrap());
-    socket.write_all(&b"INCR {x}n\r\n".repeat(10_500)).unwrap();
-    eventually("the node waits for its backups", || {
-        let info: String = (fixture.ask(&owner, cmd("INFO").arg("commandstats"))).unwrap();
-        info.contains("incr:calls=4096,").then_some(()).ok_or(info)
-    });
+    // After a long wait for a core, a node would run only one write of a larger part.
+    for calls in ["incr:calls=2048,", "incr:calls=4096,"] {
+        socket.write_all(&b"INCR {x}n\r\n".repeat(2048)).unwrap();
+        eventually("the node waits for its backups", || {
+            let info: String = (fixture.ask(&owner, cmd("INFO").arg("commandstats"))).unwrap();
+            info.contains(calls).then_some(()).ok_or(info)
+        });
+    }
+    (socket.write_all(&b"INCR {x}n\r\n".repeat(10_500 - 4096))).unwrap();
     std::thread::sleep(Duration::from_millis(200));
     socket.shutdown(Shutdown::Write).unwrap();
     (others.iter()).for_each(|it| fixture.cluster.resume(it).unwrap());
@@ -189,25 +193,86 @@ fn a_client_that_ends_its_input_at_once_is_served_after_a_pause() {
     }
 }
 
-/// The client only shuts down its sending side, to see what a close would have left to run.
+/// Waits until the node has no other clients than this one, and returns the key's value.
+fn value_once_alone(next: &mut (impl Read + Write), key: &str) -> String {
+    let mut ask = |request: &str| {
+        next.write_all(format!("{request}\r\n").as_bytes()).unwrap();
+        let value = redis::Parser::new().parse_value(&mut *next).unwrap();
+        redis::from_redis_value::<String>(value).unwrap()
+    };
+    eventually("the closed connection has ended", || {
+        let list = ask("CLIENT LIST");
+        (!list.contains("name=gone")).then_some(()).ok_or(list)
+    });
+    ask(&format!("GET {key}"))
+}
+
+fn name_as_gone(socket: &mut (impl Read + Write)) {
+    socket.write_all(b"CLIENT SETNAME gone\r\n").unwrap();
+    socket.read_exact(&mut [0; 5]).unwrap();
+}
+
 #[test]
-#[should_panic(expected = "a write has run after its client gave up")]
-fn known_bug_a_paused_node_misses_a_wait_behind_more_requests_than_its_socket_holds() {
+fn a_newer_value_stays_if_a_close_is_behind_more_requests_than_a_paused_nodes_socket_holds() {
     let (fixture, owner, mut socket) = start();
+    let mut next = TcpStream::connect(socket.peer_addr().unwrap()).unwrap();
+    ping(&mut next);
+    name_as_gone(&mut socket);
     while_paused(&fixture.cluster, &owner, || {
         socket.set_nonblocking(true).unwrap();
         let requests = b"SET {x}k old\r\n".repeat(1000);
         while socket.write_all(&requests).is_ok() {}
-        socket.set_nonblocking(false).unwrap();
         wait_for_a_reply();
-        socket.shutdown(Shutdown::Write).unwrap();
+        drop(socket);
+        next.write_all(b"SET {x}k new\r\n").unwrap();
     });
-    assert_first_write_is_refused(socket);
+    next.read_exact(&mut [0; 5]).unwrap();
+    assert_eq!(value_once_alone(&mut next, "{x}k"), "new");
 }
 
 #[test]
-#[should_panic(expected = "a write has run after its client gave up")]
-fn known_bug_a_paused_node_takes_the_farewell_of_tls_for_a_last_request() {
+fn a_loader_that_has_filled_a_paused_nodes_socket_loses_no_write() {
+    let (fixture, owner, mut socket) = start();
+    ping(&mut socket);
+    SockRef::from(&socket)
+        .set_send_buffer_size(200_000)
+        .unwrap();
+    while_paused(&fixture.cluster, &owner, || {
+        socket.write_all(&b"INCR {x}n\r\n".repeat(15_000)).unwrap();
+        socket.shutdown(Shutdown::Write).unwrap();
+        wait_for_a_reply();
+    });
+    let expected: String = (1..=15_000).map(|count| format!(":{count}\r\n")).collect();
+    assert!(io::read_to_string(socket).unwrap() == expected);
+}
+
+/// The node cannot tell how long these clients waited. One of them is not even accepted yet.
+#[test]
+fn a_newer_value_stays_if_a_client_closes_at_once_at_a_paused_node() {
+    let (fixture, owner, mut next) = start();
+    let addr = next.peer_addr().unwrap();
+    for is_new in [false, true] {
+        let mut socket = (!is_new).then(|| TcpStream::connect(addr).unwrap());
+        socket.iter_mut().for_each(name_as_gone);
+        ping(&mut next);
+        while_paused(&fixture.cluster, &owner, || {
+            let mut socket = socket
+                .take()
+                .unwrap_or_else(|| TcpStream::connect(addr).unwrap());
+            socket.write_all(b"CLIENT SETNAME gone\r\n").unwrap();
+            (socket.write_all(&b"SET {x}k old\r\n".repeat(2000))).unwrap();
+            socket.shutdown(Shutdown::Write).unwrap();
+            next.write_all(b"SET {x}k new\r\n").unwrap();
+            // Without a reset, nothing but the order protects the value.
+            std::thread::spawn(move || io::read_to_string(socket));
+        });
+        next.read_exact(&mut [0; 5]).unwrap();
+        assert_eq!(value_once_alone(&mut next, "{x}k"), "new", "{is_new}");
+    }
+}
+
+#[test]
+fn a_newer_value_stays_if_a_paused_node_finds_the_farewell_of_tls_with_the_close() {
     let secured = Secured::new(Settings {
         auth: false,
         failure_timeout: Duration::from_secs(10),
@@ -223,22 +288,22 @@ fn known_bug_a_paused_node_takes_the_farewell_of_tls_for_a_last_request() {
         .unwrap()
         .with_root_certificates(roots)
         .with_no_client_auth();
-    let session = rustls::ClientConnection::new(config.into(), addr.ip().into());
-    let mut stream = rustls::StreamOwned::new(session.unwrap(), TcpStream::connect(addr).unwrap());
-    ping(&mut stream);
+    let config = std::sync::Arc::new(config);
+    let [mut stream, mut next] = [(); 2].map(|()| {
+        let session = rustls::ClientConnection::new(config.clone(), addr.ip().into());
+        rustls::StreamOwned::new(session.unwrap(), TcpStream::connect(addr).unwrap())
+    });
+    ping(&mut next);
+    name_as_gone(&mut stream);
     while_paused(cluster, &cluster.nodes()[node.unwrap()].name, || {
-        stream.write_all(b"SET k old\r\n").unwrap();
+        stream.write_all(&b"SET k old\r\n".repeat(2000)).unwrap();
         wait_for_a_reply();
         SockRef::from(&stream.sock).set_tcp_cork(true).unwrap();
         stream.conn.send_close_notify();
         stream.flush().unwrap();
         stream.sock.shutdown(Shutdown::Write).unwrap();
+        next.write_all(b"SET k new\r\n").unwrap();
     });
-    assert_first_write_is_refused(stream);
-}
-
-fn assert_first_write_is_refused(mut stream: impl Read) {
-    let mut reply = [0; 3];
-    stream.read_exact(&mut reply).unwrap();
-    assert!(&reply != b"+OK", "a write has run after its client gave up");
+    next.read_exact(&mut [0; 5]).unwrap();
+    assert_eq!(value_once_alone(&mut next, "k"), "new");
 }

@@ -1,0 +1,151 @@
+//! Later writes do not overtake those of a client that may have gone, and that client loses none.
+
+use crate::rig::Rig;
+use scatterback_commands::Writes;
+use scatterback_protocol::machine::{ClientId, ClientPort};
+use std::time::Duration;
+
+/// The kernel has the close. The driver has read these requests, and not yet the end of the input.
+fn hang_up_behind(rig: &mut Rig, client: usize, requests: &str) {
+    rig.clients.receive(ClientId(client), requests.as_bytes());
+    rig.clients.hang_up(ClientId(client), Duration::ZERO);
+}
+
+#[test]
+fn a_write_waits_for_all_the_input_of_a_client_that_hung_up_before_it() {
+    let mut rig = Rig::new();
+    hang_up_behind(&mut rig, 1, &"SET k old\r\n".repeat(2000));
+    assert_eq!(rig.ask("SET k new"), "");
+    rig.send(2, "GET k");
+    assert_eq!(rig.read(2), "$3 old");
+    rig.send(1, "SET k last");
+    rig.clients.end_input(ClientId(1));
+    assert_eq!(rig.ask("GET k"), "+OK $3 new");
+    assert_eq!(rig.read(1).matches("+OK").count(), 2001);
+}
+
+#[test]
+fn clients_that_hang_up_write_in_turn_and_lose_nothing_by_waiting() {
+    let mut rig = Rig::new();
+    hang_up_behind(&mut rig, 3, "RPUSH q a\r\n");
+    rig.clients
+        .receive(ClientId(2), b"RPUSH q c\r\nBLPOP q 0\r\n");
+    rig.clients.end_input(ClientId(2));
+    hang_up_behind(&mut rig, 1, "RPUSH q d\r\n");
+    rig.clients.end_input(ClientId(1));
+    rig.wait_ms(900);
+    rig.send(3, "RPUSH q b");
+    rig.clients.end_input(ClientId(3));
+    assert_eq!(rig.ask("DEL other;RPUSH q e"), ":0 :4");
+    assert_eq!(rig.ask("LRANGE q 0 -1"), "*4 $1 b $1 c $1 d $1 e");
+    assert_eq!(rig.read(2), ":3 *2 $1 q $1 a");
+}
+
+#[test]
+fn a_write_does_not_wait_for_a_client_that_hung_up_after_it() {
+    let mut rig = Rig::new();
+    hang_up_behind(&mut rig, 1, "PING\r\n");
+    assert_eq!(rig.ask("INCR n;INCR n"), "");
+    hang_up_behind(&mut rig, 2, "PING\r\n");
+    rig.clients.close(ClientId(1));
+    rig.serve();
+    rig.save();
+    assert_eq!(rig.read(0), ":1 :2");
+}
+
+#[test]
+fn nor_for_one_that_cannot_go_on() {
+    let large = format!("SET large {}", "v".repeat(60_000));
+    for requests in ["GET large\r\n".repeat(200), "BLPOP q 0\r\n".into()] {
+        let mut rig = Rig::new();
+        rig.ask(&large);
+        hang_up_behind(&mut rig, 1, &requests);
+        assert_eq!(rig.ask("INCR n"), ":1");
+    }
+}
+
+#[test]
+fn a_pause_of_the_node_does_not_use_up_the_time_for_which_writes_wait() {
+    let mut rig = Rig::new();
+    hang_up_behind(&mut rig, 1, "PING\r\n");
+    assert_eq!(rig.ask("INCR n"), "");
+    rig.clock.now = rig.clock.now + Duration::from_secs(5);
+    rig.wait_ms(800);
+    assert_eq!(rig.save(), 0);
+    rig.wait_ms(100);
+    rig.save();
+    assert_eq!(rig.read(0), ":1");
+}
+
+/// A second's worth of input stands for any that takes longer.
+#[test]
+#[should_panic(expected = "a closed client's write has replaced a later one")]
+fn known_bug_a_write_overtakes_a_closed_clients_input_that_takes_over_a_second() {
+    let mut rig = Rig::new();
+    hang_up_behind(&mut rig, 1, "PING\r\n");
+    rig.send(0, "SET k new");
+    rig.wait_ms(1000);
+    rig.send(1, "SET k old");
+    rig.clients.end_input(ClientId(1));
+    let is_kept = rig.ask("GET k") == "+OK $3 new";
+    assert!(is_kept, "a closed client's write has replaced a later one");
+}
+
+/// The first reply brings a reset, which the driver reports as a close.
+fn is_newer_value_kept_behind_a_hidden_close(backlog_ms: u64) -> bool {
+    let mut rig = Rig::new();
+    rig.host.writes = Writes::Backlogged;
+    rig.send_bytes(1, &b"SET k old\r\n".repeat(7000));
+    rig.wait_ms(backlog_ms);
+    rig.send(0, "SET k new");
+    rig.host.writes = Writes::Open;
+    rig.serve();
+    rig.save_one_record();
+    assert_eq!(rig.read(1), "+OK");
+    rig.clients.close(ClientId(1));
+    rig.ask("GET k") == "+OK $3 new"
+}
+
+#[test]
+fn one_write_goes_first_and_the_rest_wait_for_a_reset_if_a_close_may_be_hidden() {
+    assert!(
+        [100, 999]
+            .into_iter()
+            .all(is_newer_value_kept_behind_a_hidden_close)
+    );
+}
+
+#[test]
+#[should_panic(expected = "a closed client's write has replaced a later one")]
+fn known_bug_a_write_runs_late_if_a_close_stays_on_the_clients_machine_for_under_100_ms() {
+    let is_kept = is_newer_value_kept_behind_a_hidden_close(99);
+    assert!(is_kept, "a closed client's write has replaced a later one");
+}
+
+#[test]
+fn a_loader_whose_close_shows_while_a_reset_is_awaited_waits_and_loses_nothing() {
+    let mut rig = Rig::new();
+    rig.clients
+        .receive(ClientId(1), &b"INCR n\r\n".repeat(5000));
+    rig.clients.note_neglect(ClientId(1));
+    assert_eq!(rig.ask("INCR n"), ":2");
+    rig.clients.end_input(ClientId(1));
+    assert_eq!(rig.read(1), ":1");
+    rig.wait_ms(99);
+    assert_eq!(rig.ask("INCR n"), ":3");
+    rig.wait_ms(1);
+    rig.save();
+    assert!(rig.read(1).ends_with(":5002") && rig.is_closed(1));
+}
+
+#[test]
+fn a_deep_pipeline_that_is_held_delays_no_write_to_another_slot() {
+    let mut rig = Rig::new();
+    rig.host.writes = Writes::Backlogged;
+    rig.send_bytes(1, &b"SET k old\r\n".repeat(7000));
+    rig.send(0, "SET other 1");
+    rig.host.writes = Writes::Open;
+    rig.clients.serve(rig.clock, &mut rig.host);
+    rig.save_one_record();
+    assert_eq!(rig.read(0), "+OK");
+}
