@@ -91,19 +91,27 @@ impl Command {
         )
     }
 
-    /// Whether it is an `EVAL` or an `EVALSHA` that declares no keys.
+    /// Whether it is an `EVAL` or an `EVALSHA`.
+    pub fn is_script(&self) -> bool {
+        (self.each_word().next()).is_some_and(|it| {
+            it.eq_ignore_ascii_case(b"eval") || it.eq_ignore_ascii_case(b"evalsha")
+        })
+    }
+
+    /// Whether it is a script that declares no keys.
     pub fn is_script_without_keys(&self) -> bool {
+        self.is_script() && self.each_word().nth(2) == Some(b"0")
+    }
+
+    fn each_word(&self) -> impl Iterator<Item = &[u8]> {
         let mut rest = &self.words[..];
-        let mut next = || {
+        std::iter::from_fn(move || {
             let header = rest.iter().position(|&byte| byte == b'\n')? + 1;
             let length: usize = str::from_utf8(&rest[1..header - 2]).ok()?.parse().ok()?;
             let word = &rest[header..header + length];
             rest = &rest[header + length + 2..];
             Some(word)
-        };
-        let is_script =
-            |it: &[u8]| it.eq_ignore_ascii_case(b"eval") || it.eq_ignore_ascii_case(b"evalsha");
-        next().is_some_and(is_script) && next().is_some() && next() == Some(b"0")
+        })
     }
 
     /// The length of its words as they are sent.

@@ -2,7 +2,7 @@
 
 use scatterback_log::Log;
 use scatterback_protocol::map::{ClusterMap, Member};
-use scatterback_protocol::{Addr, Seq, Slot, Time};
+use scatterback_protocol::{Addr, Seq, Slot, Time, Timing};
 
 /// The node, at the instant of one poll.
 pub trait Host {
@@ -46,6 +46,11 @@ pub trait Host {
     /// or why the key cannot be had.
     fn fetch(&mut self, _slot: Slot, _key: &[u8]) -> Result<bool, &str> {
         Ok(false)
+    }
+
+    /// The cluster's timeouts.
+    fn timing(&self) -> Timing {
+        Timing::default()
     }
 
     /// The lines of `INFO`'s "scatterback" section.

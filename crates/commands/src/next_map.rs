@@ -5,11 +5,13 @@
 //! quiet cluster from a silent node. The answer is
 //!
 //! ```text
-//! [version, digest, [address, log id, ...], [last slot, node's position or -1, ...]]
+//! [version, digest, [address, log id, ...], [last slot, node's position or -1, ...], ms]
 //! ```
 //!
 //! It lists every live node, and every slot in order. A slot has no node from its master's death
-//! until it is given to another.
+//! until it is given to another. The last number is [`Timing::last_delivery`].
+//!
+//! [`Timing::last_delivery`]: scatterback_protocol::Timing::last_delivery
 
 use crate::arguments::integer;
 use crate::host::Host;
@@ -49,10 +51,12 @@ pub fn next_map(request: &mut Request, digest: &[u8]) -> Outcome {
         *encoded = EncodedMap::of(map);
     }
     if integer(digest)? != i64::from(encoded.digest) {
-        request.reply.array(4);
+        request.reply.array(5);
         request.reply.integer(map.version);
         request.reply.integer(encoded.digest);
         request.reply.encoded(&encoded.nodes_and_slots);
+        let last_delivery = request.host.timing().last_delivery();
+        request.reply.integer(last_delivery.as_millis() as u64 + 1);
     } else if since.is_some_and(|since| since + HEARTBEAT <= now) {
         request.reply.null();
     } else {

@@ -11,7 +11,7 @@ use scatterback_master::{Master, Service};
 use scatterback_probes::{Mutant, Stopwatch};
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::map::{ClusterMap, Member};
-use scatterback_protocol::{Addr, Slot, Time};
+use scatterback_protocol::{Addr, Slot, Time, Timing};
 
 const DISKS_FULL: &str = "a write needs three other machines whose disks are not nearly full";
 
@@ -88,6 +88,10 @@ impl Host for NodeHost<'_> {
         };
         let access = decide_access(master.service(slot, self.now), lease, owner);
         access.unwrap_or_else(|| self.send_elsewhere(slot))
+    }
+
+    fn timing(&self) -> Timing {
+        self.config.timing
     }
 
     fn confirmed_at(&self) -> Time {

@@ -47,6 +47,13 @@ impl Timing {
         self.failure_timeout / BEATS_PER_FAILURE_TIMEOUT * count
     }
 
+    /// So long after a node was declared dead, none of its messages is awaited any more. Its lease has
+    /// ended, and so has the wait for the last message that it sent under that.
+    pub fn last_delivery(self) -> Duration {
+        let wait = self.lease() + self.delivery();
+        wait + crate::time::drift(wait)
+    }
+
     // Leases and failure detection.
     timeouts! {
         /// Between an idle master's lease renewals.

@@ -1,6 +1,9 @@
 //! A dead node's last message may still be on its way, and a node drops it only if it knows of the
 //! death. The client's next message may go through a proxy that knows nothing. So a request whose
 //! lost attempt may have published waits until every living node knows.
+//!
+//! After [`Map::last_delivery`], a node also sees by its own clock that such a message was overtaken,
+//! and closes its subscribers. A script that may hide a `PUBLISH` waits no longer than that.
 
 use crate::cluster::Cluster;
 use crate::informants::next_map;

@@ -3,6 +3,10 @@
 use scatterback_resp::frames;
 use scatterback_resp::slot::{SLOT_COUNT, Slot, SlotRange};
 use std::net::SocketAddr;
+use std::time::Duration;
+
+/// Nodes of `be3a1d5` and earlier do not tell it. This fits the default failure timeout.
+const LAST_DELIVERY_DEFAULT: Duration = Duration::from_millis(864);
 
 /// One incarnation of a node. A node that is declared dead and comes back is another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -16,6 +20,8 @@ pub struct Map {
     pub version: i64,
     /// The same for all maps with the same nodes and owners.
     pub digest: i64,
+    /// So long after a node's death, a message of its that a later one has passed is no longer delivered.
+    pub last_delivery: Duration,
     nodes: Vec<Node>,
     /// By slot, a position in `nodes`.
     owners: Vec<Option<u16>>,
@@ -27,6 +33,7 @@ impl Map {
         Map {
             version: -1,
             digest: -1,
+            last_delivery: LAST_DELIVERY_DEFAULT,
             nodes: Vec::new(),
             owners: vec![None; SLOT_COUNT],
         }
@@ -51,9 +58,11 @@ impl Map {
             let owner = owner.filter(|&owner| usize::from(owner) < nodes.len());
             owners.resize(last.index() + 1, owner);
         }
+        let ms = (fields.next().and_then(frames::integer)).and_then(|it| u32::try_from(it).ok());
         (owners.len() == SLOT_COUNT).then_some(Map {
             version,
             digest,
+            last_delivery: ms.map_or(LAST_DELIVERY_DEFAULT, |it| Duration::from_millis(it.into())),
             nodes,
             owners,
         })

@@ -88,6 +88,15 @@ pub struct Attempts<'c> {
     unanswered: Option<Unanswered>,
 }
 
+impl Body<'_> {
+    fn has_script(self) -> bool {
+        match self {
+            Body::Command(command) => command.is_script(),
+            Body::Transaction(commands) => commands.iter().any(Command::is_script),
+        }
+    }
+}
+
 impl Unanswered {
     pub fn new(node: Node, caller: Caller, ticket: &Ticket) -> Unanswered {
         let id = ticket.id();
@@ -269,10 +278,17 @@ impl<'c> Attempts<'c> {
                 (self.retries.ticket.as_ref()).map(|it| Unanswered::new(node, self.caller, it));
             let mut outcome = self.in_time(sent).await;
             self.unanswered = None;
-            if self.retries.in_doubt && outcome.is_ok() && self.caller.may_publish {
+            if self.retries.in_doubt
+                && outcome.is_ok()
+                && (self.caller.may_publish || request.body.has_script())
+            {
                 let told = await_all_told(self.cluster, self.arrived, Some(node));
-                // At the deadline, a known result is worth more than the order of its messages.
-                if let Ok(told) = timeout_at(self.retries.deadline, Box::pin(told)).await {
+                let mut until = Instant::now() + self.cluster.map().last_delivery;
+                // A longer wait spares the subscribers, and the nodes of older releases need it.
+                if self.caller.may_publish {
+                    until = until.max(self.retries.deadline);
+                }
+                if let Ok(told) = timeout_at(until, Box::pin(told)).await {
                     outcome = told.and(outcome);
                 }
             }

@@ -322,7 +322,9 @@ impl Unsent {
 
     fn send(self, receiver: &Receiver, peers: &mut Peers) {
         let clock = receiver.clock;
-        let awaited_until = clock.map_or((self.to.0, 0), |it| (it.of, it.at(self.until).0));
+        // Without a lease this node may be dead, and a proxy may have answered in its place.
+        let until = self.until.min(peers.lease_until + peers.timing.delivery());
+        let awaited_until = clock.map_or((self.to.0, 0), |it| (it.of, it.at(until).0));
         let last_dead = |it: &Member| (it.id, LogId(it.log.0.saturating_sub(it.up.into())));
         let message = PubSubMessage::Deliver {
             node: peers.myself.id,

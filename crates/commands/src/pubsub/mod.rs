@@ -113,6 +113,8 @@ pub struct Peers<'a> {
     pub map: &'a ClusterMap,
     /// This node's entry in the map.
     pub myself: &'a Member,
+    /// Until then, no other node answers for this one's slots.
+    pub lease_until: Time,
     /// Takes the messages for other nodes.
     pub out: &'a mut Outbox,
 }

@@ -104,7 +104,7 @@ fn the_disk_rate_takes_sizes() {
 fn the_next_map_is_sent_when_an_owner_changes_and_nil_while_none_does() {
     let mut rig = Rig::new();
     let first = rig.ask("CLUSTER NEXTMAP -1");
-    assert!(first.ends_with("*2 :16383 :0"), "{first}");
+    assert!(first.ends_with("*2 :16383 :0 :864"), "{first}");
     let wait = format!("CLUSTER NEXTMAP {}", &first.split(' ').nth(2).unwrap()[1..]);
     assert_eq!(rig.ask(&wait), "");
     change(&mut rig, [MapChange::ExpiryWatermark { wall_ms: 1 }]);

@@ -119,6 +119,7 @@ fn hear_from(
         cluster: rig.cluster,
         map: rig.host.map.as_ref().unwrap(),
         myself: &member(1),
+        lease_until: rig.clock.now,
         out: &mut Outbox::default(),
     };
     rig.clients.hear(addr(node), message, &mut peers);

@@ -128,6 +128,7 @@ impl Rig {
                     cluster: self.cluster,
                     map,
                     myself: &self.host.myself,
+                    lease_until: self.clock.now,
                     out: &mut Outbox::default(),
                 }));
             }

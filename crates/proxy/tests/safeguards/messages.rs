@@ -165,6 +165,24 @@ fn one_that_does_gets_its_result_at_the_timeout() {
     assert!(!reply.starts_with('-'), "{reply}");
 }
 
+/// The script could hide a `PUBLISH`, or reach its timeout. Nodes can tell that a message was overtaken only after 864 ms.
+#[test]
+fn no_script_is_answered_while_a_dead_nodes_last_message_could_be_overtaken_unseen() {
+    for (request, replies_before, timeout_ms) in [
+        ("EVAL plain 1 KEY lost", 0, 30_000),
+        ("MULTI;EVAL plain 1 KEY lost;EXEC", 2, 30_000),
+        ("EVAL publish 1 KEY lost", 0, 700),
+    ] {
+        let timeout = Duration::from_millis(timeout_ms);
+        let rig = Rig::with(3, |it| it.timeout = timeout, lose_at_first_node);
+        let began = std::time::Instant::now();
+        let reply = lose_with_a_laggard(&rig, request, replies_before).read(1);
+        // On a busy machine, the short timeout may pass before the request is sent again.
+        let has_waited = began.elapsed() >= Duration::from_millis(864);
+        assert!(has_waited || reply.starts_with("-INDOUBT"), "{request}");
+    }
+}
+
 #[test]
 fn a_subscriber_is_closed_if_its_subscription_lapses_at_a_living_node() {
     let rig = Rig::new(1, |_| None);

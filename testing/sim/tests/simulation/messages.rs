@@ -182,7 +182,21 @@ enum Informed {
     Publisher,
     /// The first proxy, which answers only when every node has the map.
     FirstProxy,
+    /// The first proxy has given up on telling all nodes, and has only let time pass.
     Nobody,
+}
+
+/// How long the node tells a proxy to wait.
+fn last_delivery(world: &mut World, node: Id) -> Duration {
+    let request = world.workload.text(0, "CLUSTER NEXTMAP -1");
+    let reply = world.try_at(node, request);
+    let Some(Reply::Array(map)) = &reply else {
+        panic!("NEXTMAP got {reply:?}");
+    };
+    let Some(&Reply::Integer(ms)) = map.get(4) else {
+        panic!("NEXTMAP got {reply:?}");
+    };
+    Duration::from_millis(ms as u64)
 }
 
 /// A node dies while its last message is delayed, and the next is published at the channel's home.
@@ -234,6 +248,10 @@ fn publish_after_a_death(world: &mut World, informed: Informed) {
             assert!(has_map);
         }
     }
+    if informed == Informed::Nobody {
+        let wait = last_delivery(world, home);
+        world.run_for(wait);
+    }
     publish(world, second, "news 2");
     for _ in 0..100 {
         if world.heard(second).last().unwrap().is_error("TRYAGAIN") {
@@ -280,10 +298,42 @@ fn nor_does_one_that_knows_nothing_once_the_first_proxy_has_answered() {
 
 /// As after a script that hides its `PUBLISH`, or whose timeout has passed.
 #[test]
-#[should_panic(expected = "a subscriber heard [\"0\", \"2\", \"1\"]")]
-fn known_bug_a_dead_nodes_last_message_is_overtaken_if_the_first_proxy_does_not_wait() {
+fn nor_does_it_once_the_first_proxy_has_waited_out_the_last_delivery() {
     play_with(watched, |world| {
         publish_after_a_death(world, Informed::Nobody)
+    });
+}
+
+/// It is paused between asking the channel's home and sending, and nobody concerned hears of its death.
+#[test]
+fn nor_if_the_dead_node_sends_its_last_message_only_after_a_pause() {
+    play_with(setup, |world| {
+        world.run_for(world.setup.timing.resubscription());
+        let [home, subscriber, other] = cast(world);
+        let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+        let [first, second] = [other, home].map(|it| subscribe(world, it, ORDERED));
+        publish(world, first, "news 0");
+        let wait = last_delivery(world, home);
+        world.obstruct(Fate::Lost, SECOND * 5, move |it| {
+            [home, subscriber, other].contains(&it.to)
+                && matches!(it.message, Message::Node(ToNode::Map { .. }))
+        });
+        world.obstruct(Fate::Lost, SECOND * 5, move |it| {
+            it.to == other && !matches!(it.message, Message::PubSub(_))
+        });
+        world.say(first, "PUBLISH news 1");
+        let is_question =
+            |it: &Packet| matches!(it.message, Message::PubSub(PubSubMessage::Ask { .. }));
+        assert!(world.run_until_sent(SECOND, is_question).is_some());
+        world.pause(other, Step::Receive, SECOND * 3);
+        assert!(
+            world.run_until(SECOND * 2, |world| world.observer.map.up().count()
+                < world.setup.nodes)
+        );
+        world.run_for(wait);
+        publish(world, second, "news 2");
+        world.run_for(SECOND * 3);
+        expect_messages(world, listener, [0, 2]);
     });
 }
 
