@@ -461,3 +461,16 @@ A process acts on files only when it has seen them twice, half a second apart. T
 The test now waits for the proxy in each round too. Its last check, for four reloads, is unchanged.
 
 Reviewed by someone who did not write it: it only adds waits that can fail. Some other reloads are still not awaited, but by reading they have at least 6 s before anything needs them.
+
+## Tests of closed clients at a node
+
+[A node now runs a closed client's writes first](bugs/precedence.md), where it cannot refuse them. Several tests had demanded a refusal, or an older value, as a stand-in.
+
+- The two expected failures in `hanging_up.rs` demanded that the first write is refused, which a loader with the same packets forbids. They now write a newer value and demand that it stays, behind 2,000 writes or a full socket. Both fail without the fix.
+- `known_bug_a_wait_is_missed_if_the_last_packet_need_not_be_a_late_close` used made-up times, and is gone. `a_newer_value_stays_if_a_client_closes_at_once_at_a_paused_node` shows that the value stays when no wait is found at all.
+- The two `a_wait_counts_although_…` tests expected the older value below 100 ms. They now demand the newer one in every case, and find the same limit by the refusals. Their client's input now ends, as the driver would report.
+- `a_silence_counts_from_the_last_reply` expects `:1` without a following reply after 999 ms, since the second write now waits for a reset.
+- `no_write_runs_after_a_close_that_is_behind_unread_requests` sends the same requests in three parts. After a long wait for a core, a node would run only one write of a single large part.
+- The expected failure of a dead node's last message published the next one at once. It now first waits for as long as the node tells a proxy to, and a test of the proxy shows that it does.
+
+Not yet reviewed.

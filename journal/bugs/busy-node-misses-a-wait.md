@@ -1,6 +1,6 @@
 # A busy node ran a closed client's pipeline over a newer value
 
-**State:** partly fixed.
+**State:** fixed, together with [the order of such writes](precedence.md).
 
 **How it showed.** On a very busy machine, the audit's `gone-clients` broke P81 in three of five runs. While the backups' disks hung, a client sent 6,200 `SET`s to a node, and closed after 200 ms without a reply. Its next value was acknowledged, and then replaced.
 It is not the known issue of a close that cannot leave its machine, since the audit leaves out clients with unsent data.
@@ -40,13 +40,8 @@ In the script, loaders half-close at the paused node behind 1 to 20,000 `INCR`s,
 The rules fit Linux's TCP. Another client's kernel may acknowledge later or announce smaller changes of its window, and its loader may then get `-TRYAGAIN` after a pause. We tried none.
 The driver makes one more system call for a connection's first reply, for each quarter of a window of replies after that, and for its close. We did not measure that. Before Linux 5.4 the kernel does not tell the window, so only a client that has had no reply is judged in this way.
 
-**What remains, and why.** In each of these cases a loader that has not waited leaves the same record in the kernel, and its requests must run.
-
-- *More requests than the socket holds.* The rest of them, and the close, arrive only as the node reads. Sending a reply to bring a reset would mean refusing a loader's first write after every pause.
-  The test is `known_bug_a_paused_node_misses_a_wait_behind_more_requests_than_its_socket_holds`.
-- *Data that comes with the close,* such as the farewell of TLS. The kernel keeps only the time of the last data. The proxy goes by whether it has seen the client wait, which a paused node has not.
-  The test is `known_bug_a_paused_node_takes_the_farewell_of_tls_for_a_last_request`.
-- *The three rules above* also leave out the wait of a client that has really given up. The test is `known_bug_a_wait_is_missed_if_the_last_packet_need_not_be_a_late_close`, which uses made-up times and no socket.
+**What the kernel cannot tell.** A loader that has not waited can leave the same record as a client that has given up. That is so with more requests than the socket holds, with data that comes with the close, such as the farewell of TLS, and under the three rules above.
+The requests then run, but [ahead of any later write](precedence.md).
 
 **Attacked.** On five real nodes, twelve clients sent 1 to 4,000 `INCR`s and hung up, at once or a second later. Some had left up to 100 kB of replies unread, had a receive buffer of 2 kB, or delayed their acknowledgements. Some closed without reading.
 Each counter was then compared with the replies. No write that was refused had run, and none that was answered was missing.
@@ -57,7 +52,7 @@ Each counter was then compared with the replies. No write that was refused had r
 - With repeated pauses of 100 to 500 ms, 3 of 304 clients had the rest of a deep pipeline refused, one of which had hung up at once. Behind the slow link, without loss, 1 of 144 had, and 1 of 131 on 24f71d60.
 - Over TLS, with those pauses, 27 of 250 clients were not served in full, and 24 of 284 on 24f71d60. All of them had closed without reading anything, which probably resets the connection.
 - *A pause between the node's poll and its read* was made by delaying that call for 500 ms. A client that gave up behind 8 kB, or just under 32 KiB, kept its newer value in 8 of 8 runs, and in none on 24f71d60.
-  Behind 43 or 68 kB it lost that value in 4 of 8 runs (4 of 8 on 24f71d60). That fits the rule on large reads, which the README now states more exactly. Loaders were served.
+  Behind 43 or 68 kB it lost that value in 4 of 8 runs (4 of 8 on 24f71d60). That fits the rule on large reads. Loaders were served.
 
 The four new tests on real processes passed 12 times each, four at a time on two cores of a loaded machine.
 By reading, the proxy and the Rust client end their connections only by a reset. We did not try them, `nc` or `valkey-cli` themselves, or another kernel.

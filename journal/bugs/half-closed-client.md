@@ -53,8 +53,9 @@ With less time allowed, it failed with the fix too. Closing a link took effect o
 
 **What remains, and why.** Take a client that has filled both sockets while its first write waits. In one history it goes on waiting, and in the other it closes. The close is queued behind its data, so the server's machine gets the same packets in both.
 They part only if the server reads all that was sent, for which no amount of memory is enough, or sends data, which can only be a reply. A reply to the first write either follows its effect, or refuses it.
-So a server that never runs the write late in the second history must refuse it in the first, whenever a deep pipeline has waited at all, and that would end backpressure. A node draws the line at one second. The proxy promises not to refuse, so it goes on with the writes that have begun.
-The tests are `known_bug_a_write_runs_late_if_a_close_stays_on_the_clients_machine_for_under_a_second` and `known_bug_a_write_is_sent_again_while_the_close_is_still_on_the_clients_machine`.
+So a server that never runs the write late in the second history must refuse it in the first, whenever a deep pipeline has waited at all, and that would end backpressure.
+A late write does no harm if it runs before the newer one, and after a wait of 100 ms [a node now sees to that](precedence.md). The proxy promises not to refuse, so it goes on with the writes that have begun.
+The tests are `known_bug_a_write_runs_late_if_a_close_stays_on_the_clients_machine_for_under_100_ms` and `known_bug_a_write_is_sent_again_while_the_close_is_still_on_the_clients_machine`.
 A close that comes at once looks like a half-close, whose requests must be served. So does any close to a server whose own process was paused. A reset or a withdrawal takes time to arrive.
 
 None of this breaks linearizability, under which a request without an answer may take effect at any later time. Valkey does the same: when we stopped its process, closed a client with 110 kB of `SET`s and wrote the key over another connection, the closed client's value was the one that stayed. Under `CLIENT PAUSE`, during which it reads on, the new one stayed.

@@ -32,10 +32,14 @@ The test is the proxy's `a_message_that_a_dead_node_may_have_sent_is_answered_on
 
 That costs each proxy one connection and one map from each node after a death. If a living node is out of the proxy's reach just then, the requests of those kinds that the dead node had wait for it until their timeout. A `PUBLISH` then gets `-INDOUBT`, and the others get their results. Later requests do not wait.
 
-**What remains.** The answer comes before every node knows if a script hides its `PUBLISH`, or if a script or transaction has reached its timeout. We tried to cover both, which was worse, as the last paragraph shows.
-`known_bug_a_dead_nodes_last_message_is_overtaken_if_the_first_proxy_does_not_wait` shows what can follow.
+**A bound on that wait.** The answer still came before every node knew if a script hid its `PUBLISH`, or had reached its timeout. But no node need know: once the time has passed for which the dead node would have waited, the check for late messages covers its last one too.
+A node now never claims to wait for longer than 600 ms after its lease has ended, since it may be dead by then. So 864 ms after a death, a next message is safe. Nodes tell that time in `CLUSTER NEXTMAP`, and every script whose attempt was lost waits for all nodes or for that time.
+The tests are the proxy's `no_script_is_answered_while_a_dead_nodes_last_message_could_be_overtaken_unseen`, and the simulator's `nor_does_it_once_the_first_proxy_has_waited_out_the_last_delivery` and `nor_if_the_dead_node_sends_its_last_message_only_after_a_pause`. The first fails without the wait, and the last without the rule on leases.
 
-Below feature level 4, nodes confirm nothing, since those of release `8b5a952` cannot. Such a node neither waits before it answers nor tells when its message has arrived, so no proxy can know when the next may go.
+That costs a fifth item in the answer, which older proxies ignore. While a living node is out of the proxy's reach, each script that the dead node had waits 864 ms longer, even beyond `--timeout`. A message from a node whose lease ended over 600 ms ago closes its subscribers if another node has published in that slot since.
+A node of `be3a1d5` does not go by its lease, so the bound does not hold if it is paused and wakes after its death. Nor does it tell the time, for which the proxy then takes the default.
+
+**What remains.** Below feature level 4, nodes confirm nothing, since those of release `8b5a952` cannot. Such a node neither waits before it answers nor tells when its message has arrived, so no proxy can know when the next may go.
 Refusing messages for the whole upgrade would be worse. `known_bug_below_feature_level_4_a_message_through_another_node_overtakes` shows it.
 
 **Attacked.** With a subscriber's node paused, plain writes to healthy masters waited up to 450 ms behind other clients' transactions that publish. With links of their own for those, they waited no longer than writes to masters without publishers (`a_write_does_not_wait_behind_another_clients_message`).

@@ -2,7 +2,7 @@
 """A node is stopped for less than the failure timeout, while clients send it pipelines and hang up.
 
 Expected: a client that waits, closes and writes a newer value keeps that value. One that shuts down its sending side
-at once has every request run and answered. With TLS=1, they use TLS. The cases marked "known" are only reported.
+at once has every request run and answered. With TLS=1, they use TLS.
 """
 import ssl, struct
 from rig import *
@@ -96,10 +96,10 @@ port, node, problems = PORT + index, cluster.running["n%d" % index], []
 cases = [(gives_up, 1000, 0), (gives_up, 1000, 1), (gives_up, 1000, 500), (gives_up, 2000, 1)]
 cases += [(loads, count, unread) for count in (1, 1000, 20000) for unread in (0, 10, 60, 100, 200, 3000)]
 cases += [(loads, 1000, 0, True), (loads, 2000, 0, True)] if context else [(fills_socket,)]
-known = [(gives_up, 20000)] + ([(gives_up, 1000, 1, True)] if context else [])
-for number, case in enumerate(cases + known):
+cases += [(gives_up, 20000)] + ([(gives_up, 1000, 1, True)] if context else [])
+for number, case in enumerate(cases):
     behaves, title = case[0]("{x}%d" % number, *case[1:]), "%s%s" % (case[0].__name__, list(case[1:]))
-    say(title, "behaves" if behaves else "FAILS", "(known)" * (case in known))
-    problems += [title] * (not behaves and case not in known)
+    say(title, "behaves" if behaves else "FAILS")
+    problems += [title] * (not behaves)
 assert not cluster.deaths(), "a node was declared dead"
 finish(not problems, ", ".join(problems) or "every newer value stayed, and every loader was served")

@@ -1,0 +1,32 @@
+# A node let newer writes overtake those of a client that it could not tell had gone
+
+**State:** partly fixed.
+
+**How it showed.** A client sent a pipeline to a paused or backlogged node, closed, and wrote a newer value over another connection. The older value came back if the close was [stuck on the client's machine](half-closed-client.md) for under a second,
+or if [the kernel could not tell](busy-node-misses-a-wait.md) that the client had waited. So it did if the client had closed at once.
+
+**Cause.** Such a client looks like a loader whose requests must run. The earlier fixes chose only between running and refusing them, and ran them by turns with everybody else's.
+
+**Fix.** A node need not tell the two apart, since both are served rightly if the older writes run first ([`precedence.rs`](../../crates/commands/src/precedence.rs)).
+
+- A write waits until the node has run all the input of the clients that hung up before it arrived. The driver tells of all hang-ups before it reads anything, and looks for one when it accepts a connection.
+- A close may be hidden if a connection has had over 64 kB waiting and no reply for 100 ms, or has 32 kB waiting after a pause of the node. Its first write then runs ahead of later ones to its slot.
+  The rest wait until a reply has had 100 ms to bring a reset. Before, that took a silence of a second.
+- Neither wait counts toward giving up, and neither refuses a request.
+
+**Tests.** The port's [`precedence.rs`](../../crates/commands/tests/port/precedence.rs) and `nor_if_the_close_stays_on_the_clients_machine_for_under_a_second`, which was an expected failure. On real processes, the three that begin with `a_newer_value_stays` fail without the fix,
+and `a_loader_that_has_filled_a_paused_nodes_socket_loses_no_write` guards the loaders. All cases of [`master/paused_node`](../../testing/reproductions/master/paused_node.py) behave, with and without TLS, and so do `ops/half_closed_client` and the audit's `gone-clients`.
+
+**Cost.** All writes at a node, whatever their keys, wait while it runs the rest of the input of a client that has hung up, for a second at most. Reads do not wait. A direct client's deep pipeline pauses for 100 ms after each stall of 100 ms, which on very slow disks can halve its rate.
+While such a pipeline is held, later writes to the slot of its first request wait too. Accepting a connection takes one more system call, and an idle node wakes every 50 ms whatever its failure timeout.
+
+**What would not do.** We first asked the kernel when the last data had come, to learn that a full socket had lain unread. But the sender's window probe brings more data after about 250 ms. The driver now goes by the gap between its own turns.
+
+**What remains, and why.**
+
+- *Input that takes over a second.* In one history, client X hangs up behind a minute of scripts, and then writes a key that the last of them writes too. In the other, X is a loader and the write is another client's. The node sees the same.
+  It must run the scripts, for the loader's sake. So it either runs the write before them, or makes it wait for as long as any client likes. It cannot wait only for the same key, since a script's keys are known only by running it.
+  The test is `known_bug_a_write_overtakes_a_closed_clients_input_that_takes_over_a_second`.
+- *A hidden close after a wait of under 100 ms.* Any client with unread input may have closed just now, and only a reply's round trip shows that it has not. To cover that, each write at the node would have to wait for a round trip to every such client, and so for the slowest one's network.
+  The test is `known_bug_a_write_runs_late_if_a_close_stays_on_the_clients_machine_for_under_100_ms`.
+- *Seen only in the code.* A node that is paused between its poll and its reads can read a newer write before it learns of the close, if that write's connection was readable already. Two clients that both hang up during one pause go in the order of their sockets' first events, which need not be that of their closes.
