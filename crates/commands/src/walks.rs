@@ -7,7 +7,9 @@
 //! when the slots have arrived, since their new owner may not know of them before.
 //!
 //! A move that was made before the coordinator knew of the walk gives no error. So a walk begins here
-//! only once the coordinator knows of it, and this node has the maps from before.
+//! only once the coordinator knows of it, and this node has the maps from before. A new owner that hears
+//! no coordinator cannot wait for that. So if one is slow to ask for its slots, their loss counts from
+//! the end of the move.
 
 use crate::connection::Session;
 use crate::host::Host;
@@ -29,6 +31,8 @@ const NUMBERS_END: u64 = (1 << 53) / PLACES;
 const TOLD_ADDRESSES_MAX: usize = 100_000;
 /// How long a walk waits for the coordinator to say that it knows. It may be down, or too old.
 const COORDINATOR_WAIT: Duration = Duration::from_millis(500);
+/// A new owner that takes longer to ask for its slots may have been walked without them.
+const NEW_OWNER_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Walks {
@@ -44,6 +48,10 @@ pub struct Walks {
     loss: Option<Loss>,
     /// Slots of this node's log are on their way to another master.
     is_handing_over: bool,
+    /// Since when a new owner has yet to ask for them.
+    unasked_since: Option<Time>,
+    /// That has taken too long, and the handover has not ended.
+    is_new_owner_late: bool,
     /// Recoveries have gone on ever since this log began, so one may be of this node's last log.
     may_be_recovering: bool,
     /// The coordinator has known of walks from this version of the map on. That lapses at the time.
@@ -74,7 +82,9 @@ struct Cursors {
 
 impl Walks {
     /// Notes whether this node's slots have changed. `last_connection` is the newest one's id.
-    pub fn follow(&mut self, host: &dyn Host, last_connection: u64) {
+    pub fn follow(&mut self, host: &dyn Host, last_connection: u64, now: Time) {
+        self.unasked_since = (host.awaits_new_owner()).then(|| self.unasked_since.unwrap_or(now));
+        self.is_new_owner_late |= (self.unasked_since).is_some_and(|it| now >= it + NEW_OWNER_WAIT);
         let Some((map, myself)) = host.map().zip(host.myself()) else {
             return;
         };
@@ -87,6 +97,10 @@ impl Walks {
         let others = || map.assignments().filter(|it| it.log != myself.log);
         let sources = || others().flat_map(|it| &it.sources).map(|it| it.log);
         self.is_handing_over = sources().any(|log| log == myself.log);
+        if let Some(loss) = self.loss.as_mut().filter(|_| self.is_new_owner_late) {
+            (loss.version, loss.last_connection) = (map.version, last_connection);
+        }
+        self.is_new_owner_late &= self.is_handing_over;
         self.may_be_recovering = (is_new_log || self.may_be_recovering)
             && (others().map(|it| it.log).chain(sources())).any(|log| !living.contains(&log));
         let mut slots: Vec<(SlotRange, AssignmentId)> = Vec::new();
@@ -137,9 +151,13 @@ impl Walks {
     }
 
     /// Notes that a walk wants to begin. Returns whether it must wait, because this node may have got
-    /// slots that it does not know of, from a master that will not say so.
+    /// slots that it does not know of, from a master that will not say so. It also waits to see whether
+    /// a new owner of this node's slots is late.
     pub fn must_wait(&mut self, map_version: u64, now: Time) -> bool {
         self.last_step = Some(now);
+        if self.unasked_since.is_some() && !self.is_new_owner_late {
+            return true;
+        }
         match self.last_ping.filter(|&(_, overdue_at)| now < overdue_at) {
             Some((Some(since), _)) => map_version + 1 < since,
             Some((None, _)) => now < *self.unheard_since.get_or_insert(now) + COORDINATOR_WAIT,
@@ -151,6 +169,9 @@ impl Walks {
     /// have visited other masters before they got slots of this one.
     pub fn step(&mut self, session: &Session, now: Time) -> bool {
         self.last_step = Some(now);
+        if self.is_new_owner_late {
+            return true;
+        }
         let (Some(loss), Some((since, until))) = (&mut self.loss, self.in_cluster) else {
             return false;
         };

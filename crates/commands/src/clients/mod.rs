@@ -112,7 +112,7 @@ impl Clients {
         if let Some(map) = host.map() {
             self.shared.feature_level = Some(map.feature_level);
         }
-        (self.shared.walks).follow(host, self.shared.connections_ever);
+        (self.shared.walks).follow(host, self.shared.connections_ever, clock.now);
         ended::forget(&mut self.shared, &self.connections, SERVE_WORK);
         self.release_saved(host);
         self.end_moved_shards(host);

@@ -158,8 +158,7 @@ fn a_wrong_clock_is_outvoted_while_a_rollback_to_8b5a952_is_still_possible() {
 
 /// That coordinator does not tell the drained master that others are being scanned.
 #[test]
-#[should_panic(expected = "a scan of each master has missed keys")]
-fn known_bug_a_scan_misses_a_drained_masters_keys_under_a_coordinator_of_8b5a952() {
+fn a_scan_misses_none_of_a_drained_masters_keys_under_a_coordinator_of_8b5a952() {
     let mut upgrade = Upgrade::start(&program_of("8b5a952"), None);
     let mut others = upgrade.fixture.names(Role::Node);
     let last = others.pop().unwrap();

@@ -308,10 +308,55 @@ fn a_first_scan_waits_for_one_round_trip_and_goes_ahead_without_a_coordinator() 
 }
 
 #[test]
-#[should_panic(expected = "a scan of each master has missed keys")]
-fn known_bug_a_scan_misses_slots_that_have_just_moved_to_a_master_that_hears_no_coordinator() {
+fn a_scan_misses_no_slots_that_have_just_moved_to_a_master_that_hears_no_coordinator() {
     play_with(setup, |world| {
         move_slots_unheard(world);
+        world.obstruct(Fate::Lost, SECOND * 2, |it| {
+            it.to == 0 && matches!(it.message, Message::Node(ToNode::Ping { .. }))
+        });
+        try_each_master(world, |_, _, _| {});
+    });
+}
+
+#[test]
+fn nor_if_all_coordinators_have_died_before_that_master_heard_of_the_move() {
+    play_with(setup, |world| {
+        move_slots_unheard(world);
+        world.coordinators().for_each(|it| world.kill(it));
+        assert!(try_each_master(world, |_, _, _| {}).is_none());
+    });
+}
+
+#[test]
+fn nor_if_the_move_has_ended_before_the_old_owner_is_visited() {
+    play_with(setup, |world| {
+        move_slots_unheard(world);
+        world.obstruct(Fate::Lost, SECOND * 2, |it| {
+            it.to == 0 && matches!(it.message, Message::Node(ToNode::Ping { .. }))
+        });
+        try_each_master(world, |world, node, _| {
+            if node == 0 {
+                world.run_for(SECOND * 20);
+            }
+        });
+        scan_each_master(world, |_, _, _| {});
+    });
+}
+
+/// The master that has returned does not know which recovery is of its last log.
+#[test]
+#[should_panic(expected = "a scan of each master has missed keys")]
+fn known_bug_a_scan_misses_a_returned_masters_slots_at_an_heir_that_hears_no_coordinator() {
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        let last = world.nodes().end - 1;
+        world.obstruct(Fate::Lost, SECOND * 10, |it| {
+            it.to == 0 && matches!(it.message, Message::Node(ToNode::Map { .. }))
+        });
+        world.kill(last);
+        world.run_for(SECOND * 2);
+        world.start(last);
+        world.run_for(SECOND * 2);
         world.obstruct(Fate::Lost, SECOND * 2, |it| {
             it.to == 0 && matches!(it.message, Message::Node(ToNode::Ping { .. }))
         });
