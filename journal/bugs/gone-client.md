@@ -30,6 +30,9 @@ Making later writes wait for a whole transaction would make all its slots wait f
 - *A write that the proxy has not yet taken*, such as one behind a `WATCH`, [is not waited for](unread-close.md).
 - *A close straight after the last request, and another proxy.* [It looks like the end of a script's input.](urgent-byte.md)
 
+[Running the older write first](precedence.md) cannot help in the cases with another proxy. Let the first proxy be cut off from all nodes while it holds the write. The second proxy and the node then see what they would if there were no such write, and must acknowledge the newer one.
+When the first gets through, the newer write may have been that client's, or anybody's. All three processes have seen the same in both histories. The older write must not run in the first. In the second it must, or a loader's `INCR` or half of a transaction would be dropped whenever another client shared its key.
+
 None of this breaks linearizability, under which a request without an answer may take effect at any later time.
 
 **Attacked.** The first fix only made writes through the same proxy wait, and only for a client that had waited 20 ms. On real processes, 70 of 100 acknowledged values were replaced when the clients closed after 2 ms, and 94 to 100 through a second proxy (`PATIENCE` and `PROXIES` in the script).

@@ -6,7 +6,7 @@
 
 **Cause.** The masters that the job had cleaned were the emptiest, so the balancer moved slots to them from masters that it had yet to visit. Each step of a scan took the node's slots as they were at that moment.
 
-**Fix.** There are four parts ([`walks.rs`](../../crates/commands/src/walks.rs)).
+**Fix.** There are six parts ([`walks.rs`](../../crates/commands/src/walks.rs)).
 
 1. A node tells the coordinator at once when a client uses `SCAN`, `KEYS` or `FLUSHALL` outside `INSLOTS`. Until 30 s after the last such step on any node, the coordinator makes no move for balance, and no failback.
    Drains, clean stops and recoveries go ahead. So does balancing while some node refuses writes for lack of memory, or a takeover has no room, because a client that scans for ever must not keep the cluster in that state.
@@ -15,12 +15,16 @@
    connection that was open then. It stops a minute after the last step of a walk on any node. The client's next try passes, so a scan can always be finished, and no move waits for it.
 4. A move that was made before the coordinator knew of the walk gives no error. So a walk's first step on a node waits until a ping says that the coordinator knows, and from which version on, and until the node has all earlier maps.
    The coordinator answers a node's first report with a ping at once. A node waits for that for 500 ms at most, and not at all once pings have stopped.
+5. Such a node may have got slots that it does not know of, but then it has not asked for them either. So if a new owner has not asked within 250 ms, the old one gives the error until the move ends, and dates its loss from then. Its own first step waits for that verdict.
+6. Under a coordinator of `8b5a952`, which says nothing of walks, a node assumes that one is always under way.
 
 **Tests.** `walks.rs` in the simulator's scripts, among them `a_drain_between_the_visits_to_two_masters_hides_no_keys_from_a_scan`, and `maps.rs` in the tests of the client port.
+The fifth part has `a_scan_misses_no_slots_that_have_just_moved_to_a_master_that_hears_no_coordinator` and the two after it, and the sixth `a_scan_misses_none_of_a_drained_masters_keys_under_a_coordinator_of_8b5a952`. Each fails without its part.
 
 **Cost.** A direct client that scans more often than every 30 s keeps new and returned nodes empty, and busy slots where they are, until memory runs short. `status` says so. A scan gets an error
 for any change of the node's slots, even one that would have hidden nothing. After a loss, a scan that began later gets the error too, if walks have not paused since.
-A first step costs a round trip to the coordinator, or 500 ms on each node if that has just failed or is of release `8b5a952`.
+A first step costs a round trip to the coordinator, or 500 ms on each node if that has just failed.
+A move whose new owner is late stops all direct scans of its old owner until it ends. Under an old coordinator, each address gets the error once after every start of a node and every loss of slots, however long ago.
 A node's report has three new fields, and the map's message and the ping have one each, all of which release `8b5a952` ignores.
 
 **What remains, and why.** Master B loses slots to A. In one history, client X is told so at B, begins again at A, and comes to B on a new connection. In the other, X is told and goes away, another process of its machine starts a scan at A,
@@ -30,8 +34,13 @@ and that connection to B is from Y, of the same machine, which had finished A be
 No other rule for errors helps. Whatever the rule, X's retries end with a visit that B answers. Give that visit and X's first one at A to Y, and the nodes see the same. So B could only return the keys that it has lost.
 But the same visit may come from an operator who asks B alone whether it is empty, and for whom those keys are a wrong answer. `KEYS` would show them twice to X, and `FLUSHALL` would delete what was written at A after its flush.
 
-Nor can a node tell a client that leaves it out, because it has read the map anew or has passed over a dead node. A client that pauses for over 30 s looks like one that has ended and another that begins.
-A node that hears no coordinator cannot tell whether it is down, or has just given it slots. It answers, since clients are served while the coordinators are down. Three more `known_bug_a_scan_…` tests show these. A coordinator of release `8b5a952` says nothing of walks, which the one in the real `upgrades.rs` shows. That one turns red with this build's coordinator. The proxy's `SCAN` follows the slots, and has no such limits.
+A client that leaves a master out has asked all the others before the move, and asks nobody afterwards. Each of its answers was right when it was given. Only putting off the move could help, which a crash does not allow.
+
+A client that pauses between A and B sends what two clients would, of which one scans A alone and the other begins at B much later. No slot moves during either of their scans, so both must be answered. An error for any move, however old, would fail the first scan or flush after every rebalancing of a healthy cluster.
+
+A master that has crashed and returned does not know which recovery is of its last log, and its heir asks it for nothing. It could give the error during every recovery that began before it joined, but one that is stuck would then stop its scans for good.
+We had the coordinator date a walk back to the oldest map that a new owner had not confirmed. That gave errors in a healthy cluster, and would have let a late heir skip the wait of the fourth part. A second version in the ping, for old owners alone and only for recoveries, has not been tried.
+Three more `known_bug_a_scan_…` tests show these cases. The proxy's `SCAN` follows the slots, and has no such limits.
 
 A process begins its cursors' numbers at random, so a cursor of an earlier process passes with a chance of one in 260 million for each slot in which the new one has given out a cursor. The third part covers that too, unless the client has paused.
 

@@ -93,10 +93,11 @@ The simulator's test first destroyed the segment before the upgrade, and failed 
 
 **What remains.**
 - *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value, and the transaction's entries are lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.
-  So no check can find it. Keeping tombstones would not help, since they can be lost too. The test is `known_bug_a_deletion_outlasts_the_rest_of_its_transaction`.
+  In that history the other keys are sound and must be served, and in this one they must not. A check could only withhold every key, which is the state that `accept-loss` is there to end. Keeping tombstones would not help, since they can be lost too. The test is `known_bug_a_deletion_outlasts_the_rest_of_its_transaction`.
   A tombstone that survives alone has the same effect, since it has no ties (`known_bug_a_tombstone_outlasts_the_rest_of_its_transaction`). We built that: a tombstone listed its partners, the check marked it, and reads of its key got `-TORN`. That test's case was then refused.
   But after a move the sweeper dropped the mark, since it hid no value, and the half was served again. `DEL` also no longer freed a withheld key. A lasting mark needs a new kind of entry, for a key that is neither there nor absent, and ties would enlarge deletions.
   Even that would miss a tombstone that was dropped before the loss, which is the first case. So it was not kept.
+  Marking the tombstone's partners in its place needs no new kind of entry, and has not been tried. It would miss a partner that the transaction had created, and one that is read before the check ends, since the older entry has no ties.
   In both cases clients see what they would if the whole transaction were lost and the key had vanished, which an accepted loss allows.
 - *Transactions from below level 4.* No fix is possible. After a copy, the entry of `y` has the same bytes whether `MSET x y` or two `SET`s wrote it, which `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` shows.
   Once `x` is lost, nothing tells the two histories apart. The test is `known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied`.

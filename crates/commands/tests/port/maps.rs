@@ -122,7 +122,7 @@ fn the_next_map_is_sent_when_an_owner_changes_and_nil_while_none_does() {
     change(&mut rig, changes);
     rig.serve();
     let next = rig.read(0);
-    assert!(next.ends_with("*6 :9 :1 :19 :-1 :16383 :0"), "{next}");
+    assert!(next.ends_with("*6 :9 :1 :19 :-1 :16383 :0 :864"), "{next}");
 }
 
 #[test]
