@@ -19,6 +19,7 @@ and `a_loader_that_has_filled_a_paused_nodes_socket_loses_no_write` guards the l
 
 **Cost.** All writes at a node, whatever their keys, wait while it runs the rest of the input of a client that has hung up, for a second at most. Reads do not wait. A direct client's deep pipeline pauses for 100 ms after each stall of 100 ms, which on very slow disks can halve its rate.
 While such a pipeline is held, later writes to the slot of its first request wait too. Accepting a connection takes one more system call, and an idle node wakes every 50 ms whatever its failure timeout.
+On a very busy machine, 16 loaders each half-closed behind 20,000 `INCR`s. Another client's longest write took 163 ms, and 12 ms on `be3a1d5`. No loader lost a write in that run or four others, of up to 500,000 each, nor when the node was paused for 150 ms again and again.
 
 **What would not do.** We first asked the kernel when the last data had come, to learn that a full socket had lain unread. But the sender's window probe brings more data after about 250 ms. The driver now goes by the gap between its own turns.
 
