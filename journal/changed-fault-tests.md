@@ -472,5 +472,10 @@ Reviewed by someone who did not write it: it only adds waits that can fail. Some
 - `a_silence_counts_from_the_last_reply` expects `:1` without a following reply after 999 ms, since the second write now waits for a reset.
 - `no_write_runs_after_a_close_that_is_behind_unread_requests` sends the same requests in three parts. After a long wait for a core, a node would run only one write of a single large part.
 - The expected failure of a dead node's last message published the next one at once. It now first waits for as long as the node tells a proxy to, and a test of the proxy shows that it does.
+## A newer write that now waits
+
+`known_bug_a_write_that_the_proxy_has_not_taken_replaces_one_through_the_same_proxy` let the node answer the older client's read only after the newer write had been acknowledged, and then demanded that the older write never ran. [The fix](bugs/untaken-write.md) makes the newer write wait for the older, so that script could not end.
+In `a_write_that_the_proxy_has_not_taken_replaces_none_through_the_same_proxy`, the clients send the same. The node answers 100 ms after the newer write was sent, and that write must be acknowledged and must be the last. It fails without the fix.
+The set-up of TLS in `the_farewell_of_tls_is_not_taken_for_a_last_request` moved to a function of its own. `what_a_crowd_that_has_left_keeps_of_each_other_grows_only_with_its_size` counts the entries of the new lists, against the same limit.
 
 Not yet reviewed.

@@ -34,8 +34,7 @@ Each of these still has a test that is expected to fail.
 - [straggler-holds-writes](straggler-holds-writes.md): After a crash, a living master's writes waited over a second for one slow or hung disk
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
 - [torn-transactions](torn-transactions.md): After `accept-loss`, transactions were left half applied
-- [crowd-lists](crowd-lists.md): A crowd of clients that wrote and closed took quadratic time and memory at the proxy
-- [unread-close](unread-close.md): A write overtook those of a closed client at the same proxy, which was not reading that connection
+- [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
 - [urgent-byte](urgent-byte.md): The proxy's byte of urgent data corrupted replies, or lost them
 
 ## Fixed
@@ -47,6 +46,7 @@ Each of these still has a test that is expected to fail.
 - [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone
 - [config-patterns](config-patterns.md): Pipelined `CONFIG GET` with long patterns had a node declared dead
 - [costly-pattern](costly-pattern.md): Other users' patterns, or a full inbox, made a node skip subscribers silently
+- [crowd-lists](crowd-lists.md): A crowd of clients that wrote and closed took quadratic time and memory at the proxy
 - [cut-off-master](cut-off-master.md): `accept-loss` gave a slot a second owner, and gave up more than it had shown
 - [deaf-subscriber](deaf-subscriber.md): Subscribers of the proxy went deaf or missed messages, and were not told
 - [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
@@ -164,6 +164,7 @@ Each of these still has a test that is expected to fail.
 - [trim-deletes-new-items](trim-deletes-new-items.md): After `accept-loss`, a trim deleted new items outside its range
 - [two-silent-machines](two-silent-machines.md): Two machines that fell silent together froze keys for 2.7 s
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount
+- [unread-close](unread-close.md): A write overtook those of a closed client at the same proxy, which was not reading that connection
 - [unreadable-disk-returns](unreadable-disk-returns.md): A disk that could write but not read was taken to work again, and counted as a copy
 - [vacated-log-short-of-copies](vacated-log-short-of-copies.md): A log that was ended to find an heir had only two copies, so two more failures lost saved writes
 - [watch-keeps-login](watch-keeps-login.md): At the proxy, a watched transaction ran under an earlier login and protocol

@@ -1,6 +1,6 @@
 # A crowd of clients that wrote and closed took quadratic time and memory at the proxy
 
-**State:** partly fixed.
+**State:** fixed. The lists of this fix have since been replaced by [lists for each key](untaken-write.md).
 
 **How it showed.** In [the attack on another fix](unread-close.md#the-attack), 12,000 connections wrote to the same two slots and closed or reset at once. Other clients' writes to those slots waited for many seconds.
 
@@ -26,9 +26,7 @@ Two more runs at 24f71d60 ended when one of the script's connections was closed.
 
 **What would not do.** A write cannot wait only for the last client that left. Clients that wrote before any of them left run side by side, and one that is gone or has run out of time does not wait. So the last can end first.
 
-**What remains, and why.** A write still waits until the proxy has worked off all that the crowd left on its slot, whatever the keys. That is what keeps an older value from replacing it. Only holding keys in place of slots could shorten the wait.
-The test is `known_bug_a_crowd_that_has_left_holds_up_the_other_keys_of_its_slot`.
-A write still steps over the entries of clients that left after its own, and wakes once for each entry if they end from last to first. Neither stood out in a profile with the fix.
+**What remained.** A write still waited until the proxy had worked off all that the crowd left on its slot, whatever the keys. It now waits only for its own keys (`a_crowd_that_has_left_does_not_hold_up_the_other_keys_of_its_slot`).
 
 ## The attack
 
@@ -41,5 +39,4 @@ Someone who did not write 44e4e384 looked for a write that overtakes one that it
   In [the trial of single clients](unread-close.md), none of 96 newer values was replaced when they left before the master resumed. When they left just after, 10 of 96 were, all behind a `WATCH` or 600 reads, which is the known issue.
 - **In the code.** An entry is removed in the same step in which its channel closes, and one that is listed again gets a higher number. So the entries up to a write's number are exactly those of the old copy that have not ended.
 
-A client that has hung up still waits only 500 ms for a crowd, and then gets `-INDOUBT` even if its keys are not theirs. That is older than this fix, and [loaders meet it with no fault](unread-close.md#the-attack).
-The test is `known_bug_a_client_that_has_half_closed_gets_indoubt_behind_a_crowd_on_other_keys`. It failed as expected in 60 runs of 60, six at a time on two cores, and turned red when the write was not put in doubt.
+A client that had hung up waited only 500 ms for a crowd, and then got `-INDOUBT` even if its keys were not theirs. That too is fixed (`a_client_that_has_half_closed_gets_no_indoubt_behind_a_crowd_on_other_keys`).

@@ -27,7 +27,7 @@ Making later writes wait for a whole transaction would make all its slots wait f
   The test is `known_bug_a_split_transaction_replaces_what_its_client_has_since_written_at_another_proxy`.
 - *A write that is on its way.* A request goes before its close, and an attempt before its withdrawal. If the network delays them until the newer write has run, the server sees just what it would see of a living client, and must run the request.
   A client that has closed at once gives the same packets as one that never wanted a reply. So any limit either drops such clients' writes in a healthy cluster, or leaves a window. Ours is 250 ms. The test is `known_bug_a_write_that_is_on_its_way_replaces_one_through_another_proxy`.
-- *A write that the proxy has not yet taken*, such as one behind a `WATCH`, [is not waited for](unread-close.md).
+- *A write that the proxy has not yet taken* is now waited for, by key and no longer by slot, [with a few exceptions](untaken-write.md).
 - *A close straight after the last request, and another proxy.* [It looks like the end of a script's input.](urgent-byte.md)
 
 [Running the older write first](precedence.md) cannot help in the cases with another proxy. Let the first proxy be cut off from all nodes while it holds the write. The second proxy and the node then see what they would if there were no such write, and must acknowledge the newer one.

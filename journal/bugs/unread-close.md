@@ -1,6 +1,6 @@
 # A write overtook those of a closed client at the same proxy, which was not reading that connection
 
-**State:** partly fixed.
+**State:** fixed. [A later fix](untaken-write.md) covers the writes that the proxy had not taken, and holds keys in place of slots. This file describes the proxy before that.
 
 **How it showed.** The audit [probably met it once](gone-client.md). In [`proxy/unread_close`](../../testing/reproductions/proxy/unread_close.py), a client sends 2,000 writes while the master is paused, closes after 80 ms, and writes a newer value through the same proxy. The master then resumes.
 At 24f71d60, 18 of 20 acknowledged values from a new connection were replaced, and 16 of 20 from one that was already open. Now none is.
@@ -19,9 +19,8 @@ The audit's `gone-clients` passed in all of six runs, with seeds 7711 to 7713 an
 A client that half-closes after waiting 20 ms, while it is not being read, used to go unnoticed if its reply came before the next check. It now counts as having given up and gets errors, as the documents say.
 A loader that half-closes is known to have left while its last requests are still in the socket, so other writes to a slot that it keeps busy can wait for those. Beside 200,000 writes to one slot, the longest wait there was 37 ms, and 38 ms without the fix, on a very busy machine. With transactions or a larger socket buffer, it is [many seconds](#the-attack).
 
-**What remains, and why.** A write that the proxy has not yet taken is not waited for, and it still runs unless its client counts as having given up. When the same clients left up to 2 ms after the master resumed, so that they had often just been sent a reply, 16 of 96 values were replaced, and 34 without the fix. All 16 older writes were behind a `WATCH` or 600 reads.
+**What remained.** A write that the proxy has not yet taken is not waited for, and it still runs unless its client counts as having given up. When the same clients left up to 2 ms after the master resumed, so that they had often just been sent a reply, 16 of 96 values were replaced, and 34 without the fix. All 16 older writes were behind a `WATCH` or 600 reads.
 The proxy does not know the slots of requests that it has not parsed. To wait for them, every write would have to wait, and so for any dead master that a departed loader is waiting for. To drop them would lose the writes of every `printf … | nc -N`.
-The test is `known_bug_a_write_that_the_proxy_has_not_taken_replaces_one_through_the_same_proxy`.
 
 **What would not do.** We built a proxy that parses a departed client's input ahead, in about 270 lines. Other writes to its keys waited until all of that input had been answered. In the same trial none of 96 values was replaced, and 14 were without it. But it did harm with no fault at all.
 Beside 16 half-closing loaders of the same keys, a write to one of those keys waited up to 1.3 s, in place of 0.15 s. Beside one client that had left 800 watched transactions and an `INCR`, a write to that counter waited 0.7 s, in place of 13 ms.
@@ -45,7 +44,7 @@ These are the longest waits of a client that wrote to another key of the slot. A
 
 `--timeout` does not end the wait. With 2 s, a `SET`, a transaction, a script and a `DEL` each waited for 6 s and then succeeded, and the writes of three clients that had closed meanwhile were applied.
 The fix stays, since all of that input was sent before the close. Waiting only for what had been taken would let the rest replace acknowledged values. Holding only the writes to the loader's keys would cure this too.
-The test is `known_bug_a_loader_that_has_hung_up_holds_up_the_other_keys_of_its_slot`.
+That has since been done (`a_loader_that_has_hung_up_does_not_hold_up_the_other_keys_of_its_slot`).
 
 **Crowds are slow, but were so before.** Eight threads made 12,000 connections, most of which wrote to the same one or two slots, and closed or reset each at once. Other writes to those slots waited for up to 13 s, and 19 s at 24f71d60. One run at 3f21284 showed 0.6 s.
 Part of that cost [has since been removed](crowd-lists.md), and the wait itself remains.
@@ -59,8 +58,9 @@ In two other runs at a load of 200, 16 such loaders got 19 and 4 errors in 80,01
 - After the 12,000 connections, no file or entry of the set was left over. The set reports client ids, so the reuse of a file number cannot confuse it. The proxy has one thread, and both `unsafe` blocks are sound as they are called.
 - The four tests of d3810bfe passed 188 times in 188, ten copies at a time on two cores beside six busy loops.
 
-**Seen only in the code.** Each of these needs the older close and the newer write to arrive between two polls of the runtime. None was reproduced or changed.
-- A session that finds its own close by `has_hung_up` gets its `left_at` before earlier closes that are still in the set. Its remaining writes then do not wait for those clients.
-- `has_waited` is also set if the runtime has made the read yield, or if TLS had only a record without data. An oversized request is not counted as a read's first. In each case one write may miss the latest closes.
+**Seen in the code, and since fixed.** Each of these needs the older close and the newer write to arrive between two polls of the runtime. Neither was reproduced on real processes.
+- A session that found its own close counted as having left before earlier closes that were still in the set, so its remaining writes did not wait for those clients. It now notes those first (`a_client_that_finds_its_own_close_waits_for_those_that_closed_before_it`).
+- A read counted as having waited if TLS had only a record without data, so one write could miss the latest closes (`a_read_that_had_to_yield_or_to_decrypt_does_not_count_as_having_waited`). Over TLS, each read with a write now costs a system call.
+  A read that the runtime makes yield was suspected too, but that test shows that it never counted. An oversized request now counts as a read's first, which has no test.
 
 `valkey-cli --pipe` was not run. It does not hang up before its last reply.

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 pub struct Clients {
     bytes_max: usize,
+    clients_max: usize,
     /// What a client may hold even while memory is short.
     share_bytes: usize,
     bytes: Cell<usize>,
@@ -69,6 +70,7 @@ impl Clients {
     pub fn new(bytes_max: usize, clients_max: usize) -> Rc<Clients> {
         Rc::new(Clients {
             bytes_max,
+            clients_max,
             share_bytes: bytes_max / 2 / clients_max.max(1),
             bytes: Cell::new(0),
             lingering_bytes: Cell::new(0),
@@ -195,6 +197,16 @@ impl Client {
     /// because many clients write a whole pipeline before they read anything.
     pub fn unread_bytes_max(&self) -> usize {
         self.all.bytes_max / 8
+    }
+
+    /// How much may be read ahead, of all the clients together that have hung up.
+    pub fn ahead_bytes_max(&self) -> usize {
+        self.all.bytes_max / 2
+    }
+
+    /// Whether over half of the connections that the proxy allows are in use.
+    pub fn is_one_of_too_many(&self) -> bool {
+        self.all.count() > self.all.clients_max / 2
     }
 
     /// No other client is evicted for its memory from now on, since that will be freed.

@@ -2,9 +2,9 @@
 
 use crate::clients::Clients;
 use crate::closes::Closes;
+use crate::left_behind::LeftBehind;
 use crate::link::{Dial, Link, SILENCE_MAX};
 use crate::map::{Map, Node};
-use crate::pipeline::LeftBehind;
 use crate::request::Unanswered;
 use crate::stats::Counters;
 use crate::{Access, Config};
@@ -14,7 +14,6 @@ use scatterback_client::routing::{Departures, Senders, Ticket};
 use scatterback_resp::slot::Slot;
 use scatterback_runtime::Live;
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -36,10 +35,7 @@ pub struct Cluster {
     /// The attempts that nobody waits for any more, until they are withdrawn.
     pub abandoned: RefCell<Vec<Unanswered>>,
     pub closes: Closes,
-    /// By slot, the writes that clients have left behind.
-    pub left_behind: RefCell<HashMap<Slot, BTreeMap<u64, LeftBehind>>>,
-    /// They are numbered in the order in which they were listed. No number is used twice.
-    pub last_left_behind: Cell<u64>,
+    pub left_behind: Rc<LeftBehind>,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
     id: u128,
     generation: Cell<i64>,
@@ -117,8 +113,7 @@ impl Cluster {
             departures: RefCell::default(),
             abandoned: RefCell::default(),
             closes: Closes::new()?,
-            left_behind: RefCell::default(),
-            last_left_behind: Cell::new(0),
+            left_behind: Rc::default(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),
             generation: Cell::new(0),
             access: config.access.clone(),

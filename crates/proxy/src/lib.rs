@@ -10,6 +10,7 @@
 //! | `input`, `session` | one client's requests, and how each is run |
 //! | `pipeline`, `output` | the order of one client's effects, and of its replies |
 //! | `closes`, `hang_up` | which clients have hung up, and whether they have given up |
+//! | `left_behind`, `look_ahead`, `wait` | the writes that those have left, and how later ones wait for them |
 //! | `batch` | writes to one slot that go together |
 //! | `commands` | whatever cannot simply be passed on |
 //! | `request` | one request's attempts, by the Rust client's rules |
@@ -29,8 +30,10 @@ mod hang_up;
 mod informants;
 mod input;
 mod last_message;
+mod left_behind;
 mod link;
 mod listener;
+mod look_ahead;
 mod map;
 mod output;
 mod pipeline;
@@ -38,6 +41,7 @@ mod replies;
 mod request;
 mod session;
 mod stats;
+mod wait;
 
 pub use commands::unfinished::UnfinishedMoves;
 pub use listener::Listener;

@@ -51,6 +51,7 @@ pub enum Wanted {
 
 struct State {
     wanted: Wanted,
+    is_next_in_doubt: bool,
     /// The requests from the oldest that is unanswered on.
     pending: VecDeque<Pending>,
     first: u64,
@@ -72,6 +73,8 @@ enum Pending {
         bytes: usize,
         is_wanted: bool,
         is_in_doubt: bool,
+        /// How many waits it is in that do not count toward giving up.
+        excuses: u16,
     },
     Reply(Vec<u8>),
 }
@@ -82,6 +85,7 @@ impl Output {
             client: client.clone(),
             state: RefCell::new(State {
                 wanted: Wanted::All,
+                is_next_in_doubt: false,
                 pending: VecDeque::new(),
                 first: 0,
                 first_since: Instant::now(),
@@ -112,14 +116,24 @@ impl Output {
         if state.pending.is_empty() {
             state.first_since = Instant::now();
         }
+        let is_in_doubt = std::mem::take(&mut state.is_next_in_doubt);
         state.pending.push_back(Pending::Request {
             bytes,
             is_wanted,
-            is_in_doubt: false,
+            is_in_doubt,
+            excuses: 0,
         });
         state.request_bytes += bytes;
         state.charge.add(bytes);
         Place(state.first + state.pending.len() as u64 - 1)
+    }
+
+    /// Keeps a place for a wait that comes before the next request. It is to be filled with nothing.
+    pub fn reserve_for_wait(&self) -> Place {
+        let wanted = self.state.borrow().wanted;
+        let place = self.reserve(0);
+        self.state.borrow_mut().wanted = wanted;
+        place
     }
 
     /// Applies from the next place on. As in Redis, skipping does not turn replies back on.
@@ -139,6 +153,27 @@ impl Output {
         }
     }
 
+    pub fn put_next_in_doubt(&self) {
+        self.state.borrow_mut().is_next_in_doubt = true;
+    }
+
+    /// Begins or ends a wait that does not count as [silence](Self::silence).
+    pub fn excuse(&self, Place(place): Place, begins: bool) {
+        let state = &mut *self.state.borrow_mut();
+        let position = (place - state.first) as usize;
+        if let Pending::Request { excuses, .. } = &mut state.pending[position] {
+            *excuses = if begins { *excuses + 1 } else { *excuses - 1 };
+        }
+    }
+
+    /// The time for which this request has kept all replies back is forgotten.
+    pub fn restart_silence(&self, Place(place): Place) {
+        let state = &mut *self.state.borrow_mut();
+        if place == state.first {
+            state.first_since = Instant::now();
+        }
+    }
+
     pub fn fill(&self, Place(place): Place, reply: &[u8]) {
         let state = &mut *self.state.borrow_mut();
         let position = (place - state.first) as usize;
@@ -146,6 +181,7 @@ impl Output {
             bytes,
             is_wanted,
             is_in_doubt,
+            ..
         } = state.pending[position]
         else {
             panic!("a request was answered twice");
@@ -194,10 +230,7 @@ impl Output {
     /// Whether another request may begin.
     pub fn has_room(&self) -> bool {
         let state = self.state.borrow();
-        let (count, unread_bytes) = (
-            state.pending.len(),
-            state.unsent.len() + state.sending_bytes,
-        );
+        let count = state.pending.len();
         count
             < if state.is_slow() {
                 SHALLOW_MAX
@@ -205,7 +238,13 @@ impl Output {
                 WINDOW_MAX
             }
             && state.request_bytes + count * state.reply_bytes < WINDOW_BYTES
-            && unread_bytes < self.client.unread_bytes_max()
+            && !self.is_left_unread()
+    }
+
+    /// Whether the client must read its replies before any more of its requests begin.
+    pub fn is_left_unread(&self) -> bool {
+        let state = self.state.borrow();
+        state.unsent.len() + state.sending_bytes >= self.client.unread_bytes_max()
     }
 
     /// Whether the next request comes after many that are unanswered.
@@ -232,13 +271,37 @@ impl Output {
             || state.is_slow() && others > SHALLOW_MAX
     }
 
+    pub fn is_oldest(&self, Place(place): Place) -> bool {
+        place == self.answered()
+    }
+
     /// How many requests come before the oldest that is unanswered.
     pub fn answered(&self) -> u64 {
         self.state.borrow().first
     }
 
-    /// For how long a request has kept all replies back.
+    /// For how long a request has kept all replies back, unless it is excused.
     pub fn silence(&self) -> Duration {
+        match self.is_excused() {
+            true => Duration::ZERO,
+            false => self.whole_silence(),
+        }
+    }
+
+    pub fn is_excused(&self) -> bool {
+        let state = self.state.borrow();
+        matches!(
+            state.pending.front(),
+            Some(Pending::Request { excuses: 1.., .. })
+        )
+    }
+
+    /// Unlike the silence, this goes on while a command runs alone.
+    pub fn since_progress(&self) -> Duration {
+        self.state.borrow().first_since.elapsed()
+    }
+
+    pub fn whole_silence(&self) -> Duration {
         let state = self.state.borrow();
         (state.pending.front()).map_or(Duration::ZERO, |_| state.first_since.elapsed())
     }

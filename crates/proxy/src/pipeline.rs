@@ -10,41 +10,38 @@
 //! - **One job**, such as a transaction or a split command. It begins when it has all its slots.
 //!
 //! A client that has hung up may go on over another connection. So a write also waits for the writes
-//! that such clients have left behind on its slot.
+//! that such clients have left behind on its keys, when its turn has come.
 
 use crate::batch::Batch;
 use crate::clients::{Client, Latch};
 use crate::cluster::{Cluster, Lane};
+use crate::left_behind::{Departure, Hold, Scope, Scopes, Stage};
 use crate::link::{Link, Outcome, encode_all};
 use crate::map::Node;
 use crate::output::{Output, Place};
 use crate::replies;
 use crate::request::{Kind, Origin, Request, Unanswered, refusal};
+use crate::wait::{End, Progress, Wait, is_behind_crowd, out_of_time};
 use foldhash::HashMap;
 use futures_util::future::LocalBoxFuture;
 use scatterback_client::routing::Losses;
 use scatterback_client::{Command, Error};
 use scatterback_resp::slot::Slot;
-use std::cell::{Cell, RefCell};
+use smallvec::{SmallVec, smallvec};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::rc::Rc;
-use std::time::Duration;
-use tokio::sync::watch;
+use std::rc::{Rc, Weak};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 /// About what a request takes beyond its own bytes, for each of its slots.
 const OVERHEAD_BYTES: usize = 512;
 
-/// A client that has hung up itself waits for so many others only for [`CROWD_WAIT`]. Or a crowd of clients
-/// that each write and hang up would go one at a time, and hold up the slot for ever longer.
-const CHAIN_MAX: usize = 4;
-const CROWD_WAIT: Duration = Duration::from_millis(500);
-
 pub struct Pipeline {
     pub output: Output,
-    cluster: Rc<Cluster>,
+    pub cluster: Rc<Cluster>,
+    this: Weak<Pipeline>,
     /// Only the slots on which something is under way.
     slots: RefCell<HashMap<Slot, Turns>>,
     /// Its close has arrived.
@@ -53,7 +50,12 @@ pub struct Pipeline {
     pub has_client_left: Latch,
     /// The next write may have arrived since the runtime last polled its sockets, and so may a close.
     pub is_ahead_of_poll: Cell<bool>,
-    left_at: Cell<Option<Instant>>,
+    departure: OnceCell<Rc<Departure>>,
+    /// Stands for the rest of its input, until that is known or will not be run.
+    unread: RefCell<Hold>,
+    /// For the last write that ran alone in a task of its own, which may outlive the session.
+    detached: RefCell<Weak<RefCell<Hold>>>,
+    pub progress: Progress,
     /// When it was last known not to have hung up.
     pub seen_open_at: Cell<Option<Instant>>,
     /// It has hung up some time after its last request, as a client does at its timeout.
@@ -64,45 +66,6 @@ pub struct Pipeline {
     pub is_client_gone: Latch,
 }
 
-/// The writes that one client has left behind on one slot.
-#[derive(Clone)]
-pub struct LeftBehind {
-    left_at: Instant,
-    /// It closes when they have ended.
-    ended: watch::Receiver<()>,
-}
-
-impl LeftBehind {
-    fn has_left_before(&self, own: Option<Instant>) -> bool {
-        own.is_none_or(|own| self.left_at < own)
-    }
-}
-
-/// What a slot's list held at one moment, without a copy. A copy for each member would take quadratic memory.
-struct Crowd {
-    /// The number of the last.
-    last: u64,
-    /// When the client that waits had left, if it had by then.
-    left_at: Option<Instant>,
-}
-
-impl Crowd {
-    /// Goes from the last to the first. The last usually ends last, so one wait is usually enough.
-    async fn await_end(&self, cluster: &Cluster, slot: Slot) {
-        let last_below = |end| {
-            let by_slot = cluster.left_behind.borrow();
-            let mut rest = by_slot.get(&slot)?.range(..end);
-            let (&number, writes) = rest.rfind(|(_, it)| it.has_left_before(self.left_at))?;
-            Some((number, writes.ended.clone()))
-        };
-        let mut end = self.last + 1;
-        while let Some((number, mut ended)) = last_below(end) {
-            drop(ended.changed().await);
-            end = number;
-        }
-    }
-}
-
 /// One slot of one client.
 #[derive(Default)]
 struct Turns {
@@ -111,16 +74,10 @@ struct Turns {
     /// The first attempt at the writes that have the slot, or that had it last.
     first_attempt: Option<Unanswered>,
     waiting: VecDeque<Work>,
-    /// What has the slot may still write to it.
-    is_writing: bool,
-    /// The writes, and the jobs that write to it, that have not begun.
-    writes_to_come: usize,
-    /// The last of those that its latest [`Work::Behind`] waits for.
-    awaited: Option<watch::Receiver<()>>,
-    /// Other clients' writes wait until this is dropped.
-    left_behind: Option<watch::Sender<()>>,
-    /// Its place in the slot's list of those.
-    left_behind_number: u64,
+    /// Those of what has the slot, for as long as it may write to it.
+    holds: SmallVec<[Hold; 1]>,
+    /// That is a job, and it has not begun.
+    is_job_to_come: bool,
 }
 
 struct Reads {
@@ -136,12 +93,29 @@ enum Work {
     Read(Single),
     /// A read that has failed, and is tried alone until it succeeds.
     Reread(Single),
-    Write(Single),
-    Job(Rc<Job>),
-    /// Waits for the writes of clients that have hung up.
-    Behind(Vec<LeftBehind>),
-    /// The same, if there are at least [`CHAIN_MAX`] of them.
-    BehindCrowd(Crowd),
+    Write(Single, Claim),
+    Job(Rc<Job>, Claim),
+}
+
+/// What a write may change in one slot.
+struct Claim {
+    hold: Hold,
+    /// It must wait for the departures before this number.
+    before: u64,
+    is_out_of_time: bool,
+    /// It has waited with no request ahead of it. So only its own reply can show whether its client
+    /// [may have left](Client::may_have_left), and it does not wait to know that.
+    is_probe: bool,
+}
+
+impl Work {
+    fn claim(&mut self) -> Option<(Place, Instant, &mut Claim)> {
+        match self {
+            Work::Write(write, claim) => Some((write.place, write.origin.arrived, claim)),
+            Work::Job(job, claim) => Some((job.place, job.arrived, claim)),
+            Work::Read(_) | Work::Reread(_) => None,
+        }
+    }
 }
 
 struct Single {
@@ -155,8 +129,11 @@ struct Single {
 /// Each slot that it waits for holds a reference to it, and the last to come free starts it.
 struct Job {
     place: Place,
-    /// Each with whether it writes there.
-    slots: Vec<(Slot, bool)>,
+    arrived: Instant,
+    slots: Vec<Slot>,
+    /// In one of its slots, it has waited in vain for a client that has hung up.
+    is_out_of_time: Cell<bool>,
+    is_probe: Cell<bool>,
     /// It has several steps that belong together, unlike the parts of an `MSET` or a `DEL`.
     is_indivisible: bool,
     run: LocalBoxFuture<'static, Result<Vec<u8>, Error>>,
@@ -164,14 +141,18 @@ struct Job {
 
 impl Pipeline {
     pub fn new(cluster: Rc<Cluster>, client: &Rc<Client>) -> Rc<Pipeline> {
-        Rc::new(Pipeline {
+        Rc::new_cyclic(|this| Pipeline {
             output: Output::new(client),
             cluster,
+            this: this.clone(),
             slots: RefCell::default(),
             has_closed: Latch::default(),
             has_client_left: Latch::default(),
             is_ahead_of_poll: Cell::new(false),
-            left_at: Cell::new(None),
+            departure: OnceCell::new(),
+            unread: RefCell::new(Hold::new(smallvec![Scope::All])),
+            detached: RefCell::default(),
+            progress: Progress::new(),
             seen_open_at: Cell::new(None),
             has_left_late: Cell::new(false),
             closes_with_data: Cell::new(false),
@@ -179,159 +160,189 @@ impl Pipeline {
         })
     }
 
-    /// For a command on one slot that can be part of a transaction.
-    pub fn submit(self: &Rc<Pipeline>, slot: Slot, writes: bool, command: Command, origin: Origin) {
+    /// For a command on one slot that can be part of a transaction. A read has no scopes.
+    pub fn submit(
+        self: &Rc<Pipeline>,
+        slot: Slot,
+        scopes: Scopes,
+        command: Command,
+        origin: Origin,
+    ) {
         let single = Single {
             place: self.output.reserve(command.bytes() + OVERHEAD_BYTES),
             origin,
             command,
             losses: Losses::default(),
         };
-        match writes {
-            true => self.enqueue_write(slot, Work::Write(single)),
-            false => self.enqueue(slot, Work::Read(single), false),
+        match scopes.is_empty() {
+            true => self.enqueue(slot, Work::Read(single)),
+            false => self.enqueue(slot, Work::Write(single, self.claim(scopes))),
         }
     }
 
-    /// For anything else. `bytes` is the size of its request. `slots` must not be empty, and says of
-    /// each whether the job writes there.
+    /// For anything else. `bytes` is the size of its request. `slots` must not be empty or name a slot
+    /// twice, and says of each what the job may change there.
     pub fn submit_job(
         self: &Rc<Pipeline>,
-        mut slots: Vec<(Slot, bool)>,
-        bytes: usize,
+        slots: Vec<(Slot, Scopes)>,
+        (bytes, arrived): (usize, Instant),
         is_indivisible: bool,
         run: impl Future<Output = Result<Vec<u8>, Error>> + 'static,
     ) {
-        slots.sort_unstable();
-        slots.dedup();
         let job = Rc::new(Job {
             place: self.output.reserve(bytes + slots.len() * OVERHEAD_BYTES),
-            slots: slots.clone(),
+            arrived,
+            slots: slots.iter().map(|it| it.0).collect(),
+            is_out_of_time: Cell::new(false),
+            is_probe: Cell::new(false),
             is_indivisible,
             run: Box::pin(run),
         });
-        for (job, (slot, writes)) in std::iter::repeat_n(job, slots.len()).zip(slots) {
-            match writes {
-                true => self.enqueue_write(slot, Work::Job(job)),
-                false => self.enqueue(slot, Work::Job(job), false),
-            }
+        for (job, (slot, scopes)) in std::iter::repeat_n(job, slots.len()).zip(slots) {
+            self.enqueue(slot, Work::Job(job, self.claim(scopes)));
         }
     }
 
-    fn note_beginning(&self, job_slots: &[(Slot, bool)]) {
-        for &(slot, _) in job_slots.iter().filter(|&&(_, writes)| writes) {
-            self.change_turns(slot, |turns| {
-                turns.is_writing = true;
-                turns.writes_to_come -= 1;
-            });
+    /// For a write that runs alone, once all earlier commands are answered. If it has to wait, that
+    /// takes a place among the replies. The result then says whether the write may run.
+    pub fn submit_wait(
+        self: &Rc<Pipeline>,
+        scopes: &[Scope],
+        arrived: Instant,
+    ) -> Option<Rc<Cell<Result<(), Error>>>> {
+        scopes.first()?;
+        let before = self.departures_so_far();
+        if !(self.cluster.left_behind).has_rivals(1, &Stage::ALL, scopes, before) {
+            return None;
         }
-    }
-
-    /// The job that has this slot writes no more to it, although it may still wait for other masters.
-    pub fn note_written(&self, slot: Slot) {
-        self.change_turns(slot, |turns| turns.is_writing = false);
-    }
-
-    fn change_turns(&self, slot: Slot, change: impl FnOnce(&mut Turns)) {
-        if let Some(turns) = self.slots.borrow_mut().get_mut(&slot) {
-            change(turns);
-            self.update_left_behind(slot, turns);
-        }
-    }
-
-    pub fn leave_behind(&self) {
-        self.has_client_left.set();
-        self.note_close();
-    }
-
-    /// The client has hung up, so later writes must not overtake its own.
-    pub fn note_close(&self) {
-        if !self.has_closed.is_set() {
-            self.has_closed.set();
-            self.left_at.set(Some(Instant::now()));
-            for (&slot, turns) in self.slots.borrow_mut().iter_mut() {
-                self.update_left_behind(slot, turns);
-            }
-        }
-    }
-
-    /// Others wait for exactly as long as a client that has left may still write to the slot.
-    fn update_left_behind(&self, slot: Slot, turns: &mut Turns) {
-        let Some(left_at) = self.left_at.get() else {
-            return;
+        let wait = Wait {
+            place: self.output.reserve_for_wait(),
+            scopes: scopes.into(),
+            before,
+            arrived,
+            runs_alone: true,
         };
-        let may_write = turns.is_writing
-            || turns.writes_to_come > 0 && !self.output.client().has_given_up.is_set();
-        if may_write == turns.left_behind.is_some() {
-            return;
-        }
-        turns.left_behind = may_write.then(|| watch::Sender::new(()));
-        let mut by_slot = self.cluster.left_behind.borrow_mut();
-        let all = by_slot.entry(slot).or_default();
-        match turns.left_behind.as_ref().map(watch::Sender::subscribe) {
-            Some(ended) => {
-                self.cluster.last_left_behind.update(|it| it + 1);
-                turns.left_behind_number = self.cluster.last_left_behind.get();
-                all.insert(turns.left_behind_number, LeftBehind { left_at, ended });
+        let (pipeline, result) = (self.clone(), Rc::new(Cell::new(Ok(()))));
+        let shared = result.clone();
+        spawn_local(async move {
+            match wait.run(&pipeline).await {
+                End::Free => {}
+                End::Overtakes => pipeline.output.put_next_in_doubt(),
+                End::OutOfTime => shared.set(Err(out_of_time())),
             }
-            None => drop(all.remove(&turns.left_behind_number)),
+            pipeline.output.fill(wait.place, &[]);
+        });
+        Some(result)
+    }
+
+    /// If the client hangs up, other writes to these scopes wait until the result is dropped.
+    pub fn hold_detached(&self, scopes: Scopes) -> Rc<RefCell<Hold>> {
+        let hold = Rc::new(RefCell::new(self.hold(scopes)));
+        self.detached.replace(Rc::downgrade(&hold));
+        hold
+    }
+
+    fn hold(&self, scopes: Scopes) -> Hold {
+        let mut hold = Hold::new(scopes);
+        if let Some(departure) = self.departure.get() {
+            hold.list(departure, Stage::Taken);
         }
-        if all.is_empty() {
-            by_slot.remove(&slot);
+        hold
+    }
+
+    fn claim(&self, mut scopes: Scopes) -> Claim {
+        if self.output.client().has_given_up.is_set() {
+            scopes.clear();
+        }
+        Claim {
+            before: if scopes.is_empty() {
+                0
+            } else {
+                self.departures_so_far()
+            },
+            hold: self.hold(scopes),
+            is_out_of_time: false,
+            is_probe: false,
         }
     }
 
-    fn enqueue_write(self: &Rc<Pipeline>, slot: Slot, work: Work) {
+    /// How many clients had hung up when the next write was sent, as far as the proxy can tell.
+    fn departures_so_far(&self) -> u64 {
         match self.is_ahead_of_poll.take() {
             true => self.cluster.closes.look_afresh(),
             false => self.cluster.closes.look(),
         }
-        self.go_behind_those_who_left(slot);
-        self.enqueue(slot, work, true);
+        (self.departure.get()).map_or(self.cluster.left_behind.next_number(), |own| own.number)
+    }
+
+    fn must_wait(&self, claim: &Claim) -> bool {
+        let all = &self.cluster.left_behind;
+        !all.is_empty()
+            && !self.is_client_gone.is_set()
+            && all.has_rivals(1, &Stage::ALL, claim.hold.scopes(), claim.before)
+    }
+
+    /// The job that has this slot writes no more to it, although it may still wait for other masters.
+    pub fn note_written(&self, slot: Slot) {
+        self.change_turns(slot, |turns| turns.holds.clear());
+    }
+
+    pub fn note_nothing_unread(&self) {
+        self.unread.take();
+    }
+
+    fn change_turns(&self, slot: Slot, change: impl FnOnce(&mut Turns)) {
+        self.slots.borrow_mut().get_mut(&slot).map(change);
+    }
+
+    pub fn departure(&self) -> Option<Rc<Departure>> {
+        self.departure.get().cloned()
+    }
+
+    pub fn leave_behind(&self) {
+        self.has_client_left.set();
+        if !self.has_closed.is_set() {
+            // The closes that came before its own must get lower numbers.
+            self.cluster.closes.look_afresh();
+            self.note_close();
+        }
+    }
+
+    /// The client has hung up, so later writes must not overtake its own.
+    pub fn note_close(&self) {
         if self.has_closed.is_set() {
-            self.change_turns(slot, |_| {});
-        }
-    }
-
-    /// Work waits only for clients that left before its own did, so no two can wait for each other.
-    fn go_behind_those_who_left(self: &Rc<Pipeline>, slot: Slot) {
-        let by_slot = self.cluster.left_behind.borrow();
-        let left_at = self.left_at.get();
-        let earlier = (by_slot.get(&slot).into_iter().flatten().rev())
-            .filter(|(_, it)| it.has_left_before(left_at));
-        let Some((&number, last)) = earlier.clone().next() else {
             return;
-        };
-        let last = last.ended.clone();
-        // Waiting again for the same would only keep the writes from going together.
-        let is_awaited = |it: &Turns| it.awaited.iter().any(|it| it.same_channel(&last));
-        if !self.slots.borrow().get(&slot).is_some_and(is_awaited) {
-            let behind = match earlier.clone().nth(CHAIN_MAX - 1) {
-                None => Work::Behind(earlier.map(|(_, it)| it.clone()).collect()),
-                Some(_) => Work::BehindCrowd(Crowd {
-                    last: number,
-                    left_at,
-                }),
-            };
-            drop(by_slot);
-            self.enqueue(slot, behind, false);
-            self.change_turns(slot, |turns| turns.awaited = Some(last));
+        }
+        self.has_closed.set();
+        self.progress.renew();
+        let departure =
+            (self.departure).get_or_init(|| self.cluster.left_behind.depart(&self.this));
+        self.unread.borrow_mut().list(departure, Stage::Unread);
+        if let Some(hold) = self.detached.borrow().upgrade() {
+            hold.borrow_mut().list(departure, Stage::Taken);
+        }
+        for turns in self.slots.borrow_mut().values_mut() {
+            let claims = turns.waiting.iter_mut().filter_map(Work::claim);
+            let holds = claims.map(|it| &mut it.2.hold).chain(&mut turns.holds);
+            holds.for_each(|hold| hold.list(departure, Stage::Taken));
         }
     }
 
-    /// The writes that wait next are run, since the client may have closed and would miss a refusal. But
-    /// older ones may replace them, so they are not acknowledged.
-    fn overtake(&self, slot: Slot) {
+    /// The first in line has ended its wait. If it overtakes a crowd, so do all that are behind one.
+    fn end_wait(&self, slot: Slot, end: End) {
         self.change_turns(slot, |turns| {
-            turns.awaited = None;
-            for work in &turns.waiting {
-                match work {
-                    Work::Behind(_) | Work::BehindCrowd(_) => break,
-                    Work::Write(write) => self.output.put_in_doubt(write.place),
-                    Work::Job(job) if job.slots.contains(&(slot, true)) => {
-                        self.output.put_in_doubt(job.place)
+            let mut claims = turns.waiting.iter_mut().filter_map(Work::claim);
+            let (place, _, first) = claims.next().expect("it has stayed in line");
+            first.before = 0;
+            first.is_probe = self.output.is_oldest(place);
+            first.is_out_of_time = matches!(end, End::OutOfTime);
+            if let End::Overtakes = end {
+                self.output.put_in_doubt(place);
+                for (place, _, claim) in claims {
+                    if is_behind_crowd(self, claim.hold.scopes(), claim.before, false) {
+                        claim.before = 0;
+                        self.output.put_in_doubt(place);
                     }
-                    _ => {}
                 }
             }
         });
@@ -351,8 +362,13 @@ impl Pipeline {
         client.has_given_up.set();
         client.may_have_left.send_replace(false);
         client.ending.set();
-        for (&slot, turns) in self.slots.borrow_mut().iter_mut() {
-            self.update_left_behind(slot, turns);
+        self.note_nothing_unread();
+        for turns in self.slots.borrow_mut().values_mut() {
+            let claims = turns.waiting.iter_mut().filter_map(Work::claim);
+            claims.for_each(|(_, _, claim)| claim.hold = Hold::default());
+            if turns.is_job_to_come {
+                turns.holds.clear();
+            }
             if let Some(attempt) = turns.first_attempt {
                 attempt.withdraw(&self.cluster);
             }
@@ -364,13 +380,9 @@ impl Pipeline {
         attempts.for_each(|it| it.withdraw(&self.cluster));
     }
 
-    fn enqueue(self: &Rc<Pipeline>, slot: Slot, work: Work, writes: bool) {
+    fn enqueue(self: &Rc<Pipeline>, slot: Slot, work: Work) {
         match self.slots.borrow_mut().entry(slot) {
-            Entry::Vacant(free) => {
-                let turns = free.insert(Turns::default());
-                turns.writes_to_come = writes.into();
-                self.begin(slot, turns, work)
-            }
+            Entry::Vacant(free) => self.begin(slot, free.insert(Turns::default()), work),
             Entry::Occupied(mut busy) => match (busy.get_mut(), work) {
                 (
                     Turns {
@@ -382,10 +394,7 @@ impl Pipeline {
                 ) if waiting.is_empty() && reads.to_repeat.is_empty() => {
                     self.send_read(slot, reads, read)
                 }
-                (turns, work) => {
-                    turns.writes_to_come += usize::from(writes);
-                    turns.waiting.push_back(work)
-                }
+                (turns, work) => turns.waiting.push_back(work),
             },
         }
     }
@@ -393,8 +402,7 @@ impl Pipeline {
     /// Nothing is under way on the slot any more.
     fn release(self: &Rc<Pipeline>, slot: Slot) {
         if let Entry::Occupied(mut turns) = self.slots.borrow_mut().entry(slot) {
-            turns.get_mut().is_writing = false;
-            self.update_left_behind(slot, turns.get_mut());
+            turns.get_mut().holds.clear();
             match turns.get_mut().waiting.pop_front() {
                 Some(work) => self.begin(slot, turns.get_mut(), work),
                 None => drop(turns.remove()),
@@ -402,7 +410,24 @@ impl Pipeline {
         }
     }
 
-    fn begin(self: &Rc<Pipeline>, slot: Slot, turns: &mut Turns, work: Work) {
+    fn begin(self: &Rc<Pipeline>, slot: Slot, turns: &mut Turns, mut work: Work) {
+        if let Some((place, arrived, claim)) = work.claim().filter(|it| self.must_wait(it.2)) {
+            let wait = Wait {
+                place,
+                scopes: claim.hold.scopes().into(),
+                before: claim.before,
+                arrived,
+                runs_alone: false,
+            };
+            turns.waiting.push_front(work);
+            let pipeline = self.clone();
+            spawn_local(async move {
+                let end = wait.run(&pipeline).await;
+                pipeline.end_wait(slot, end);
+                pipeline.release(slot);
+            });
+            return;
+        }
         match (work, self.cluster.owner(slot)) {
             (Work::Read(first), Some(owner)) => {
                 let lane = self.kind_of_reads().lane();
@@ -429,65 +454,52 @@ impl Pipeline {
                     pipeline.release(slot);
                 });
             }
-            (Work::Write(first), owner) => {
+            (Work::Write(write, claim), _) if claim.is_out_of_time => {
+                let pipeline = self.clone();
+                spawn_local(async move {
+                    pipeline.answer(write.place, Err(out_of_time()));
+                    pipeline.release(slot);
+                });
+            }
+            (Work::Write(first, claim), owner) => {
+                let client = self.output.client();
+                let is_probe = claim.is_probe && *client.may_have_left.borrow();
                 let mut batch = Batch::new(slot, first.origin, self.cluster.ticket(slot));
                 batch.add(first.place, first.command);
-                turns.is_writing = true;
-                turns.writes_to_come -= 1;
-                while let Some(Work::Write(next)) = turns.waiting.pop_front_if(
-                    |work| matches!(work, Work::Write(next) if batch.has_room_for(&next.command)),
-                ) {
+                turns.holds.push(claim.hold);
+                while let Some(Work::Write(next, claim)) = turns.waiting.pop_front_if(|work| {
+                    matches!(work, Work::Write(next, claim)
+                        if !is_probe && batch.has_room_for(&next.command) && !self.must_wait(claim))
+                }) {
                     batch.add(next.place, next.command);
-                    turns.writes_to_come -= 1;
+                    turns.holds.push(claim.hold);
                 }
-                match owner.filter(|_| self.output.client().may_begin_write()) {
+                match owner.filter(|_| client.may_begin_write()) {
                     Some(owner) => {
                         turns.first_attempt = batch.unanswered_at(owner);
                         self.send_writes(batch, owner)
                     }
-                    None => self.retry_writes(batch, None),
+                    None => self.retry_writes(batch, None, !is_probe),
                 }
             }
-            (Work::Behind(earlier), _) => {
-                let pipeline = self.clone();
-                spawn_local(async move {
-                    let all_ended = async {
-                        for mut writes in earlier {
-                            drop(writes.ended.changed().await);
-                        }
-                    };
-                    tokio::select! {
-                        () = all_ended => {}
-                        () = pipeline.is_client_gone.wait() => {}
-                    }
-                    pipeline.release(slot);
-                });
-            }
-            (Work::BehindCrowd(crowd), _) => {
-                let pipeline = self.clone();
-                spawn_local(async move {
-                    let is_out_of_time = async {
-                        pipeline.has_client_left.wait().await;
-                        sleep(CROWD_WAIT).await
-                    };
-                    tokio::select! {
-                        biased;
-                        () = crowd.await_end(&pipeline.cluster, slot) => {}
-                        () = is_out_of_time => pipeline.overtake(slot),
-                        () = pipeline.is_client_gone.wait() => {}
-                    }
-                    pipeline.release(slot);
-                });
-            }
-            (Work::Job(job), _) => {
+            (Work::Job(job, claim), _) => {
+                job.is_out_of_time.update(|it| it || claim.is_out_of_time);
+                job.is_probe.update(|it| it || claim.is_probe);
+                turns.holds.push(claim.hold);
+                turns.is_job_to_come = true;
                 let (Some(job), pipeline) = (Rc::into_inner(job), self.clone()) else {
                     return;
                 };
                 spawn_local(async move {
                     let client = pipeline.output.client();
-                    client.await_certainty().await;
-                    pipeline.note_beginning(&job.slots);
+                    if !job.is_probe.get() {
+                        client.await_certainty().await;
+                    }
+                    for &slot in &job.slots {
+                        pipeline.change_turns(slot, |turns| turns.is_job_to_come = false);
+                    }
                     let result = match job.is_indivisible && !client.has_given_up.is_set() {
+                        _ if job.is_out_of_time.get() => Err(out_of_time()),
                         true => job.run.await,
                         false => client.unless_given_up(job.run).await,
                     };
@@ -495,7 +507,7 @@ impl Pipeline {
                     pipeline.answer(job.place, result);
                     job.slots
                         .into_iter()
-                        .for_each(|(slot, _)| pipeline.release(slot));
+                        .for_each(|slot| pipeline.release(slot));
                 });
             }
         }
@@ -569,16 +581,21 @@ impl Pipeline {
                     drop(batch);
                     pipeline.release(slot);
                 }
-                Err(failure) => pipeline.retry_writes(batch, Some((node, failure))),
+                Err(failure) => pipeline.retry_writes(batch, Some((node, failure)), false),
             }
         });
     }
 
-    fn retry_writes(self: &Rc<Pipeline>, batch: Batch, first_attempt: Option<(Node, Error)>) {
+    fn retry_writes(
+        self: &Rc<Pipeline>,
+        batch: Batch,
+        first_attempt: Option<(Node, Error)>,
+        needs_certainty: bool,
+    ) {
         let pipeline = self.clone();
         spawn_local(async move {
             let slot = batch.slot;
-            if first_attempt.is_none() {
+            if needs_certainty {
                 pipeline.output.client().await_certainty().await;
             }
             batch
@@ -598,9 +615,16 @@ impl Pipeline {
 mod tests {
     use super::*;
     use crate::clients::Clients;
+    use crate::input::Input;
+    use crate::wait::CHAIN_MAX;
     use crate::{Access, Config};
+    use futures_util::FutureExt;
     use scatterback_runtime::Live;
-    use tokio::task::{LocalSet, yield_now};
+    use std::os::fd::AsRawFd;
+    use std::os::unix::net::UnixStream;
+    use std::time::Duration;
+    use tokio::io::AsyncWriteExt;
+    use tokio::task::{LocalSet, unconstrained, yield_now};
 
     fn cluster() -> Rc<Cluster> {
         let config = Config {
@@ -635,19 +659,20 @@ mod tests {
 
         fn write(&self) {
             let (has_begun, may_end) = (self.has_begun.clone(), self.may_end.clone());
-            let slots = vec![(Slot::of(b"k"), true)];
-            self.pipeline.submit_job(slots, 0, true, async move {
-                has_begun.set();
-                may_end.wait().await;
-                Ok(Vec::new())
-            });
+            let slot = Slot::of(b"k");
+            let slots = vec![(slot, smallvec![Scope::key(slot, b"k")])];
+            self.pipeline
+                .submit_job(slots, (0, Instant::now()), true, async move {
+                    has_begun.set();
+                    may_end.wait().await;
+                    Ok(Vec::new())
+                });
         }
 
         /// The close is never judged, so no wait runs out of time.
         fn close(&self) {
-            let before = Instant::now();
-            while Instant::now() == before {}
             self.pipeline.note_close();
+            self.pipeline.note_nothing_unread();
         }
     }
 
@@ -667,15 +692,48 @@ mod tests {
                 writer.close();
             }
             settle().await;
-            let references_to = |it: &Writer| {
-                let slots = it.pipeline.slots.borrow();
-                let writes = slots[&Slot::of(b"k")].left_behind.as_ref();
-                writes.unwrap().receiver_count()
-            };
-            let references: usize = crowd.iter().map(references_to).sum();
+            let references = cluster.left_behind.entries();
             assert!(references <= 4 * crowd.len(), "{references} references");
         };
         LocalSet::new().run_until(test).await
+    }
+
+    #[tokio::test]
+    async fn a_client_that_finds_its_own_close_waits_for_those_that_closed_before_it() {
+        let test = async {
+            let cluster = cluster();
+            let [older, newer] = [(); 2].map(|()| Writer::new(&cluster));
+            let (socket, peer) = UnixStream::pair().unwrap();
+            (cluster.closes.watch(&older.pipeline, socket.as_raw_fd())).unwrap();
+            older.write();
+            // The runtime does not poll its sockets between the two closes.
+            drop(peer);
+            newer.pipeline.leave_behind();
+            newer.pipeline.is_ahead_of_poll.set(true);
+            newer.write();
+            settle().await;
+            assert!(older.has_begun.is_set() && !newer.has_begun.is_set());
+        };
+        LocalSet::new().run_until(test).await
+    }
+
+    #[tokio::test]
+    async fn a_read_that_had_to_yield_or_to_decrypt_does_not_count_as_having_waited() {
+        for is_tls in [false, true] {
+            let pipeline = Writer::new(&cluster()).pipeline;
+            pipeline.closes_with_data.set(is_tls);
+            let (reader, mut writer) = tokio::io::duplex(1 << 10);
+            let (input, client) = (Input::new(reader, &pipeline), pipeline.output.client());
+            for _ in 0..1000 {
+                let mut buffer = Vec::new();
+                let mut read = std::pin::pin!(input.read(&mut buffer, client));
+                if is_tls {
+                    assert!(read.as_mut().now_or_never().is_none());
+                }
+                unconstrained(writer.write_all(b"PING")).await.unwrap();
+                assert!(read.await && !input.has_waited.get());
+            }
+        }
     }
 
     #[tokio::test]
@@ -704,7 +762,7 @@ mod tests {
                 writer.may_end.set();
             }
             settle().await;
-            assert!(cluster.left_behind.borrow().is_empty());
+            assert_eq!(cluster.left_behind.entries(), 0);
         };
         for slowest in 0..2 * CHAIN_MAX {
             LocalSet::new().run_until(test(slowest)).await

@@ -18,6 +18,8 @@ use crate::hang_up::{
     look_for_hang_up, note_hang_up, only_ends_input, suspect_late_hang_up,
 };
 use crate::input::Input;
+use crate::left_behind::{Scope, Scopes};
+use crate::look_ahead::Position;
 use crate::output::{Output, Wanted};
 use crate::pipeline::Pipeline;
 use crate::replies::{self, OK, mistake};
@@ -33,7 +35,7 @@ use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
 use scatterback_runtime::{has_gone, has_hung_up, last_traffic, unacknowledged_bytes};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use std::os::fd::RawFd;
 use std::pin::pin;
 use std::rc::Rc;
@@ -62,7 +64,7 @@ struct Session {
     proxy: Rc<Proxy>,
     client: Rc<Client>,
     pipeline: Rc<Pipeline>,
-    input: Input,
+    input: Rc<Input>,
     socket: RawFd,
     tcp: Option<RawFd>,
     identity: Identity,
@@ -84,22 +86,17 @@ struct Transaction {
 /// the client has given up. `socket` is beneath the stream, and so is `tcp` unless it is a Unix socket.
 pub async fn serve(
     proxy: Rc<Proxy>,
-    client: Rc<Client>,
+    pipeline: Rc<Pipeline>,
     stream: impl Stream + 'static,
     socket: RawFd,
     tcp: Option<RawFd>,
 ) {
     let linger_max = proxy.cluster.timeout;
     let (reader, mut writer) = tokio::io::split(stream);
-    let pipeline = Pipeline::new(proxy.cluster.clone(), &client);
-    let cluster = proxy.cluster.clone();
-    if let Err(error) = cluster.closes.watch(&pipeline, socket) {
-        return tracing::warn!(%error, "cannot watch a client's connection");
-    }
-    let is_tls = tcp.is_some() && proxy.config.client_tls.is_some();
-    pipeline.closes_with_data.set(is_tls);
+    let (cluster, client) = (proxy.cluster.clone(), pipeline.output.client().clone());
+    let input = Input::new(reader, &pipeline);
     let mut session = Session {
-        input: Input::new(reader, &client),
+        input: input.clone(),
         socket,
         tcp,
         identity: Identity::new(&proxy.cluster, &client),
@@ -114,8 +111,11 @@ pub async fn serve(
     };
     let converse = async {
         session.read_requests().await;
+        // That ends its subscriptions and its watch.
+        drop(session);
+        input.abandon();
         // A client may read no reply until it has written all of its pipeline.
-        let mut hang_up = Box::pin(session.into_input().discard().fuse());
+        let mut hang_up = Box::pin(input.clone().discard().fuse());
         let all_sent = || pipeline.output.until(Output::is_all_sent);
         tokio::select! {
             biased;
@@ -131,8 +131,9 @@ pub async fn serve(
         () = client.killed.wait() => None,
         never = give_up_once_gone(&pipeline, socket, tcp.is_some()) => never,
     };
-    cluster.closes.forget(client.id);
+    input.abandon();
     pipeline.leave_behind();
+    cluster.closes.forget(client.id);
     if *client.may_have_left.borrow() || client.is_suspected.is_set() {
         pipeline.give_up();
     }
@@ -159,24 +160,26 @@ pub async fn serve(
 }
 
 impl Session {
-    /// Ends its subscriptions and its watch.
-    fn into_input(self) -> Input {
-        self.input
-    }
-
     async fn read_requests(&mut self) {
         let (mut buffer, mut parser) = (Vec::new(), Parser::default());
         let mut charge = Charge::new(&self.client, 0);
-        let mut idle_since = Instant::now();
+        let (mut idle_since, mut number, input) = (Instant::now(), 0, self.input.clone());
         while self.read(&mut buffer).await {
             self.proxy.has_input.notify_one();
             charge.set(buffer.capacity());
             let (mut arrived, mut start) = (Instant::now(), 0);
             // A read that has waited vouches for when its first request was sent, but not for the rest.
-            let mut requests_before_look = Some(u8::from(self.input.has_waited));
+            let mut requests_before_look = Some(u8::from(input.has_waited.get()));
             loop {
+                let may_write = self.identity.role > Some(Role::ReadOnly);
                 if !self.pipeline.output.has_room() {
-                    Box::pin(self.await_output(Output::has_room)).await;
+                    let room = Box::pin(self.await_output(Output::has_room));
+                    input
+                        .beside(
+                            Position::new(&buffer[start..], &parser, number, may_write),
+                            room,
+                        )
+                        .await;
                     if self.client.has_given_up.is_set() {
                         return;
                     }
@@ -190,7 +193,13 @@ impl Session {
                 };
                 let held = |client: &Client| client.bytes() - charge.bytes() + request_bytes;
                 if self.proxy.clients.must_wait(held(&self.client)) {
-                    Box::pin(self.await_memory(held)).await;
+                    let memory = Box::pin(self.await_memory(held));
+                    input
+                        .beside(
+                            Position::new(&buffer[start..], &parser, number, may_write),
+                            memory,
+                        )
+                        .await;
                 }
                 let is_whole = !matches!(parsed, Ok(Parsed::Incomplete));
                 if self.identity.role.is_none() && !self.admit_unauthenticated(&parser, is_whole) {
@@ -198,19 +207,22 @@ impl Session {
                         "NOAUTH too much was sent before authentication",
                     )));
                 }
+                if is_whole {
+                    if requests_before_look == Some(0) {
+                        self.pipeline.is_ahead_of_poll.set(true);
+                    }
+                    requests_before_look = requests_before_look.and_then(|it| it.checked_sub(1));
+                }
                 match parsed {
                     Ok(Parsed::Incomplete) => break,
                     Ok(Parsed::Request) => {
                         let (ranges, request) = (parser.arguments().iter(), &buffer[start..]);
                         let args: SmallVec<[&[u8]; 8]> =
                             ranges.map(|it| &request[it.clone()]).collect();
-                        if requests_before_look == Some(0) {
-                            self.pipeline.is_ahead_of_poll.set(true);
-                        }
-                        requests_before_look =
-                            requests_before_look.and_then(|it| it.checked_sub(1));
                         if !args.is_empty() {
-                            let dispatched = self.dispatch(&args, &mut arrived).await;
+                            let at = Position::new(request, &parser, number, may_write);
+                            let dispatched =
+                                input.beside(at, self.dispatch(&args, &mut arrived)).await;
                             self.answer(dispatched);
                         }
                     }
@@ -227,7 +239,10 @@ impl Session {
                             .answer(Err(mistake(format!("ERR Protocol error: {malformed}"))));
                     }
                 }
-                start += parser.finish();
+                (start, number) = (start + parser.finish(), number + 1);
+                if self.transaction.is_none() {
+                    input.pass(number);
+                }
                 if self.client.ending.is_set() {
                     return;
                 }
@@ -244,20 +259,25 @@ impl Session {
             self.pipeline.seen_open_at.set(Some(Instant::now()));
         }
         if !self.client.ending.is_set() {
-            self.note_hang_up(self.pipeline.output.silence());
+            self.note_hang_up(self.pipeline.output.whole_silence());
         }
     }
 
     /// `waited` is for how long it may have waited for a reply before that. The kernel knows better when
     /// the close came. One that follows a request at once only ends the input, unless there is an outage.
     fn note_hang_up(&self, mut waited: Duration) {
+        let silence = match has_gone(self.socket) {
+            true => self.pipeline.output.whole_silence(),
+            false => self.pipeline.output.silence(),
+        };
+        waited = waited.min(silence);
         if let Some([_, since_data, since_close]) = self.tcp.map(last_traffic) {
             // The kernel does not record when a reset came.
-            let since_close = match self.input.was_reset {
+            let since_close = match self.input.was_reset.get() {
                 true => Duration::ZERO,
                 false => since_close,
             };
-            waited = waited.min(self.pipeline.output.silence().saturating_sub(since_close));
+            waited = waited.min(silence.saturating_sub(since_close));
             let is_at_once = since_data < since_close + PATIENCE_MIN / 2;
             if waited < GIVEN_UP_AFTER && is_at_once && !self.pipeline.closes_with_data.get() {
                 waited = Duration::ZERO;
@@ -272,14 +292,14 @@ impl Session {
         let (output, mut answered_before_doubt) = (&self.pipeline.output, None);
         let mut poll = PATIENCE_MIN;
         loop {
-            let waited = output.silence();
+            let waited = output.whole_silence();
             let is_judged = self.pipeline.has_client_left.is_set();
             let is_over = tokio::select! {
                 biased;
                 waited = timeout(poll, output.until(holds)) => waited.is_ok(),
                 // It must be judged before the next reply, after which more would be taken.
                 () = self.pipeline.has_closed.wait(), if !is_judged => {
-                    self.note_hang_up(output.silence());
+                    self.note_hang_up(output.whole_silence());
                     false
                 }
             };
@@ -296,8 +316,11 @@ impl Session {
                 return;
             }
             if look_for_hang_up(&self.pipeline, self.socket) {
-                self.note_hang_up(waited.min(output.silence()));
-            } else if self.tcp.is_some() && output.silence() >= SILENCE_MAX && !output.has_room() {
+                self.note_hang_up(waited);
+            } else if self.tcp.is_some()
+                && output.whole_silence() >= SILENCE_MAX
+                && !output.has_room()
+            {
                 self.client.may_have_left.send_replace(true);
                 answered_before_doubt = Some(output.answered());
             }
@@ -362,8 +385,10 @@ impl Session {
             && !name.starts_with("eval")
             && name != "spublish";
         if is_plain && let Slots::One(slot) = Slots::of(entry, args) {
+            let written = entry.keys_in(args).take_while(|_| entry.writes);
+            let scopes = written.map(|key| Scope::key(slot, key)).collect();
             self.pipeline
-                .submit(slot, entry.writes, Command::from_words(args), origin);
+                .submit(slot, scopes, Command::from_words(args), origin);
             return Ok(None);
         }
         // The rest is rare, and would make every request's future large.
@@ -473,11 +498,15 @@ impl Session {
         let (cluster, splits_writes) =
             (self.proxy.cluster.clone(), self.proxy.config.splits_writes);
         origin.caller.may_publish = may_publish(args);
+        let scopes = self.scopes(entry, args);
         match Slots::of(entry, args) {
             Slots::None => return self.run_alone(entry, name, args, origin).await,
             Slots::One(slot) => {
                 if let Some(blocking) = Blocking::new(entry, slot, args) {
-                    self.await_turn().await?;
+                    // No older write can undo a pop, but one can replace what was moved.
+                    let moves = entry.split == Some(Split::Move);
+                    self.await_turn_to_write(if moves { &scopes } else { &[] }, origin)
+                        .await?;
                     return blocking
                         .run(&cluster, origin, self.input.await_end(&self.client))
                         .await;
@@ -496,20 +525,24 @@ impl Session {
                         .await
                 };
                 self.pipeline
-                    .submit_job(vec![(slot, kind == Kind::Write)], bytes, false, run);
+                    .submit_job(vec![(slot, scopes)], (bytes, origin.arrived), false, run);
             }
             Slots::Several if entry.split == Some(Split::Rename) => {
                 splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
                 let (from, to) = (args[1].to_vec(), args[2].to_vec());
-                let slots = vec![(Slot::of(&from), true), (Slot::of(&to), true)];
+                let slots = [0, 1].map(|at| (Slot::of(args[at + 1]), smallvec![scopes[at]]));
                 let bytes = from.len() + to.len();
                 let rename = Rename {
                     from,
                     to,
                     replaces: name == "rename",
                 };
-                self.pipeline
-                    .submit_job(slots, bytes, false, rename.run(cluster, origin));
+                self.pipeline.submit_job(
+                    slots.into(),
+                    (bytes, origin.arrived),
+                    false,
+                    rename.run(cluster, origin),
+                );
             }
             Slots::Several
                 if entry.split == Some(Split::PopFirst)
@@ -531,8 +564,9 @@ impl Session {
             }
             Slots::Several if entry.split == Some(Split::Move) => {
                 splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
-                self.await_turn().await?;
-                let (shared, client) = ((cluster, &self.proxy.lines), self.client.clone());
+                self.await_turn_to_write(&scopes, origin).await?;
+                let shared = (cluster, &self.proxy.lines);
+                let client = (self.client.clone(), self.pipeline.hold_detached(scopes));
                 let mut moved = pin!(queues::move_element(entry, args, shared, client, origin)?);
                 return tokio::select! {
                     biased;
@@ -557,7 +591,8 @@ impl Session {
         args: Args<'_>,
         origin: Origin,
     ) -> Dispatched {
-        self.await_turn().await?;
+        self.await_turn_to_write(&self.scopes(entry, args), origin)
+            .await?;
         let (pipeline, socket, began) = (self.pipeline.clone(), self.socket, Instant::now());
         tokio::select! {
             biased;
@@ -651,6 +686,13 @@ impl Session {
         entry.writes && self.identity.role > Some(Role::ReadOnly)
     }
 
+    fn scopes(&self, entry: &Entry, args: Args) -> Scopes {
+        match self.writes(entry) {
+            true => Scope::all_of(entry, args),
+            false => Scopes::new(),
+        }
+    }
+
     fn is_all_answered(&self) -> bool {
         self.pipeline.output.is_all_answered()
     }
@@ -661,6 +703,15 @@ impl Session {
         match self.client.has_given_up.is_set() {
             true => Err(Error::NoEffect("its client has hung up".into())),
             false => Ok(()),
+        }
+    }
+
+    /// For a command that runs alone. It also waits for the writes of clients that have hung up.
+    async fn await_turn_to_write(&self, scopes: &[Scope], origin: Origin) -> Result<(), Error> {
+        self.await_turn().await?;
+        match self.pipeline.submit_wait(scopes, origin.arrived) {
+            Some(end) => self.await_turn().await.and_then(|()| end.replace(Ok(()))),
+            None => Ok(()),
         }
     }
 
@@ -751,7 +802,9 @@ impl Session {
             charge,
         }) = &mut self.transaction
         {
+            let known = plan.scopes().len();
             let added = plan.add(entry, args, writes);
+            self.input.note_queued(&plan.scopes()[known..]);
             charge.set(plan.bytes());
             let fits = plan.bytes() <= REQUEST_BYTES_MAX;
             let fits = fits
@@ -792,7 +845,7 @@ impl Session {
         } else if !slots.is_empty() && !self.is_all_answered() {
             plan.run_behind(&self.pipeline);
         }
-        let is_indivisible = plan.is_indivisible();
+        let (is_indivisible, scopes) = (plan.is_indivisible(), Scopes::from(plan.scopes()));
         let run = plan.run(
             self.proxy.cluster.clone(),
             self.pipeline.clone(),
@@ -800,10 +853,11 @@ impl Session {
             watch,
         );
         if slots.is_empty() {
-            self.await_turn().await?;
+            self.await_turn_to_write(&scopes, origin).await?;
             return run.await.map(Some);
         }
-        self.pipeline.submit_job(slots, bytes, is_indivisible, run);
+        self.pipeline
+            .submit_job(slots, (bytes, origin.arrived), is_indivisible, run);
         Ok(None)
     }
 

@@ -15,7 +15,7 @@ const HEADER_BYTES_MAX: usize = 24;
 const DECLARED_BYTES_MAX: usize = 512 << 20;
 const WATCH: &[u8] = b"watch";
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Parser {
     state: State,
     /// How much of the input is behind us.

@@ -160,11 +160,28 @@ impl HangUps {
     }
 
     /// The socket is reported at most once, and leaves the set when it is closed.
-    #[expect(unsafe_code)]
     pub fn add(&self, socket: std::os::fd::RawFd, id: u64) -> io::Result<()> {
+        self.add_for(
+            socket,
+            id,
+            epoll::EventFlags::RDHUP | epoll::EventFlags::ONESHOT,
+        )
+    }
+
+    /// It is reported whenever connections have come that are not yet accepted, since those may have hung up.
+    pub fn add_listener(&self, socket: std::os::fd::RawFd, id: u64) -> io::Result<()> {
+        self.add_for(socket, id, epoll::EventFlags::IN | epoll::EventFlags::ET)
+    }
+
+    #[expect(unsafe_code)]
+    fn add_for(
+        &self,
+        socket: std::os::fd::RawFd,
+        id: u64,
+        events: epoll::EventFlags,
+    ) -> io::Result<()> {
         // SAFETY: the number is used only for this call, which fails if it is not open.
         let socket = unsafe { BorrowedFd::borrow_raw(socket) };
-        let events = epoll::EventFlags::RDHUP | epoll::EventFlags::ONESHOT;
         Ok(epoll::add(
             &self.0,
             socket,

@@ -6,6 +6,7 @@ use super::watch::Watch;
 use crate::any_node;
 use crate::clients::{Charge, Client};
 use crate::cluster::Cluster;
+use crate::left_behind::{Scope, Scopes};
 use crate::output::Place;
 use crate::pipeline::Pipeline;
 use crate::replies::{self, OK, mistake, unexpected};
@@ -47,6 +48,8 @@ pub struct Plan {
     behind: Option<(Rc<Pipeline>, Place)>,
     /// The client has sent just the transaction's one command, and gets that one's reply.
     is_implicit: bool,
+    /// What its commands may change.
+    scopes: Scopes,
     bytes: usize,
     /// Where a transaction without keys goes.
     any_slot: Slot,
@@ -133,6 +136,7 @@ impl Plan {
             withholds: false,
             behind: None,
             is_implicit: false,
+            scopes: Scopes::new(),
             bytes: 0,
             any_slot: Slot::default(),
         }
@@ -149,14 +153,24 @@ impl Plan {
         self.bytes
     }
 
-    /// The slots that it touches, each with whether it writes there. Empty if none of its commands has
+    pub fn scopes(&self) -> &[Scope] {
+        &self.scopes
+    }
+
+    /// The slots that it touches, each with what it may change there. Empty if none of its commands has
     /// a key.
-    pub fn slots(&self) -> Vec<(Slot, bool)> {
-        let mut slots = BTreeMap::new();
-        for part in &self.parts {
-            if let Some(slot) = part.slot {
-                *slots.entry(slot).or_default() |= part.has_effect;
-            }
+    pub fn slots(&self) -> Vec<(Slot, Scopes)> {
+        let slots = self.parts.iter().filter_map(|part| part.slot);
+        let mut slots = BTreeMap::from_iter(slots.map(|slot| (slot, Scopes::new())));
+        for &scope in &self.scopes {
+            let (slot, scope) = match (scope, self.parts[0].slot) {
+                (Scope::Key(slot, _) | Scope::Slot(slot), _) => (slot, scope),
+                // A script without keys has joined the first part.
+                (Scope::All, Some(slot)) if self.parts[0].ties > 0 => (slot, Scope::Slot(slot)),
+                (Scope::All, Some(slot)) => (slot, scope),
+                (Scope::All, None) => continue,
+            };
+            slots.entry(slot).or_default().push(scope);
         }
         slots.into_iter().collect()
     }
@@ -199,6 +213,9 @@ impl Plan {
             self.parts[part].scripts.insert(position, self.merges.len());
         }
         self.merges.push(merge);
+        if has_effect {
+            self.scopes.extend(Scope::all_of(entry, args));
+        }
         Ok(())
     }
 

@@ -6,6 +6,7 @@ use super::transit::{Steps, Transit};
 use crate::clients::Client;
 use crate::cluster::Cluster;
 use crate::hang_up::{GIVEN_UP_AFTER, PATIENCE_MIN};
+use crate::left_behind::Hold;
 use crate::replies::{self, mistake, unexpected, unless_error};
 use crate::request::{Kind, Origin, Request};
 use foldhash::HashMap;
@@ -140,7 +141,7 @@ pub fn move_element(
     entry: &'static Entry,
     args: Args<'_>,
     (cluster, lines): (Rc<Cluster>, &Lines),
-    client: Rc<Client>,
+    (client, hold): (Rc<Client>, Rc<RefCell<Hold>>),
     origin: Origin,
 ) -> Result<impl Future<Output = Popped> + use<>, Error> {
     let end = |word: &[u8]| {
@@ -164,6 +165,7 @@ pub fn move_element(
         client,
     };
     let task = spawn_local(async move {
+        let _hold = hold;
         match blocking {
             Some((wait, line)) => job.run_when_filled(wait, &line, origin).await,
             None => (job.run(origin).await).map(|moved| {

@@ -1,13 +1,14 @@
 //! Clients that hang up, and then write newer values over another connection.
 
-use crate::rig::{Connection, Rig};
+use crate::rig::{Connection, Request, Rig};
 use scatterback_proxy::Config;
 use socket2::SockRef;
-use std::net::Shutdown;
+use std::net::{Shutdown, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Barrier, Mutex};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
+use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
 /// Far longer than the wait after which the proxy takes a close for giving up.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -235,13 +236,16 @@ fn a_client_can_give_up_before_a_busy_proxy_has_read_its_request() {
     assert!(await_clients(&rig, 0, 20), "its write goes on");
 }
 
-#[test]
-fn the_farewell_of_tls_is_not_taken_for_a_last_request() {
-    use std::io::Write;
-    use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+pub type TlsClient = StreamOwned<ClientConnection, TcpStream>;
+
+/// Also returns how to connect.
+pub fn with_tls(
+    name: &str,
+    script: impl Fn(&Request) -> Option<String> + Send + Sync + 'static,
+) -> (Rig, impl Fn(&Rig) -> TlsClient) {
     let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let folder = std::path::Path::new(env!("CARGO_TARGET_TMPDIR"))
-        .join(format!("farewell-{}", std::process::id()));
+        .join(format!("{name}-{}", std::process::id()));
     std::fs::create_dir_all(&folder).unwrap();
     std::fs::write(folder.join("client.pem"), identity.cert.pem()).unwrap();
     let key = folder.join("client.key");
@@ -251,9 +255,8 @@ fn the_farewell_of_tls_is_not_taken_for_a_last_request() {
         it.timeout *= 10;
         it.client_tls = Some(scatterback_runtime::tls::Acceptor::for_clients(&folder).unwrap());
     };
-    let rig = Rig::with(1, adjust, |it| {
-        it.command.contains("old").then(|| "-TRYAGAIN later".into())
-    });
+    let rig = Rig::with(1, adjust, script);
+    std::fs::remove_dir_all(folder).unwrap();
     let mut roots = RootCertStore::empty();
     roots.add(identity.cert.der().clone()).unwrap();
     let provider = tokio_rustls::rustls::crypto::aws_lc_rs::default_provider();
@@ -262,8 +265,21 @@ fn the_farewell_of_tls_is_not_taken_for_a_last_request() {
         .unwrap()
         .with_root_certificates(roots)
         .with_no_client_auth();
-    let session = ClientConnection::new(config.into(), "localhost".try_into().unwrap());
-    let mut client = StreamOwned::new(session.unwrap(), rig.connect().0);
+    let config = Arc::new(config);
+    let connect = move |rig: &Rig| {
+        let session = ClientConnection::new(config.clone(), "localhost".try_into().unwrap());
+        StreamOwned::new(session.unwrap(), rig.connect().0)
+    };
+    (rig, connect)
+}
+
+#[test]
+fn the_farewell_of_tls_is_not_taken_for_a_last_request() {
+    use std::io::Write;
+    let (rig, connect) = with_tls("farewell", |it| {
+        it.command.contains("old").then(|| "-TRYAGAIN later".into())
+    });
+    let mut client = connect(&rig);
     // Whatever is left unread would turn the close into a reset.
     client.write_all(b"PING\r\n").unwrap();
     std::io::Read::read_exact(&mut client, &mut [0; 7]).unwrap();
@@ -273,7 +289,6 @@ fn the_farewell_of_tls_is_not_taken_for_a_last_request() {
     client.conn.send_close_notify();
     client.flush().unwrap();
     drop(client);
-    std::fs::remove_dir_all(folder).unwrap();
     assert!(await_clients(&rig, 0, 20), "its write goes on");
 }
 
@@ -410,21 +425,7 @@ fn no_more_is_taken_from_a_client_that_has_given_up_just_before_an_outage_ends()
 }
 
 #[test]
-#[should_panic(expected = "an older value has come back")]
-fn known_bug_a_write_that_the_proxy_has_not_taken_replaces_one_through_the_same_proxy() {
-    assert_no_write_follows_a_newer_one(|rig| {
-        let mut client = rig.connect();
-        // The close leaves with the requests, even on a busy machine.
-        SockRef::from(&client.0).set_tcp_cork(true).unwrap();
-        client.ask("GET k;WATCH k;MULTI;SET k old;EXEC", 0);
-        drop(client);
-        rig.await_request("GET k", 0);
-    });
-}
-
-#[test]
-#[should_panic(expected = "it waits for all of the loader's input")]
-fn known_bug_a_loader_that_has_hung_up_holds_up_the_other_keys_of_its_slot() {
+fn a_loader_that_has_hung_up_does_not_hold_up_the_other_keys_of_its_slot() {
     let may_begin = Arc::new(AtomicBool::new(false));
     let has_begun = may_begin.clone();
     let rig = Rig::new(1, move |it| {
@@ -447,8 +448,7 @@ fn known_bug_a_loader_that_has_hung_up_holds_up_the_other_keys_of_its_slot() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for all of the crowd's writes")]
-fn known_bug_a_crowd_that_has_left_holds_up_the_other_keys_of_its_slot() {
+fn a_crowd_that_has_left_does_not_hold_up_the_other_keys_of_its_slot() {
     let node = Overwriting::new(false);
     // Their writes are refused meanwhile, and stand for a backlog of any size.
     for _ in 0..8 {
@@ -553,8 +553,7 @@ fn a_client_that_has_half_closed_gets_no_ok_by_overtaking_a_crowd_that_has_left(
 }
 
 #[test]
-#[should_panic(expected = "a write that nothing can replace is in doubt")]
-fn known_bug_a_client_that_has_half_closed_gets_indoubt_behind_a_crowd_on_other_keys() {
+fn a_client_that_has_half_closed_gets_no_indoubt_behind_a_crowd_on_other_keys() {
     let node = Overwriting::new(false);
     // Their writes are refused meanwhile, and stand for a backlog of any size.
     for _ in 0..4 {
@@ -571,7 +570,7 @@ fn known_bug_a_client_that_has_half_closed_gets_indoubt_behind_a_crowd_on_other_
     assert_eq!(reply, "+OK");
 }
 
-fn half_close(mut client: Connection, commands: &str) -> Connection {
+pub fn half_close(mut client: Connection, commands: &str) -> Connection {
     // Like a client behind a firewall that clears the flag, it would read urgent data.
     (SockRef::from(&client.0).set_out_of_band_inline(true)).unwrap();
     // The close leaves with the last requests, even on a busy machine.

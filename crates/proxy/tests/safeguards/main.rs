@@ -2,6 +2,7 @@
 //! against several scripted nodes.
 
 mod giving_up;
+mod left_behind;
 mod limits;
 mod messages;
 mod rig;

@@ -1,0 +1,389 @@
+//! The input that a client has left by hanging up, and that the proxy has not yet taken.
+
+use crate::giving_up::{await_clients, half_close, with_tls};
+use crate::rig::{Connection, Request, Rig};
+use scatterback_proxy::Config;
+use socket2::SockRef;
+use std::io::{Read, Write};
+use std::net::Shutdown;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread::sleep;
+use std::time::Duration;
+
+/// A write that does not wait usually reaches the node within this time.
+const MOMENT: Duration = Duration::from_millis(100);
+
+/// The node refuses the requests with `slow` in them until the flag is set.
+fn outage() -> (Arc<AtomicBool>, impl Fn(&Request) -> Option<String>) {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let is_ready = is_over.clone();
+    let script = move |it: &Request| match &*it.command {
+        it if it.contains("slow") && !is_ready.load(SeqCst) => Some("-TRYAGAIN later".into()),
+        it if it.starts_with("LLEN") => Some(":0".into()),
+        _ => None,
+    };
+    (is_over, script)
+}
+
+fn with_outage(adjust: impl FnOnce(&mut Config)) -> (Rig, Arc<AtomicBool>) {
+    let (is_over, script) = outage();
+    (Rig::with(1, adjust, script), is_over)
+}
+
+/// Its writes are never stopped, and all of them come after one that is held up.
+fn leave(rig: &Rig, commands: &str) {
+    let commands = format!("CLIENT REPLY OFF;GET slow;{commands}");
+    drop(half_close(rig.connect(), &commands));
+    rig.await_request("slow", 0);
+}
+
+/// Each of the two texts must be in a request, and no `older` may come after the first `newer`.
+fn assert_order(rig: &Rig, older: &str, newer: &str) {
+    assert!(await_clients(rig, 0, 60));
+    let seen = rig.seen("");
+    let last = seen.iter().rposition(|it| it.command.contains(older));
+    let first = seen.iter().position(|it| it.command.contains(newer));
+    let is_in_order = last.expect(older) < first.expect(newer);
+    assert!(is_in_order, "{older} has come after {newer}");
+}
+
+/// Each case has what the client leaves, a text of its write, what it sends next, and a text of that.
+fn assert_none_overtakes(cases: &[(&str, &str, &str, &str)]) {
+    for &(left, older, next, newer) in cases {
+        let (rig, is_over) = with_outage(|_| {});
+        leave(&rig, left);
+        let mut client = rig.connect();
+        client.ask(next, 0);
+        sleep(MOMENT);
+        is_over.store(true, SeqCst);
+        client.read(next.split(';').count());
+        drop(client);
+        assert_order(&rig, older, newer);
+    }
+}
+
+#[test]
+fn a_write_that_the_proxy_has_not_taken_replaces_none_through_the_same_proxy() {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let is_ready = is_over.clone();
+    let rig = Rig::new(1, move |it| {
+        while it.command == "GET k" && !is_ready.load(SeqCst) {
+            sleep(Duration::from_millis(1));
+        }
+        None
+    });
+    let mut client = rig.connect();
+    // The close leaves with the requests, even on a busy machine.
+    SockRef::from(&client.0).set_tcp_cork(true).unwrap();
+    client.ask("GET k;WATCH k;MULTI;SET k old;EXEC", 0);
+    drop(client);
+    rig.await_request("GET k", 0);
+    let mut newer = rig.connect();
+    newer.ask("SET k new", 0);
+    sleep(MOMENT);
+    is_over.store(true, SeqCst);
+    assert_eq!(newer.read(1), "+OK");
+    drop(newer);
+    assert!(await_clients(&rig, 0, 60));
+    // The reply to the read brings a reset, which may stop the older write.
+    let last = rig.seen("SET k").pop().unwrap().command;
+    assert!(last.contains("new"), "an older value has come back");
+}
+
+#[test]
+fn no_write_overtakes_one_that_is_still_in_a_departed_clients_input() {
+    // The first is longer than one read. The second ends the window within a transaction.
+    let deep = format!("{};SET k old", ["PING"; 6000].join(";"));
+    let open = format!("MULTI;SET k old;{};EXEC", ["PING"; 600].join(";"));
+    let cases = [
+        &deep,
+        &open,
+        "WATCH k;MULTI;SET k old;EXEC",
+        "PUBLISH channel 1;SET \"\\x6b\" old",
+        "WATCH a;UNWATCH;MSET a 1 k old",
+        "MULTI;SET k old;PUBLISH channel 1;EXEC",
+        "WATCH a;EVAL old 1 {k}other",
+        "EVAL old 0",
+        "MULTI;EVAL old 0;EXEC",
+    ];
+    assert_none_overtakes(&cases.map(|left| (left, "old", "SET k new", "new")));
+}
+
+#[test]
+fn commands_that_run_alone_neither_overtake_nor_are_overtaken() {
+    let left = "WATCH a;SET k old";
+    assert_none_overtakes(&[
+        ("FLUSHALL", "FLUSHALL", "SET k new", "new"),
+        ("RPOPLPUSH a k", "LLEN a", "SET k new", "new"),
+        (left, "old", "FLUSHALL", "FLUSHALL"),
+        (left, "old", "EVAL new 0", "new"),
+        (left, "old", "MULTI;EVAL new 0;EXEC", "new"),
+        (left, "old", "EVAL new 1 {k}other", "new"),
+        (left, "old", "RPOPLPUSH new k", "new"),
+        (left, "old", "BRPOPLPUSH {k}new k 1", "new"),
+    ]);
+}
+
+#[test]
+fn what_a_departed_client_has_left_holds_up_no_other_key() {
+    let (rig, _) = with_outage(|it| it.timeout *= 10);
+    let reads = ["GET b"; 3000].join(";");
+    leave(&rig, &format!("WATCH a;SET k 1;{reads};EVAL old 1 a"));
+    let replies = (rig.connect()).ask("SET {k}b 1;SET b 1;EVAL new 1 b;GET k", 4);
+    assert_eq!(replies, "+OK +OK :1 +OK");
+}
+
+#[test]
+fn the_input_that_tls_has_yet_to_decrypt_is_not_overtaken() {
+    let (is_over, script) = outage();
+    let (rig, connect) = with_tls("left-behind", script);
+    let (mut client, mut newer) = (connect(&rig), connect(&rig));
+    let pings = "PING\r\n".repeat(6000);
+    // Whatever is left unread would turn the close into a reset.
+    client.write_all(b"PING\r\n").unwrap();
+    client.read_exact(&mut [0; 7]).unwrap();
+    write!(
+        client,
+        "CLIENT REPLY OFF\r\nGET slow\r\n{pings}SET k old\r\n"
+    )
+    .unwrap();
+    client.conn.send_close_notify();
+    client.flush().unwrap();
+    drop(client);
+    rig.await_request("slow", 0);
+    newer.write_all(b"SET other 1\r\nSET k new\r\n").unwrap();
+    newer.read_exact(&mut [0; 5]).unwrap();
+    sleep(MOMENT);
+    is_over.store(true, SeqCst);
+    newer.read_exact(&mut [0; 5]).unwrap();
+    drop(newer);
+    assert_order(&rig, "old", "new");
+}
+
+#[test]
+fn input_that_there_is_no_room_to_read_ahead_is_neither_overtaken_nor_lost() {
+    // The lists of these keys alone would take more than the clients may have.
+    let (rig, is_over) = with_outage(|it| it.buffer_bytes_max = 512 << 10);
+    let writes = [&*format!("DEL{}", " a {a}".repeat(100)); 80].join(";");
+    leave(&rig, &format!("WATCH a;{writes};SET k old"));
+    let mut client = rig.connect();
+    client.ask("SET k new", 0);
+    // It is not known that the rest leaves this key alone.
+    let mut other = rig.connect();
+    other.ask("SET b unrelated", 0);
+    sleep(MOMENT);
+    assert!(rig.seen("unrelated").is_empty());
+    is_over.store(true, SeqCst);
+    assert_eq!([client, other].map(|mut it| it.read(1)), ["+OK"; 2]);
+    assert_order(&rig, "old", "new");
+    assert_eq!(rig.stats().evictions, 0);
+}
+
+/// A node at which each `WATCH` takes a while, and a client that has left many and then a write.
+fn with_slow_loader(is_over: Arc<AtomicBool>) -> (Rig, Connection) {
+    let rig = Rig::new(1, move |it| {
+        if it.command.starts_with("WATCH") && !is_over.load(SeqCst) {
+            sleep(Duration::from_millis(5));
+        }
+        None
+    });
+    let watches = ["WATCH a"; 1000].join(";");
+    let loader = half_close(rig.connect(), &format!("{watches};SET k old"));
+    rig.await_request("WATCH", 0);
+    (rig, loader)
+}
+
+#[test]
+fn a_client_does_not_give_up_by_waiting_for_a_loaders_input() {
+    // On a busy machine, the loader may stand still for as long as in an outage.
+    let is_served = |_| {
+        let is_over = Arc::new(AtomicBool::new(false));
+        let (rig, loader) = with_slow_loader(is_over.clone());
+        // They are more than a crowd, and wait for longer than one may.
+        let mut clients = Vec::from_iter((0..8).map(|_| {
+            let mut client = rig.connect();
+            client.ask("SET k new", 0);
+            sleep(MOMENT / 2);
+            client.0.shutdown(Shutdown::Write).unwrap();
+            client
+        }));
+        sleep(MOMENT * 10);
+        is_over.store(true, SeqCst);
+        if !clients.iter_mut().all(|it| it.read(1) == "+OK") {
+            return false;
+        }
+        assert_order(&rig, "old", "new");
+        drop(loader);
+        true
+    };
+    assert!((0..5).any(is_served));
+}
+
+#[test]
+fn a_client_gives_up_by_waiting_for_input_that_an_outage_holds_up() {
+    let (rig, is_over) = with_outage(|it| it.timeout *= 10);
+    leave(&rig, "WATCH a;SET k old");
+    let mut client = rig.connect();
+    client.ask("SET k abandoned", 0);
+    sleep(MOMENT * 5);
+    drop(client);
+    assert!(await_clients(&rig, 1, 20), "its write goes on");
+    is_over.store(true, SeqCst);
+    assert!(await_clients(&rig, 0, 60));
+    assert!(rig.seen("abandoned").is_empty());
+}
+
+#[test]
+fn a_write_behind_input_that_stands_still_is_refused_at_the_timeout() {
+    // Each window of writes takes the whole timeout.
+    let (rig, _) = with_outage(|it| it.timeout = MOMENT * 20);
+    leave(
+        &rig,
+        &format!("{};SET k old", ["SET slow 1"; 3000].join(";")),
+    );
+    let clients = ["SET k new", "EVAL new 1 k", "EVAL new 0"].map(|command| {
+        let mut client = rig.connect();
+        client.ask(command, 0);
+        client
+    });
+    for reply in clients.map(|mut it| it.read(1)) {
+        assert!(reply.starts_with("-UNAVAILABLE"), "{reply}");
+    }
+    assert!(rig.seen("new").is_empty());
+}
+
+/// A client that has half-closed, and whose write waits until it reads its replies.
+fn with_unread_replies() -> (Rig, Connection) {
+    let value = format!("${}\r\n{}", 1 << 16, "v".repeat(1 << 16));
+    let rig = Rig::new(1, move |it| (it.command == "GET a").then(|| value.clone()));
+    let reads = ["GET a"; 1000].join(";");
+    let stuck = half_close(rig.connect(), &format!("{reads};SET k old"));
+    rig.await_request("GET a", 0);
+    (rig, stuck)
+}
+
+#[test]
+fn a_client_that_half_closes_and_reads_nothing_does_not_hold_its_keys_for_ever() {
+    let (rig, _stuck) = with_unread_replies();
+    assert_eq!(rig.connect().ask("SET k new", 1), "+OK");
+}
+
+#[test]
+#[should_panic(expected = "old has come after new")]
+fn known_bug_a_client_that_half_closes_and_reads_late_replaces_a_newer_write() {
+    let (rig, mut stuck) = with_unread_replies();
+    assert_eq!(rig.connect().ask("SET k new", 1), "+OK");
+    std::io::copy(&mut stuck.0, &mut std::io::sink()).unwrap();
+    assert_order(&rig, "old", "new");
+}
+
+#[test]
+fn loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies() {
+    let rig = Rig::new(2, |_| None);
+    let mut loaders = Vec::from_iter((0..8).map(|loader| {
+        let keys = (0..1000).map(|it| if loader % 2 == 0 { it } else { 999 - it });
+        let writes = Vec::from_iter(keys.map(|it| format!("SET k{} 1", it / 4)));
+        half_close(rig.connect(), &writes.join(";"))
+    }));
+    for loader in &mut loaders {
+        assert_eq!(
+            loader
+                .read(1000)
+                .split(' ')
+                .filter(|it| matches!(*it, "+OK" | ":1"))
+                .count(),
+            1000
+        );
+    }
+}
+
+#[test]
+fn no_write_overtakes_that_of_a_connection_that_a_busy_proxy_has_yet_to_accept() {
+    let (rig, is_over) = with_outage(|_| {});
+    let mut pooled = rig.connect();
+    pooled.ask("PING", 1);
+    rig.while_paused(|| {
+        // The runtime lets it accept only so many in one turn.
+        (0..128).for_each(|_| drop(rig.connect()));
+        drop(half_close(rig.connect(), "CLIENT REPLY OFF;SET k slow"));
+        pooled.ask("SET k new", 0);
+    });
+    sleep(MOMENT);
+    is_over.store(true, SeqCst);
+    assert_eq!(pooled.read(1), "+OK");
+    drop(pooled);
+    assert_order(&rig, "slow", "new");
+}
+
+#[test]
+#[should_panic(expected = "slow has come after new")]
+fn known_bug_a_client_that_half_closes_overtakes_a_connection_that_is_not_yet_accepted() {
+    let (rig, is_over) = with_outage(|_| {});
+    let mut pooled = rig.connect();
+    pooled.ask("PING", 1);
+    rig.while_paused(|| {
+        drop(half_close(rig.connect(), "CLIENT REPLY OFF;SET k slow"));
+        half_close(Connection(pooled.0.try_clone().unwrap()), "SET k new");
+    });
+    assert_eq!(pooled.read(1), "+OK");
+    is_over.store(true, SeqCst);
+    assert_order(&rig, "slow", "new");
+}
+
+#[test]
+fn a_line_behind_input_that_is_not_taken_does_not_use_up_the_proxys_connections() {
+    for newer in ["SET k new", "EVAL new 0"] {
+        let (rig, _) = with_outage(|it| it.clients_max = 8);
+        (0..4).for_each(|_| leave(&rig, "WATCH a;SET k old"));
+        let replies = half_close(rig.connect(), &format!("{newer};PING")).read(2);
+        let is_in_doubt = replies.starts_with("-INDOUBT") && replies.ends_with("+PONG");
+        assert!(is_in_doubt && !rig.seen("new").is_empty(), "{replies}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it waits for a script that may not touch its key")]
+fn known_bug_a_departed_clients_script_without_keys_holds_up_all_writes() {
+    let (rig, is_over) = with_outage(|_| {});
+    leave(&rig, "EVAL old 0");
+    let mut other = rig.connect();
+    other.ask("SET k new", 0);
+    sleep(MOMENT * 10);
+    let has_run = !rig.seen("new").is_empty();
+    is_over.store(true, SeqCst);
+    assert_eq!(other.read(1), "+OK");
+    assert!(has_run, "it waits for a script that may not touch its key");
+}
+
+#[test]
+fn a_full_window_goes_on_after_a_long_wait_for_a_departed_client() {
+    // After a second, the proxy wants a reply to show that the client is still there.
+    for (write, replies) in [("SET k new", 1), ("MULTI;SET k new;EXEC", 3)] {
+        let (rig, is_over) = with_outage(|_| {});
+        drop(half_close(rig.connect(), "CLIENT REPLY OFF;SET k slow"));
+        rig.await_request("slow", 0);
+        let mut client = rig.connect();
+        client.ask(&[write; 600].join(";"), 0);
+        sleep(MOMENT * 13);
+        is_over.store(true, SeqCst);
+        assert!(!client.read(600 * replies).contains('-'));
+    }
+}
+
+#[test]
+#[should_panic(expected = "abandoned has come after new")]
+fn known_bug_a_client_that_times_out_behind_a_loader_cannot_go_on_at_another_proxy() {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let (rig, _loader) = with_slow_loader(is_over.clone());
+    let other = rig.other_proxy();
+    // On a busy machine, the loader may stand still for so long that some have given up.
+    for _ in 0..5 {
+        let mut client = rig.connect();
+        client.ask("SET k abandoned", 0);
+        sleep(MOMENT);
+    }
+    assert_eq!(other.connect().ask("SET k new", 1), "+OK");
+    is_over.store(true, SeqCst);
+    assert_order(&rig, "abandoned", "new");
+}
