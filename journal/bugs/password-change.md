@@ -15,3 +15,5 @@
 **What would not do.** Sending `EXISTS` under the write's name, as is done for transactions, cannot tell its own reply from a saved number, nor a saved error from one without a receipt.
 
 **Attacked.** `SETTLE` was read, and run through errors after cut connections on real nodes, where it always gave the right error. Nodes of 3f21284 refuse it, and the client gets `-INDOUBT`. That [stranded the elements of moves](stranded-job.md), which is fixed. No password was changed in these runs.
+
+**Attacked again.** On real processes, a user's password and role were set anew 35 times while nodes failed. Of 180,000 increments through the proxy, none was repeated, and none was applied after an error other than `-INDOUBT`.

@@ -15,4 +15,4 @@ Sending without `ONCE` was rejected, because an attempt that was given up could 
 That compares a development build with the old release build, so it may overstate the cost.
 Each run still leaves receipts of about a fortieth of its data, and one for each slot, for ten minutes.
 
-**Attacked.** On real processes, 32 snapshots of small and large collections were restored while nodes failed, and every key arrived. Those clusters were nearly empty. A slot with waiting keys always has one in flight, so none is left unsent at the end of a file. Nothing was found.
+**Attacked.** On real processes, snapshots of small and large collections were restored 32 times while nodes failed, and every key arrived. Those clusters were nearly empty. A slot with waiting keys always has one in flight, so none is left unsent at the end of a file. Nothing was found.
