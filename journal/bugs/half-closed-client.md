@@ -55,6 +55,8 @@ With less time allowed, it failed with the fix too. Closing a link took effect o
 They part only if the server reads all that was sent, for which no amount of memory is enough, or sends data, which can only be a reply. A reply to the first write either follows its effect, or refuses it.
 So a server that never runs the write late in the second history must refuse it in the first, whenever a deep pipeline has waited at all, and that would end backpressure.
 A late write does no harm if it runs before the newer one, and after a wait of 100 ms [a node now sees to that](precedence.md). The proxy promises not to refuse, so it goes on with the writes that have begun.
+After 100 ms of silence, later writes to their keys through that proxy wait for them (`no_write_overtakes_one_that_has_begun_if_its_clients_close_may_be_stuck`, which fails without that). That costs others a wait for one batch of a deep pipeline, on the same key and only during a stall.
+It leaves out a write that spans slots or names no key, for which healthy keys would wait on a dead master. For the same reason it leaves out the queued writes, which are held back only after a second of silence. We have not tried to shorten that second, which would add to the silence by which half-closing loaders are judged.
 The tests are `known_bug_a_write_runs_late_if_a_close_stays_on_the_clients_machine_for_under_100_ms` and `known_bug_a_write_is_sent_again_while_the_close_is_still_on_the_clients_machine`.
 A close that comes at once looks like a half-close, whose requests must be served. So does any close to a server whose own process was paused. A reset or a withdrawal takes time to arrive.
 

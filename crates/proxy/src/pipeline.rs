@@ -32,11 +32,14 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 /// About what a request takes beyond its own bytes, for each of its slots.
 const OVERHEAD_BYTES: usize = 512;
+/// A client that is not being read may have given up after so long without a reply.
+const SILENCE_MIN: Duration = Duration::from_millis(100);
 
 pub struct Pipeline {
     pub output: Output,
@@ -78,6 +81,8 @@ struct Turns {
     holds: SmallVec<[Hold; 1]>,
     /// That is a job, and it has not begun.
     is_job_to_come: bool,
+    /// That is a job with other slots too, whose masters may hold it up.
+    is_split: bool,
 }
 
 struct Reads {
@@ -328,6 +333,21 @@ impl Pipeline {
         }
     }
 
+    /// A close may be stuck behind the client's unread input, so later writes must not overtake those
+    /// that have begun. No others are listed, since they may wait for another slot's master.
+    pub fn list_begun_writes(&self) {
+        let is_silent = self.output.whole_silence() >= SILENCE_MIN;
+        if !is_silent || self.has_closed.is_set() || !self.output.client().may_begin_write() {
+            return;
+        }
+        let departure = self.cluster.left_behind.depart(&self.this);
+        let mut slots = self.slots.borrow_mut();
+        let begun = (slots.values_mut()).filter(|it| !it.is_job_to_come && !it.is_split);
+        (begun.flat_map(|it| &mut it.holds))
+            .filter(|hold| !hold.scopes().contains(&Scope::All))
+            .for_each(|hold| hold.list(&departure, Stage::Taken));
+    }
+
     /// The first in line has ended its wait. If it overtakes a crowd, so do all that are behind one.
     fn end_wait(&self, slot: Slot, end: End) {
         self.change_turns(slot, |turns| {
@@ -467,6 +487,7 @@ impl Pipeline {
                 let mut batch = Batch::new(slot, first.origin, self.cluster.ticket(slot));
                 batch.add(first.place, first.command);
                 turns.holds.push(claim.hold);
+                turns.is_split = false;
                 while let Some(Work::Write(next, claim)) = turns.waiting.pop_front_if(|work| {
                     matches!(work, Work::Write(next, claim)
                         if !is_probe && batch.has_room_for(&next.command) && !self.must_wait(claim))
@@ -486,7 +507,7 @@ impl Pipeline {
                 job.is_out_of_time.update(|it| it || claim.is_out_of_time);
                 job.is_probe.update(|it| it || claim.is_probe);
                 turns.holds.push(claim.hold);
-                turns.is_job_to_come = true;
+                (turns.is_job_to_come, turns.is_split) = (true, job.slots.len() > 1);
                 let (Some(job), pipeline) = (Rc::into_inner(job), self.clone()) else {
                     return;
                 };

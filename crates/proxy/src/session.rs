@@ -317,12 +317,12 @@ impl Session {
             }
             if look_for_hang_up(&self.pipeline, self.socket) {
                 self.note_hang_up(waited);
-            } else if self.tcp.is_some()
-                && output.whole_silence() >= SILENCE_MAX
-                && !output.has_room()
-            {
-                self.client.may_have_left.send_replace(true);
-                answered_before_doubt = Some(output.answered());
+            } else if self.tcp.is_some() && !output.has_room() {
+                self.pipeline.list_begun_writes();
+                if output.whole_silence() >= SILENCE_MAX {
+                    self.client.may_have_left.send_replace(true);
+                    answered_before_doubt = Some(output.answered());
+                }
             }
         }
     }

@@ -464,6 +464,24 @@ fn a_crowd_that_has_left_does_not_hold_up_the_other_keys_of_its_slot() {
 }
 
 #[test]
+fn no_write_overtakes_one_that_has_begun_if_its_clients_close_may_be_stuck() {
+    for commands in ["SET k old", "MULTI;SET k old;EXEC"] {
+        let node = Overwriting::new(false);
+        let mut client = node.rig.connect();
+        client.ask(commands, 0);
+        node.rig.await_request("old", 0);
+        client.0.set_write_timeout(Some(PATIENCE)).unwrap();
+        let more = b"SET k later\r\n".repeat(10_000);
+        while std::io::Write::write_all(&mut client.0, &more).is_ok() {}
+        // Unread replies would turn the close into a reset.
+        client.read(commands.matches(';').count());
+        drop(client);
+        assert_eq!(node.rig.connect().ask("SET {k}b 1", 1), "+OK");
+        node.assert_newer_value_stays(write_newer_value(&node.rig), PATIENCE / 2);
+    }
+}
+
+#[test]
 fn a_client_with_a_short_timeout_can_go_on_at_another_proxy() {
     let node = Overwriting::new(false);
     let other = node.rig.other_proxy();
