@@ -48,8 +48,8 @@ Each of these still has a test that is expected to fail.
 - [costly-pattern](costly-pattern.md): Other users' patterns, or a full inbox, made a node skip subscribers silently
 - [crowd-lists](crowd-lists.md): A crowd of clients that wrote and closed took quadratic time and memory at the proxy
 - [cut-off-master](cut-off-master.md): `accept-loss` gave a slot a second owner, and gave up more than it had shown
-- [deaf-subscriber](deaf-subscriber.md): Subscribers of the proxy went deaf or missed messages, and were not told
 - [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
+- [deaf-subscriber](deaf-subscriber.md): Subscribers of the proxy went deaf or missed messages, and were not told
 - [doubled-message](doubled-message.md): A subscriber behind the proxy got a message twice
 - [draft-names](draft-names.md): A file or folder whose name ended in `.new` was taken for a draft, and lost
 - [drain-stalls-giver](drain-stalls-giver.md): A drain while the backups were behind stalled the giving node for up to 1.3 s

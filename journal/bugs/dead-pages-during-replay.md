@@ -1,13 +1,13 @@
 # Dead pages piled up while a slot moved, until clients got `-OOM`
 
-**State:** partly fixed.
+**State:** fixed.
 
 **How it showed.** In [the audit](../audit.md), the balancer moved the slot of `commands/page_garbage`, in which eight clients keep replacing large sorted sets. The new owner was 78% and 94% full within about 8 s, with 22 MB of data in 256 MiB, and once clients got `-OOM` for 5 s. Nothing was lost.
 
 **Cause.** [The page sweeper](page-garbage.md) passed over every slot that was not wholly in memory, although clients may write to such a slot. That holds for a recovery as for a move.
 
 **Fix.** The log notes the sequence number at which it first writes an anchor to a slot that is being replayed. That number is above all of the slot's sources, and a collection's id is the number of its first entry. So a collection with that id or a higher one was made here, and all its pages are in memory. The sweeper now checks those collections during the replay.
-It reads the anchor and the key as any request does, so it decides that a collection is dead only from settled entries. The note is used only to choose the collections, and to skip the look-up of a second tree that does not exist. A wrong note could leave pages behind, but could not free one that is in use.
+It reads the anchor and the key as any request does, so it decides that a collection is dead only from settled entries. This fix uses the note only to choose the collections, and to skip the look-up of a second tree that does not exist. A wrong note could leave pages behind, but could not free one that is in use.
 Inherited collections still wait for the end of the replay. Checking them would take look-ups from the clients, and their garbage cannot exceed what came with the slot and was added to those collections.
 
 **Test.** `pages_that_are_made_and_replaced_during_a_replay_are_freed_during_it`, in the tests of the client port, found 7,413 pages in place of 353 without the fix. `inherited_pages_are_left_alone_until_the_replay_has_ended` replays a source in random order while the sweeper runs. It fails if every collection passes for one that was made here, or if the note outlives the assignment.
@@ -25,5 +25,12 @@ Three more runs, one of them before the fix, were so short of processor time tha
   The replay gets a fixed amount of work in each turn, and the sweeper's share of a turn is bounded, so it slows the replay but cannot stop it. Faults in quick succession do make each replay longer, because the slot takes its tombstones along. The fourth replay of one run and the fifth and sixth of another had not ended after 40 s. Nor had the fourth before the fix, and there clients got `-OOM` too.
 - *By reading only.* The sweeper writes as a request does, so the fence that holds writes until the sources' highest numbers are known holds it too. It can cause look-ups after all, while a source's end is not known, but it then waits for them.
 
-**What is left.** Each freed page leaves a tombstone, and no tombstone is dropped while its slot has a source. In the script's sets a tombstone takes about a third of its page's memory. So the same clients still fill a node if the move lasts long enough, and `known_bug_the_tombstones_of_freed_pages_fill_a_node_during_a_long_replay` shows that.
-No source can have these pages, so their tombstones could go sooner. We did not try that, because it would be an exception to the rule that keeps deleted keys from returning. A collection that expires during a replay also keeps its pages until a request touches its key, or the replay ends.
+**The tombstones of the freed pages.** No tombstone was dropped while its slot had a source, so the same clients still filled a node if the move lasted long enough.
+A tombstone is kept for a source only because that source may hold an older value of its key. The keys of a collection's pages and anchor contain its id, and the id of one that was made here is above every number in the sources.
+So those tombstones are now treated as in a slot without sources: each goes once it is saved and this log's own disk holds no value of its key. The note is now also made after the replay, while the copies are still being written.
+A later owner reads this log beside the same sources, and so finds no such value either. If a note were wrong, a freed page could return, but no page would refer to it, since page numbers are never used twice. No client's key is concerned.
+
+`the_tombstones_of_freed_pages_do_not_fill_a_node_during_a_long_replay` was the expected failure. `during_a_takeover_only_tombstones_of_collections_made_here_are_dropped` shows which ones stay. The model above passed 200 seeds, in which 133,000 tombstones went early.
+The cost is that the cleaner may merge more during a takeover, to set such tombstones free. No format has changed. This part has not been attacked.
+
+A collection that expires during a replay still keeps its pages until a request touches its key, or the replay ends.

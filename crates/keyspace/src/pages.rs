@@ -8,7 +8,8 @@
 //!
 //! Pages are named by the collection's id, so deleting, renaming, overwriting or expiring its key
 //! touches none of them. The log then reports the collection as a possible orphan, and [`sweep`]
-//! frees the pages if the anchor's key no longer refers to them.
+//! frees the pages if the anchor's key no longer refers to them. The log also reads the id from these
+//! keys, to see which tombstones no source can need.
 
 use crate::item::Varint;
 use crate::outcome::{Outcome, Stop};

@@ -468,8 +468,7 @@ fn inherited_pages_are_left_alone_until_the_replay_has_ended() {
 }
 
 #[test]
-#[should_panic(expected = "the tombstones of freed pages have filled the node")]
-fn known_bug_the_tombstones_of_freed_pages_fill_a_node_during_a_long_replay() {
+fn the_tombstones_of_freed_pages_do_not_fill_a_node_during_a_long_replay() {
     let mut rig = rig_with(256 << 10, 8 << 20);
     begin_replay(&mut rig, true);
     let rebuild = format!("SET board 1;DEL board;ZADD board{}", pairs(3000));

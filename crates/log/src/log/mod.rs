@@ -457,7 +457,7 @@ impl Log {
             return Err(AppendError::CleanerBehind);
         }
 
-        if slot_state == SlotState::Replaying && writes.iter().any(|it| it.kind == Kind::Anchor) {
+        if slot_state != SlotState::Owned && writes.iter().any(|it| it.kind == Kind::Anchor) {
             let first = Seq(self.last_seq().0 + 1);
             self.observers.orphans.note_written(slot, first);
         }
@@ -867,8 +867,12 @@ impl Log {
         let (log, memory) = ((&self.store, &self.tail), self.memory());
         let mut turn = self.sweeper.begin_turn(log, &memory, wall_ms, write_waits);
         while let Some(turn) = &mut turn
-            && let Some((slot, key)) =
-                (self.sweeper).next_expired((&mut self.store, &self.tail), wall_ms, turn)
+            && let Some((slot, key)) = (self.sweeper).next_expired(
+                (&mut self.store, &self.tail),
+                &self.observers.orphans,
+                wall_ms,
+                turn,
+            )
         {
             if may_append {
                 turn.append();

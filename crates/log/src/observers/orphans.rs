@@ -8,7 +8,7 @@
 //! The notes are in memory only. An anchor that is new to this log is therefore a candidate too: it
 //! may have been replayed after the last owner died with the work half done.
 
-use crate::store::{KeyHash, Observer};
+use crate::store::{KeyHash, Observer, hidden_tag};
 use scatterback_format::entry::{Encoded, Entry, Kind};
 use scatterback_protocol::{Seq, Slot};
 use std::collections::{BTreeMap, BTreeSet, btree_set};
@@ -41,7 +41,7 @@ pub struct OrphanCandidates {
     queues: BTreeMap<(Reason, Slot), BTreeSet<u64>>,
     /// The sets of dropped slots. After a recovery they hold all of those slots' large collections.
     forgotten: Vec<btree_set::IntoIter<u64>>,
-    /// The number of a write to the slot during its replay. It is above all of the slot's sources
+    /// The number of a write to the slot during its takeover. It is above all of the slot's sources
     /// (rule: writes-outrank-sources), so a collection with this id or a higher one was made here.
     made_here_from: BTreeMap<Slot, Seq>,
 }
@@ -65,9 +65,14 @@ impl OrphanCandidates {
     }
 
     /// Whether the collection is known to have been made in this log, so that no source has any
-    /// part of it. That is known only in slots that got a collection during their replay.
+    /// part of it. That is known only in slots that got a collection while they had a source.
     pub fn is_made_here(&self, slot: Slot, collection: u64) -> bool {
         (self.made_here_from.get(&slot)).is_some_and(|first| collection >= first.0)
+    }
+
+    /// Whether this is the key of a page or the anchor of such a collection.
+    pub(crate) fn is_key_made_here(&self, slot: Slot, key: &[u8]) -> bool {
+        collection_of(slot, key).is_some_and(|id| self.is_made_here(slot, id))
     }
 
     /// The first candidate from this one on that [is made here](Self::is_made_here), and has the
@@ -77,7 +82,7 @@ impl OrphanCandidates {
         first_of(self.queues.get_key_value(&(from.reason, from.slot))?, least)
     }
 
-    /// Notes that a record with an anchor begins at this number, in a slot that is being replayed.
+    /// Notes that a record with an anchor begins at this number, in a slot that has a source.
     pub(crate) fn note_written(&mut self, slot: Slot, first: Seq) {
         self.made_here_from.entry(slot).or_insert(first);
     }
@@ -137,6 +142,19 @@ impl OrphanCandidates {
 }
 
 /// The first candidate of one queue whose id is not below `least`.
+/// The collection that a hidden key belongs to. The `keyspace` crate's `pages` makes these keys.
+fn collection_of(slot: Slot, key: &[u8]) -> Option<u64> {
+    match key.strip_prefix(&hidden_tag(slot))? {
+        [b'a', id @ ..] => Some(u64::from_le_bytes(id.try_into().ok()?)),
+        [b'p' | b't', varints @ ..] => {
+            let last = varints.iter().take(9).position(|&byte| byte < 0x80)?;
+            let digits = varints[..=last].iter().rev();
+            Some(digits.fold(0, |id, &byte| id << 7 | u64::from(byte & 0x7f)))
+        }
+        _ => None,
+    }
+}
+
 fn first_of(
     (&(reason, slot), queue): (&(Reason, Slot), &BTreeSet<u64>),
     least: u64,

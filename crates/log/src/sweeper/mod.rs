@@ -10,6 +10,7 @@ mod dead_keys;
 mod walk;
 
 use crate::memory::Memory;
+use crate::observers::OrphanCandidates;
 use crate::store::{Handle, Lookup, SlotState, Store, Tally};
 use crate::tail::Tail;
 use crate::turn::Turn;
@@ -132,6 +133,7 @@ impl Sweeper {
     pub fn next_expired(
         &mut self,
         (store, tail): (&mut Store, &Tail),
+        orphans: &OrphanCandidates,
         wall_ms: u64,
         turn: &mut Turn,
     ) -> Option<(Slot, Vec<u8>)> {
@@ -141,7 +143,7 @@ impl Sweeper {
                 let entry = store.entry(lookup.location);
                 let slot = lookup.hash.slot;
                 if entry.kind() == Kind::Tombstone {
-                    self.check_tombstone(store, tail, lookup);
+                    self.check_tombstone((store, tail), orphans, lookup);
                 } else if store.find_live(lookup).is_some() {
                     // A newer entry may still be to come, which the tombstone would hide.
                     let is_replaying = store.index().state(slot) == Some(SlotState::Replaying);
@@ -206,7 +208,12 @@ impl Sweeper {
         })
     }
 
-    fn check_tombstone(&mut self, store: &mut Store, tail: &Tail, lookup: Lookup) {
+    fn check_tombstone(
+        &mut self,
+        (store, tail): (&mut Store, &Tail),
+        orphans: &OrphanCandidates,
+        lookup: Lookup,
+    ) {
         let sweep = self.sweep.as_mut().expect("a tombstone was just found");
         let (Some(filter), Some(found)) = (&sweep.filter, store.find_live(lookup)) else {
             return;
@@ -214,11 +221,13 @@ impl Sweeper {
         let entry = store.entry(lookup.location);
         let is_covered = filter.covers(entry.seq()) && tail.unsaved().is_saved(entry.seq());
         let may_hide_value = filter.may_hold(lookup.hash.fingerprint());
-        match Verdict::of(
-            store.index().state(lookup.hash.slot),
-            is_covered,
-            may_hide_value,
-        ) {
+        // No source has any part of a collection that was made here (rule: writes-outrank-sources).
+        let state = store.index().state(lookup.hash.slot).map(|state| {
+            let is_own = state == SlotState::Owned
+                || orphans.is_key_made_here(lookup.hash.slot, entry.key());
+            if is_own { SlotState::Owned } else { state }
+        });
+        match Verdict::of(state, is_covered, may_hide_value) {
             Verdict::KeepForSource => Mark::TombstoneKeptForSource.hit(),
             Verdict::CheckAgain => self.should_check_tombstones = true,
             Verdict::Needed => sweep.needed_bytes += Tally::of(entry).tombstone_memory_bytes(),
@@ -263,9 +272,12 @@ mod tests {
         while let Some(mut turn) =
             sweeper.begin_turn((&it.store, &it.tail), &it.memory(), wall_ms, false)
         {
-            while let Some((_, key)) =
-                sweeper.next_expired((&mut it.store, &it.tail), wall_ms, &mut turn)
-            {
+            while let Some((_, key)) = sweeper.next_expired(
+                (&mut it.store, &it.tail),
+                &Default::default(),
+                wall_ms,
+                &mut turn,
+            ) {
                 expired.push(key);
                 sweeper.leave_expired();
             }
@@ -300,6 +312,41 @@ mod tests {
         assert!(it.value(b"deleted").is_some() && it.value(b"never set").is_none());
         let left = it.store.footprint().tombstone_bytes;
         assert_eq!(sweeper.take_needed_bytes(), Some(left));
+    }
+
+    #[test]
+    fn during_a_takeover_only_tombstones_of_collections_made_here_are_dropped() {
+        let hidden = |rest: &[u8]| [&crate::hidden_tag(SLOT)[..], rest].concat();
+        let anchor = |id: u64| hidden(&[b"a", &id.to_le_bytes()[..]].concat());
+        // The varint of 300 is ac 02.
+        let on_disk = hidden(b"p\xac\x02\x01");
+        let cases = [
+            (hidden(b"p\xac\x02\x00"), false),
+            (hidden(b"t\x80\x03\x00"), false),
+            (anchor(300), false),
+            (on_disk.clone(), true),
+            (hidden(b"p\xab\x02\x7f"), true),
+            (anchor(299), true),
+            (hidden(b"r\xac\x02\x00"), true),
+            (b"{c}p\xac\x02\x00".to_vec(), true),
+        ];
+        for state in [Replaying, Replayed] {
+            let (mut it, mut sweeper) = (Fixture::new(), Sweeper::default());
+            let mut orphans = OrphanCandidates::default();
+            orphans.note_written(SLOT, scatterback_protocol::Seq(300));
+            it.store.assign(SLOT, ASSIGNMENT, state);
+            it.set(&on_disk, b"page");
+            (cases.iter()).for_each(|(key, _)| it.write(Write::tombstone(key)));
+            sweeper.note_tombstone_written();
+            while let Some(mut turn) =
+                sweeper.begin_turn((&it.store, &it.tail), &it.memory(), 1000, false)
+            {
+                sweeper.next_expired((&mut it.store, &it.tail), &orphans, 1000, &mut turn);
+            }
+            for (key, is_kept) in &cases {
+                assert_eq!(it.value(key).is_some(), *is_kept, "{}", key.escape_ascii());
+            }
+        }
     }
 
     #[test]
