@@ -15,3 +15,6 @@ A clean stop counts that wait as part of a move, and so does not give up after 2
 (`known_bug_with_a_slow_store_a_drain_during_an_overload_makes_reads_wait_for_seconds`).
 
 **Attacked.** The first test fails without the fix, and with a slow store. The rest was by reading only: a stop whose held writes are never saved, a drained node that nobody can take slots from, and holds that follow each other. A stop still gives up, and reads go on. Nothing was found.
+
+**Tried for the slow store, and dropped.** After the hold, the node took a write only when all earlier ones were saved, until the move began or the overload ended. With a store that takes 600 ms, a read then waited 2 s or more in 3 of 24 seeds instead of 19, and at most 2.4 s instead of 8.4 s.
+So the bug remained, and a drained node that nobody can take slots from would have saved one write at a time for as long as its disks were slow. Holding all writes until the store answers would stop them whenever it is down.
