@@ -31,6 +31,6 @@ So those tombstones are now treated as in a slot without sources: each goes once
 A later owner reads this log beside the same sources, and so finds no such value either. If a note were wrong, a freed page could return, but no page would refer to it, since page numbers are never used twice. No client's key is concerned.
 
 `the_tombstones_of_freed_pages_do_not_fill_a_node_during_a_long_replay` was the expected failure. `during_a_takeover_only_tombstones_of_collections_made_here_are_dropped` shows which ones stay. The model above passed 200 seeds, in which 133,000 tombstones went early.
-The cost is that the cleaner may merge more during a takeover, to set such tombstones free. No format has changed. This part has not been attacked.
+The cost is that the cleaner may merge more during a takeover, to set such tombstones free. In two drains of 15 to 27 s under the clients of `commands/page_garbage`, the fullest node reached 48% and 41% with this change, and 40% both times without it. So the gain shows only in the test, whose move is far longer. No format has changed. This part has not been attacked.
 
 A collection that expires during a replay still keeps its pages until a request touches its key, or the replay ends.
