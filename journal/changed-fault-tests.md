@@ -97,7 +97,7 @@ The copy of `loss/paused_clock` has the same checks, but it is **no replacement*
 | test | change | why |
 |---|---|---|
 | The script that hunts the mutant `LateWatermark` | It is now a second script, which gives each disk its old journal and not an empty one. The first script is unchanged, and still runs. | An empty journal is now noticed by itself, so the first script no longer depends on the watermarks. |
-| `a_flipped_bit_costs_only_the_record_that_it_is_in`, now `a_flipped_bit_costs_at_most_the_last_record` | It demands more records. | A record with one flipped bit is mended. |
+| `a_flipped_bit_costs_only_the_record_that_it_is_in`, now `a_flipped_bit_costs_no_record` | It demands more records, and [lately the last one too](bugs/last-journal-record.md). That step is not yet reviewed. | A record with one flipped bit is mended. |
 | `no_file_is_read_until_the_journal_has_been_read_and_made_anew` | The journal must still be read before any file, but is made anew after them. | Until the heads are synced and marked, the old journal is the evidence that they are whole. |
 | `only_small_writes_to_open_files_on_a_prompt_disk_are_quick` | It is replaced by a test that no write is made on the driver's thread. | That path was the limit `hung-disk`. |
 | The simulator's random seeds | They have one more fault and one more story. A disk's record of harm is cut back when its trouble is ended early, and is no longer cut back by a flipped bit. | The record excuses logs, and should say what happened. |

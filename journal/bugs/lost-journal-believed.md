@@ -12,7 +12,7 @@ A head's header says if it never used the journal. And the first sector of each 
 A record with one flipped bit is mended from its checksum, because `power_is_lost_after_the_journals_have_rotted` demands that such damage costs nothing.
 Since the journal now outlasts a start that is refused, the heads' versions are checked before it is replayed into them.
 
-Damage to the last record of a pass, or to all of a pass's number, still cannot be told from a torn write. Such a disk has gone back a moment, which is why restarted disks await confirmation.
+Damage to more than [one bit](last-journal-record.md) of the last record of a pass, or to all of a pass's number, still cannot be told from a torn write. Such a disk has gone back a moment, which is why restarted disks await confirmation.
 
 **Tests.** `crates/backup/tests/restarts.rs`, and the unit tests in `journal.rs`.
 

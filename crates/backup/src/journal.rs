@@ -277,7 +277,7 @@ fn read_half(bytes: &[u8]) -> Half {
         let record = Record::at(&bytes[at..]).filter(|it| it.pass == pass && it.is_sound_in(pass));
         let Some(record) = record else {
             if Mutant::JournalEndsAtDamage.is_on() {
-                break;
+                return half;
             }
             at += 1;
             continue;
@@ -295,7 +295,25 @@ fn read_half(bytes: &[u8]) -> Half {
         at = bytes.len() - record.rest.len();
         sound_until = at;
     }
+    let last = mend_last(&bytes[sound_until..], pass);
+    half.writes.extend(last.unwrap_or_default());
     half
+}
+
+/// As [`mend`], for what follows the last sound record. Nothing but its own header gives its length.
+fn mend_last(bytes: &[u8], pass: u64) -> Option<Vec<Write>> {
+    let (mut header, body) = bytes.split_at_checked(HEADER_BYTES)?;
+    let (sum, written) = (header.get_u32_le(), header.get_u32_le());
+    if (header.get_u64_le() ^ pass).count_ones() > 1 {
+        return None;
+    }
+    let fits = |&length: &u32| {
+        let covered = |writes| [&length.to_le_bytes()[..], &pass.to_le_bytes(), writes].concat();
+        (body.get(..length as usize)).is_some_and(|writes| checksum(&covered(writes)) == sum)
+    };
+    let length = (0..u32::BITS).map(|bit| written ^ 1 << bit).find(fits);
+    let length = HEADER_BYTES + length.unwrap_or(written) as usize;
+    mend(bytes.get(..length)?, pass)
 }
 
 /// The writes of a record of this pass, if all that is wrong with it is one flipped bit.
@@ -413,15 +431,28 @@ mod tests {
     }
 
     #[test]
-    fn a_flipped_bit_costs_at_most_the_last_record() {
-        let sound = three_records();
-        let record_bytes = HEADER_BYTES + Record::at(&sound).unwrap().writes.len();
-        for bit in 0..sound.len() * 8 {
-            let mut disk = sound;
-            disk[bit / 8] ^= 1 << (bit % 8);
-            let spared = (1..=3).filter(|&number| number < 3 || bit / 8 / record_bytes != 2);
-            assert!(!read_half(&disk).is_damaged, "bit {bit}");
-            assert_eq!(numbers(&disk), spared.collect::<Vec<_>>(), "bit {bit}");
+    fn a_flipped_bit_costs_no_record() {
+        let record_bytes = HEADER_BYTES + Record::at(&three_records()).unwrap().writes.len();
+        for count in 1..=3 {
+            let mut sound = three_records();
+            sound[count * record_bytes..].fill(0);
+            for bit in 0..sound.len() * 8 {
+                let mut disk = sound;
+                disk[bit / 8] ^= 1 << (bit % 8);
+                assert!(!read_half(&disk).is_damaged, "bit {bit}");
+                assert_eq!(numbers(&disk), [1, 2, 3][..count], "bit {bit}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_torn_last_record_is_left_out() {
+        let record_bytes = HEADER_BYTES + Record::at(&three_records()).unwrap().writes.len();
+        for kept in 2 * record_bytes..3 * record_bytes - 1 {
+            let mut disk = three_records();
+            disk[kept..].fill(0);
+            assert!(!read_half(&disk).is_damaged);
+            assert_eq!(numbers(&disk), [1, 2], "{kept} bytes");
         }
     }
 
