@@ -1,6 +1,7 @@
 //! The store for a cluster on one machine: a SQLite file that its coordinators share.
 
 use rusqlite::{Connection, TransactionBehavior};
+use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::store::{Store, StoreReply, StoreRequest};
 use std::error::Error;
 use std::fs::File;
@@ -65,15 +66,20 @@ fn open(path: &Path) -> Result<Connection, Box<dyn Error>> {
     connection.execute_batch(
         "PRAGMA journal_mode = WAL;
          PRAGMA synchronous = FULL;
-         CREATE TABLE IF NOT EXISTS records (counter INTEGER PRIMARY KEY, record BLOB NOT NULL) STRICT;",
+         CREATE TABLE IF NOT EXISTS records (counter INTEGER PRIMARY KEY, record BLOB NOT NULL) STRICT;
+         CREATE TABLE IF NOT EXISTS checksums (counter INTEGER PRIMARY KEY, checksum INTEGER NOT NULL) STRICT;",
     )?;
     Ok(connection)
 }
 
 /// Each record is filed under the counter that it brought about, so the last one gives the counter.
+///
+/// SQLite does not notice damage within a row, so each record has a checksum. Those are in a table
+/// of their own, which releases up to `be3a1d5` neither read nor write.
 fn load(connection: &Connection) -> Result<StoreReply, Box<dyn Error>> {
-    let mut statement =
-        connection.prepare("SELECT counter, record FROM records ORDER BY counter")?;
+    let mut statement = connection.prepare(
+        "SELECT counter, record, checksum FROM records LEFT JOIN checksums USING (counter) ORDER BY counter",
+    )?;
     let mut rows = statement.query([])?;
     let (mut counter, mut records) = (0, Vec::new());
     while let Some(row) = rows.next()? {
@@ -81,7 +87,11 @@ fn load(connection: &Connection) -> Result<StoreReply, Box<dyn Error>> {
         if !records.is_empty() && counter.wrapping_sub(previous) != 1 {
             return Err(format!("the record after number {previous} is missing").into());
         }
-        records.push(row.get::<_, Vec<u8>>(1)?.into());
+        let (record, sum): (Vec<u8>, Option<u32>) = (row.get(1)?, row.get(2)?);
+        if sum.is_some_and(|sum| sum != checksum(&record)) {
+            return Err(format!("record number {counter} is damaged").into());
+        }
+        records.push(record.into());
     }
     Ok(StoreReply::Loaded { counter, records })
 }
@@ -97,9 +107,60 @@ fn append(
     if transaction.execute(insert, (expected, record))? == 0 {
         return Ok(StoreReply::Conflict);
     }
+    transaction.execute(
+        "INSERT OR REPLACE INTO checksums VALUES (?1 + 1, ?2)",
+        (expected, checksum(record)),
+    )?;
     if snapshot {
+        transaction.execute("DELETE FROM checksums WHERE counter <= ?1", [expected])?;
         transaction.execute("DELETE FROM records WHERE counter <= ?1", [expected])?;
     }
     transaction.commit()?;
     Ok(StoreReply::Appended)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn store_with(records: &[&'static [u8]]) -> (tempfile::TempDir, Sqlite) {
+        let dir = tempfile::tempdir().unwrap();
+        let mut store = Sqlite::new(dir.path().join("store.db"));
+        for (expected, &record) in (0..).zip(records) {
+            let append = StoreRequest::Append {
+                expected,
+                record: record.into(),
+                snapshot: false,
+            };
+            assert_eq!(store.answer(append), StoreReply::Appended);
+        }
+        (dir, store)
+    }
+
+    #[test]
+    fn a_record_with_a_flipped_bit_is_not_loaded() {
+        let records: [&[u8]; 3] = [b"the first", b"the second", b"the third"];
+        for record in records {
+            let (_dir, Sqlite { path, connection }) = store_with(&records);
+            drop(connection);
+            let mut file = std::fs::read(&path).unwrap();
+            let at = file.windows(record.len()).position(|it| it == record);
+            file[at.unwrap()] ^= 1;
+            std::fs::write(&path, file).unwrap();
+            let reply = Sqlite::new(path).answer(StoreRequest::Load);
+            let is_refused = matches!(&reply, StoreReply::Failed(why) if why.contains("damaged"));
+            assert!(is_refused, "{reply:?}");
+        }
+    }
+
+    #[test]
+    fn the_records_of_a_release_without_checksums_are_loaded() {
+        let (_dir, mut store) = store_with(&[b"ours"]);
+        let insert = "INSERT INTO records SELECT 2, x'07'";
+        open(&store.path).unwrap().execute(insert, []).unwrap();
+        let records = vec![b"ours"[..].into(), vec![7].into()];
+        let counter = 2;
+        let loaded = StoreReply::Loaded { counter, records };
+        assert_eq!(store.answer(StoreRequest::Load), loaded);
+    }
 }

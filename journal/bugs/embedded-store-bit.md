@@ -1,0 +1,14 @@
+# One flipped bit in the embedded store made saved keys answer nil
+
+**State:** fixed.
+
+**How it showed.** On real processes of `be3a1d5`. A cluster of five nodes was stopped, and one bit of an assignment's slot epoch was flipped in `store.db`. It started without a complaint, and 21 of 100 keys were nil.
+
+**The cause.** The records had a checksum only in etcd. SQLite does not notice damage within a row, so the replay skipped every entry as one of another epoch.
+
+**The fix.** Each record has a checksum, in a second table. A store with a record that does not match is not loaded, and the coordinators log which record that is.
+
+**The tests.** `a_record_with_a_flipped_bit_is_not_loaded` fails without the fix. `the_records_of_a_release_without_checksums_are_loaded` covers an upgrade and a rollback.
+
+**The cost.** Each write changes one more page of the file, in the same sync. Earlier releases ignore the table. Their records have no checksum, until a snapshot replaces them within 64 writes.
+The embedded store has no second copy, so such a cluster stays without a coordinator.
