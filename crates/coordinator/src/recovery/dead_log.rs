@@ -338,11 +338,12 @@ impl Recovery {
         if may_record && (std::mem::take(&mut self.has_news) || is_tick || has_work) {
             to_record = match &record.end {
                 // An operator who has accepted an unproven end has not seen which segments it
-                // lacks.
+                // lacks. And a log that has a highest number has had another end, whose loss
+                // may have been accepted under another coordinator.
                 None => self
                     .find_end(record, view, turn)
                     .map(|end| End {
-                        is_guess: self.consent.take().is_some(),
+                        is_guess: self.consent.take().is_some() || record.seq_max.is_some(),
                         ..end
                     })
                     .map(Decision::Record),

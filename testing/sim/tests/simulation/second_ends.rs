@@ -196,6 +196,65 @@ fn below_feature_level_4_the_loss_of_a_recorded_end_waits_for_the_upgrade() {
     });
 }
 
+/// The first end has a transaction that was never saved, and the second lacks it. The coordinator
+/// that was told of the loss stops when it has forgotten the first end.
+#[test]
+fn a_second_end_is_checked_for_torn_transactions_whichever_coordinator_finds_it() {
+    for is_replaced in [false, true] {
+        play_with(setup, |world| {
+            let (subject, end) = die_with_a_transaction_in_the_last_head(world);
+            expect_at_owner(world, "INCR @credit", "2");
+            lose_end(world, subject.log, end);
+            let lost = incomplete(world).expect("its end is lost");
+            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true)));
+            world.operator().tell(request);
+            world.await_sent(|it| {
+                matches!(it.message, Message::Backup(ToBackup::ReadDigest { .. }))
+            });
+            if is_replaced {
+                world.kill(world.active_coordinator());
+            }
+            world.run_for(SECOND * 3);
+            kill_owner(world);
+            world.heal_network();
+            world.run_for(SECOND * 5);
+            let owner = world.observer.owner(world.workload.keys[0].slot).unwrap();
+            let found =
+                ["GET @credit", "GET @debit"].map(|it| show(ask(world, owner, it).as_ref()));
+            if found != ["-TORN", "nil"] {
+                Promise::RightAnswers.fail(format!("the two halves are {found:?}"));
+            }
+        });
+    }
+}
+
+/// Returns the recorded end. The head before it is still open, and has all that was saved.
+fn die_with_a_transaction_in_the_last_head(world: &mut World) -> (Subject, SegmentId) {
+    let Subject { key, .. } = begin(world);
+    let subject @ Subject { master, log, .. } = world.subject_of(key);
+    let (first, deaf) = (head(world, log), subject.backups[0]);
+    world.obstruct(Fate::Lost, FOREVER, move |it| match &it.message {
+        Message::Backup(ToBackup::Close { log: of, .. })
+        | Message::Coordinator(ToCoordinator::RaiseMinOpenSegment { log: of, .. }) => *of == log,
+        _ => (it.from, it.to) == (master, deaf),
+    });
+    assert!(world.run_until(SECOND * 5, |world| head(world, log) > first));
+    let request = world.workload.text(0, "MSET @credit 1 @debit -1");
+    world.begin_at(master, request);
+    world.run_for(SECOND / 100);
+    let end = head(world, log);
+    world.kill(master);
+    world.obstruct(Fate::Lost, SECOND, move |it| {
+        let is_inventory = matches!(
+            it.message,
+            Message::Coordinator(ToCoordinator::Inventory(_))
+        );
+        is_inventory && subject.backups.contains(&it.from)
+    });
+    world.run_for(SECOND * 5);
+    (subject, end)
+}
+
 fn incomplete(world: &mut World) -> Option<IncompleteLog> {
     world.operator().status().unwrap().incomplete.pop()
 }

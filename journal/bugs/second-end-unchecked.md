@@ -1,0 +1,14 @@
+# After `accept-loss` of a recorded end and a change of coordinator, half of a transaction was served
+
+**State:** fixed.
+
+**How it showed.** In the simulator. The recorded end had a transaction that was never saved, and a new owner changed one of its keys. An operator gave up that end, and the coordinator died when it had forgotten it.
+The next coordinator proved an earlier end, which lacked the transaction. The next owner served the changed key without the other, and not `-TORN`.
+
+**The cause.** Only the coordinator that the operator had asked knew that the new end replaced another. Its successor recorded the end as complete, so nobody checked the keys or the collections.
+
+**The fix.** An end counts as a gap if the log's record has a highest number already, which only an earlier end can have put there.
+
+**The test.** `a_second_end_is_checked_for_torn_transactions_whichever_coordinator_finds_it` fails without the fix.
+
+**The cost.** None. An end that release `8b5a952` recorded has no such number, and is given up only with [`--later-writes-too`](second-end-outranks.md).
