@@ -9,6 +9,7 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 Each of these still has a test that is expected to fail.
 
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
+- [counter-reached-again](counter-reached-again.md): A master relied on a commit that the store had lost, because the store had reached its counter again
 - [dead-disk-counts](dead-disk-counts.md): A disk that had died or hung under a running node went on counting as a copy
 - [drain-under-overload](drain-under-overload.md): A drain during an overload made reads of the moving slots wait for seconds
 - [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
@@ -54,6 +55,7 @@ Each of these still has a test that is expected to fail.
 - [draft-names](draft-names.md): A file or folder whose name ended in `.new` was taken for a draft, and lost
 - [drain-stalls-giver](drain-stalls-giver.md): A drain while the backups were behind stalled the giving node for up to 1.3 s
 - [drill-wrong-stretch](drill-wrong-stretch.md): The drill reported a later run of slow requests as the freeze
+- [embedded-store-bit](embedded-store-bit.md): One flipped bit in the embedded store made saved keys answer nil
 - [end-cannot-be-proven](end-cannot-be-proven.md): After a clean stop, one absent server made other masters' keys unavailable
 - [end-has-few-copies](end-has-few-copies.md): A proven exit was not taken as a fence
 - [failback-copies-twice](failback-copies-twice.md): Slots that went home in two commits were copied for nothing
@@ -79,12 +81,14 @@ Each of these still has a test that is expected to fail.
 - [island-hides-new-owners](island-hides-new-owners.md): A dead master that was cut off with other nodes did not lead its clients to the new owners
 - [journal-replaced-too-soon](journal-replaced-too-soon.md): A disk that filled up during start-up made the next process doubt sound heads
 - [large-slot-stays](large-slot-stays.md): A drain never ended if a slot needed over half of another node's free memory
+- [last-journal-record](last-journal-record.md): One flipped bit in the last record of a journal cost that record
 - [late-digest](late-digest.md): A late digest of another head was stored with the copies of a log's end
 - [late-flush](late-flush.md): A FLUSHALL that the proxy had answered ran again later, and deleted newer writes
 - [leader-without-store](leader-without-store.md): An active coordinator that had lost the store held up the standbys for 2 s
 - [leaver-loses-its-claim](leaver-loses-its-claim.md): A node that was stopped cleanly sometimes did not get its own slots back
 - [linked-journal-ignored](linked-journal-ignored.md): A journal that was a symbolic link was written, but never replayed
 - [local-folders](local-folders.md): `local up` overwrote others' files, and `local down` in a copy of a folder stopped the original cluster
+- [log-id-reused](log-id-reused.md): The id of a log that the store had forgotten was used again, and the new log was recovered as empty
 - [long-pop](long-pop.md): A pop that had been blocked for ten minutes lost its receipt at once
 - [long-shard-channels](long-shard-channels.md): Long sharded channels stalled a node at each change of the map
 - [long-unsubscribe](long-unsubscribe.md): `UNSUBSCRIBE` without names could garble its own replies
@@ -136,6 +140,7 @@ Each of these still has a test that is expected to fail.
 - [script-twice](script-twice.md): A script without declared keys could run twice
 - [scrubs-hold-up-writes](scrubs-hold-up-writes.md): On a slow disk without a limit, scrubbing held writes up
 - [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
+- [second-end-unchecked](second-end-unchecked.md): After `accept-loss` of a recorded end and a change of coordinator, half of a transaction was served
 - [second-manifest](second-manifest.md): After a change of coordinator, `accept-loss` of a head lost other segments too
 - [served-starts-count](served-starts-count.md): A sound member of the store held back for 20 s because of starts that had succeeded
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number

@@ -68,6 +68,8 @@ With a store that takes up to 2 s to answer, one also takes over and stays (`a_s
 A real node that had been declared dead as its cluster formed was refused by another cluster. Nor does another cluster's map claim a node, even if it has the node's own nonce
 (`a_map_of_another_cluster_does_not_claim_a_node_that_it_calls_dead`, which fails without the check of the sender). The test of the dead nodes' adoption fails without it.
 
+**Attacked a sixth time,** with commits that are lost unnoticed because only one or two nodes knew of them. That lost writes in two ways: [a log's id was used again](log-id-reused.md), and [the counter was reached again](counter-reached-again.md).
+
 **What was rejected.** A time limit on the wait for three machines would have left the hole open in just the partitions that lead to it. Counting every dead member as silent would have made a large cluster need an operator at each restart, and would still miss new nodes.
 
 **What cannot be told.** If the store and the witnesses' disks go back together to a clean stop, every byte that a coordinator can read is as it would be had the cluster not run since.

@@ -18,6 +18,8 @@ pub use store_check::RESTART_MIN;
 
 /// A standby that wants to take over pings so many nodes at each tick.
 const NODES_SAMPLED: usize = 8;
+/// Far more ids than the commits can have given out of which fewer than three machines have heard.
+const IDS_SKIPPED: u32 = 1000;
 
 pub struct Standby {
     step: Step,
@@ -177,6 +179,7 @@ impl Standby {
             .config
             .ticks_in(|timing| timing.silence() + timing.renewal());
         let may_trust = self.check_store(turn);
+        let has_followed = self.has_followed_store(turn.now);
         match &mut self.step {
             Step::Load { at, leader_is_gone } if turn.ticks >= *at => {
                 turn.out.store.push(StoreRequest::Load);
@@ -211,7 +214,7 @@ impl Standby {
                 was_answered: true,
                 ..
             } if may_trust => {
-                let store = claim(std::mem::take(&mut **state), turn);
+                let store = claim(std::mem::take(&mut **state), has_followed, turn);
                 self.step = Step::Claiming(Box::new(store));
             }
             Step::AskingNodes { state, .. } if is_tick => ping_a_sample(state, self.leader, turn),
@@ -364,7 +367,7 @@ fn ping(member: &Member, state: &State, turn: &mut Turn) {
     turn.out.send(member.profile.peer_addr, ping);
 }
 
-fn claim(state: State, turn: &mut Turn) -> Store {
+fn claim(state: State, has_followed: bool, turn: &mut Turn) -> Store {
     let mut store = Store::new(state);
     if store.draft().cluster == ClusterId::UNKNOWN {
         store.propose(Change::Found {
@@ -379,8 +382,23 @@ fn claim(state: State, turn: &mut Turn) -> Store {
         name: turn.config.name.clone(),
         addr: turn.config.addr,
     })));
+    if !has_followed && store.draft().map.is_formed() {
+        skip_ids(&mut store, turn);
+    }
     store.write(turn.out);
     store
+}
+
+/// The store may have lost commits that too few nodes know of for that to be noticed. A log that
+/// began in one of them may have left heads behind, which would pass for the end of a later log with
+/// its id (rule: store-never-goes-back). The distance is random, since this write may be lost too.
+fn skip_ids(store: &mut Store, turn: &mut Turn) {
+    let (state, skipped) = (store.draft(), IDS_SKIPPED + turn.rng.u32(..IDS_SKIPPED));
+    store.propose(Change::Found {
+        cluster: state.cluster,
+        last_log: LogId(state.last_log.0 + u64::from(skipped)),
+        last_assignment: AssignmentId(state.last_assignment.0 + skipped),
+    });
 }
 
 #[cfg(test)]

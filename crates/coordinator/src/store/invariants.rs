@@ -12,7 +12,17 @@ use scatterback_protocol::{FeatureLevel, LogId};
 /// Panics unless `change` may be applied to `state`.
 pub fn check(state: &State, change: &Change) {
     match change {
-        Change::Found { .. } => assert!(state.logs.is_empty(), "a cluster is founded only once"),
+        &Change::Found {
+            cluster,
+            last_log,
+            last_assignment,
+        } => assert!(
+            state.logs.is_empty()
+                || cluster == state.cluster
+                    && last_log >= state.last_log
+                    && last_assignment >= state.last_assignment,
+            "a cluster is founded only once, and its ids never go back"
+        ),
         Change::Map(MapChange::Member(member)) => check_member(state, member),
         Change::Map(MapChange::Assignment(assignment)) => check_assignment(state, assignment),
         Change::Map(MapChange::ExpiryWatermark { wall_ms }) => assert!(

@@ -106,6 +106,7 @@ impl End {
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub enum Change {
+    /// It begins a cluster's first write and each snapshot. Later in a record, it skips ids.
     #[n(0)]
     Found {
         #[n(0)]

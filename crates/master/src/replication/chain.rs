@@ -61,7 +61,7 @@ pub struct Chain {
     unsynced: Vec<(SegmentId, Time)>,
     /// The store's counter on which new writes rely (rule: store-never-goes-back).
     counter: u64,
-    /// The counter at which the latest source's end was on record.
+    /// The counter of which renewals tell the backups, whether or not anything is written.
     read_counter: u64,
     /// When the head was last changed.
     changed: Time,
@@ -190,10 +190,13 @@ impl Chain {
             .unwrap_or_default()
     }
 
-    /// Further writes would be lost if the store went back to before this counter.
+    /// Further writes would be lost if the store went back to before this counter. The next renewal
+    /// tells the backups of it: by the time of a write, an old store may have reached that counter
+    /// again, and their holding it would prove nothing (rule: store-never-goes-back).
     pub fn rely_on(&mut self, counter: u64) {
         if !Mutant::SaveBeforeCounterIsHeld.is_on() {
             self.counter = self.counter.max(counter);
+            self.read_counter = self.read_counter.max(counter);
         }
     }
 

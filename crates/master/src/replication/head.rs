@@ -37,7 +37,7 @@ pub struct Head {
     counter: u64,
     /// The same for the revisions in its digest.
     digest_counter: u64,
-    /// The counter that reads rely on, which its backups need only have heard of.
+    /// The counter that reads and later writes rely on, which its backups need only have heard of.
     read_counter: u64,
     /// Some backup confirms before it syncs.
     may_be_unsynced: bool,

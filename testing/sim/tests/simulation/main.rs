@@ -12,6 +12,7 @@ mod failback;
 mod failed_disks;
 mod false_deaths;
 mod fixtures;
+mod forks;
 mod full_size;
 mod giving_way;
 mod halves;

@@ -1,0 +1,192 @@
+//! The store may lose a commit of which fewer than three machines have heard, and a coordinator then
+//! rightly takes over. What those few have made of the commit must do no harm afterwards
+//! (rule: store-never-goes-back).
+
+use crate::ends::by_default;
+use crate::old_stores::with_one_master;
+use crate::on_demand::show;
+use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use scatterback_protocol::map::MapChange;
+use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToMaster, ToNode, decode};
+use scatterback_sim::clients::KeyKind;
+use scatterback_sim::world::network::{Fate, Packet};
+use scatterback_sim::world::process::Step;
+use scatterback_sim::world::store::Store;
+use scatterback_sim::{Promise, World};
+
+/// The node is cut off as it joins, opens head after head on three backups, and dies. Its next log
+/// must not be taken to end with one of those.
+#[test]
+fn the_id_of_a_log_that_the_store_has_forgotten_is_not_used_again() {
+    play_with(by_default, |world| {
+        let node = world.subject().master;
+        world.run_for(SECOND * 2);
+        let (old, coordinators) = (world.store.clone(), world.coordinators());
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            coordinators.contains(&it.from) && it.to < coordinators.start && it.to != node
+        });
+        world.kill(node);
+        world.start(node);
+        let is_open = move |it: &Packet| {
+            it.from == node && matches!(it.message, Message::Backup(ToBackup::Open(_)))
+        };
+        let misled = [(); 3].map(|()| world.await_sent(is_open).to);
+        kill_coordinators(world);
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            it.to == node || it.from == node && !(is_open(it) && misled.contains(&it.to))
+        });
+        world.run_for(SECOND * 3);
+        world.kill(node);
+        let present = lose_commits(world, old);
+        assert!(takes_over(world, present));
+        world.run_for(SECOND);
+        world.start(node);
+        world.run_for(SECOND);
+
+        let owns_a_key = |world: &World| {
+            let mut keys = world.workload.keys.iter();
+            keys.any(|key| world.observer.owner(key.slot) == Some(node))
+        };
+        let others = world
+            .nodes()
+            .filter(|it| *it != node && !misled.contains(it));
+        others
+            .take(2)
+            .for_each(|giver| world.operator().drain(giver, false));
+        world.run_for(SECOND * 3);
+        assert!(owns_a_key(world));
+        world.kill(node);
+        world.run_for(SECOND * 3);
+        world.read_keys(|_| true);
+    });
+}
+
+/// The master is idle, so no write takes the counter to its backups.
+#[test]
+fn a_min_open_segment_that_only_its_master_was_told_is_not_lost_unnoticed() {
+    play_with(with_one_master, |world| {
+        let subject = world.subject();
+        let (master, left) = (subject.master, subject.backups[0]);
+        world.run_for(SECOND * 2);
+        let old = world.store.clone();
+        let cut_link = move |it: &Packet| (it.from, it.to) == (master, left);
+        world.obstruct(Fate::Lost, FOREVER, cut_link);
+        world.await_sent(|it| {
+            matches!(
+                it.message,
+                Message::Master(ToMaster::MinOpenSegmentRaised { .. })
+            )
+        });
+        kill_coordinators(world);
+        let present = std::mem::replace(&mut world.store, old);
+        world.run_for(SECOND * 6);
+        let coordinators = world.coordinators();
+        world.obstruct(Fate::Lost, SECOND, move |it| {
+            it.from == master && coordinators.contains(&it.to)
+        });
+        takes_over(world, present);
+        world.set(subject.key);
+        let slow = world.subject_of(subject.key).backups;
+        world.obstruct(Fate::Held, SECOND, move |it| {
+            let is_inventory = matches!(
+                it.message,
+                Message::Coordinator(ToCoordinator::Inventory(_))
+            );
+            is_inventory && slow.contains(&it.from)
+        });
+        world.kill(master);
+        world.run_for(SECOND * 3);
+        world.read_keys(|_| true);
+    });
+}
+
+/// Both sides of a move are paused from when they hear of it until a coordinator has taken over.
+#[test]
+#[should_panic(expected = "a write under the lost move is gone")]
+fn known_bug_nodes_that_wake_just_after_the_store_has_lost_their_move_lose_writes() {
+    play_with(with_one_master, |world| {
+        let subject = world.subject();
+        world.run_for(SECOND * 2);
+        let giver = subject.master;
+        world.operator().drain(giver, false);
+        let mut old = world.store.clone();
+        let is_move = |it: &Packet| match &it.message {
+            Message::Node(ToNode::Map { changes, .. }) => decode::<Vec<MapChange>>(changes)
+                .is_ok_and(|it| {
+                    it.iter()
+                        .any(|it| matches!(it, MapChange::Assignment(it) if !it.sources.is_empty()))
+                }),
+            _ => false,
+        };
+        // Each write to the store takes longer than one of these steps.
+        let mut last = old.clone();
+        world.obstruct(Fate::Lost, FOREVER, is_move);
+        let deadline = world.now + SECOND * 5;
+        let mut news = loop {
+            assert!(world.now < deadline, "no move begins");
+            let sent = world.run_until_sent(SECOND / 50_000, is_move);
+            if world.store.counter != last.counter {
+                old = std::mem::replace(&mut last, world.store.clone());
+            }
+            if let Some(packet) = sent {
+                break packet;
+            }
+        };
+        let moving = world
+            .observer
+            .map
+            .assignments()
+            .find(|it| !it.sources.is_empty());
+        let slots = moving.expect("a move has begun").slots;
+        let key = world.keys(|key| key.kind == KeyKind::Cold && slots.contains(key.slot))[0];
+        let heir = world.observer.owner(slots.first).expect("it is alive");
+        kill_coordinators(world);
+        world.heal_network();
+        for node in [giver, heir] {
+            world.pause(node, Step::Receive, FOREVER);
+            news.to = node;
+            world.transmit(Box::new(news.clone()));
+        }
+        let present = lose_commits(world, old);
+        assert!(takes_over(world, present));
+        world.run_for(SECOND / 100);
+        [giver, heir]
+            .into_iter()
+            .for_each(|node| world.resume(node));
+        world.run_for(SECOND / 5);
+        world.forfeit(key);
+        let request = world.new_value(key);
+        let is_saved = show(world.try_at(heir, request).as_ref()) == "OK";
+        let written = world.try_get_at(heir, key);
+        world.kill(giver);
+        world.kill(heir);
+        let reader = world.begin(&[world.workload.read(key)]);
+        if is_saved && world.finish(reader, SECOND * 20) != written {
+            Promise::RightAnswers.fail("a write under the lost move is gone");
+        }
+    });
+}
+
+/// All coordinators stop, and the store is down for long enough to come back as `old`. Returns the
+/// store as it should be.
+fn lose_commits(world: &mut World, old: Store) -> Store {
+    kill_coordinators(world);
+    world.run_for(SECOND * 6);
+    world.heal_network();
+    std::mem::replace(&mut world.store, old)
+}
+
+/// Starts the coordinators. If they refuse the store, it is put right.
+fn takes_over(world: &mut World, present: Store) -> bool {
+    let counter = world.store.counter;
+    world.coordinators().for_each(|id| world.start(id));
+    let is_accepted = world.run_until(SECOND * 5, |world| world.store.counter > counter);
+    if !is_accepted {
+        world.store = present;
+    }
+    is_accepted
+}
+
+fn kill_coordinators(world: &mut World) {
+    world.coordinators().for_each(|id| world.kill(id));
+}
