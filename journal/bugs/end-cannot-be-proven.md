@@ -15,3 +15,4 @@
 **What else was tried.** A timeout in place of the absent backup would let two old disks set the end unasked.
 
 **Attacked.** Both tests fail without their fixes. By reading, an absent backup that is only cut off with its master does no harm, since a lease and a close each need all three. But `confirm-disks` did not say that its word would stand in for nodes that might merely be slow to start. It now names them.
+[The stories in which disks go back](head-disks-go-back.md) also stop nodes cleanly, cut them off and keep them away. No end that one replica proved gave a wrong answer.

@@ -15,5 +15,6 @@
 **What else was tried.** The existing mark `is_final` cannot serve as the proof, because a restarted backup sets it on an old disk too. A mapped file would save the system call, but would kill the node when `/dev/shm` is full.
 
 **Attacked.** By reading, no note or mark proved a wrong end after a close in flight, a failed sync, a replay or loss of the journal, a reused spare file, a namesake or a copied folder. Each says only what the process that opened the head confirmed, and no later process confirms more.
-One fault was found, and shown by a unit test alone. A process that does not read the notes, as after going back to release `8b5a952`, offers the unconfirmed records too, and an end may be recorded with them. After the next upgrade the old note cut the replica back for good, and that end could lose its holders.
+In 1,000 simulated stories, any nodes were killed, stopped, cut off or lost power ten times over under load, and their disks went back by up to three rounds. Nobody confirmed anything, and no answer was wrong. Each of the three mutants fails some of the first 200 stories.
+One fault was found by reading, and shown by a unit test alone. A process that does not read the notes, as after going back to release `8b5a952`, offers the unconfirmed records too, and an end may be recorded with them. After the next upgrade the old note cut the replica back for good, and that end could lose its holders.
 A note now gives way to a longer final watermark (`a_note_takes_back_nothing_that_a_later_process_has_offered`).

@@ -13,4 +13,4 @@
 **The cost.** Such a process syncs each head by itself until it is restarted, as one does that cannot make its journal.
 
 **Attacked,** with 25 pairs of start-ups in which watermarks, the journal, both, all files or none could not be written. The heads were believed after each (`heads_are_believed_after_any_two_start_ups_that_cannot_write_some_files`). Both tests fail without the fix.
-That an old journal can be replayed after a process that did not use it, and a failed sync of a watermark, were checked only by reading.
+[Simulated stories](lost-journal-believed.md) with three interrupted start-ups on full or failing disks gave no wrong answer. A failed sync of a watermark was checked only by reading.

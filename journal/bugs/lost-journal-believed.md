@@ -18,5 +18,6 @@ Damage to more than [one bit](last-journal-record.md) of the last record of a pa
 
 **Cost.** At most one more sync for each megabyte of journal. Two new fields in a head's blocks, which release `8b5a952` ignores. Keys are unavailable where two such heads were believed before.
 
-**Attacked.** Only by reading: a crash at each step of start-up, a journal that is kept and replayed by a later process, a change of durability between starts, and a head that can be read only later. No way was found for a short head to pass for whole,
+**Attacked.** In 1,000 simulated stories with `confirm-disks` off, the power failed under load and most journals were cut short. Three start-ups were then interrupted, on disks that were full or failed reads or writes. No answer was wrong.
+By reading: a crash at each step of start-up, a journal that is kept and replayed by a later process, a change of durability between starts, and a head that can be read only later. No way was found for a short head to pass for whole,
 beyond the cases above and damage to the very watermark that records the doubt.

@@ -22,5 +22,5 @@ dev profile, and **the machine was very busy**, with a load of 113 on 32 cores. 
 
 A release build [on an idle machine](../cost-of-the-fixes.md) took 106 µs for a lone `GET` with the setting, and 42 µs without. No format or message has changed.
 
-**Attacked,** by reading only. With the setting, we found no way to keys that avoids the wait, in pipelines, transactions,
-scans or blocked pops. But a hidden pause of the *coordinator* [set the nodes' time back](fast-clock-joins.md), which is fixed.
+**Attacked,** in the simulator, with 23 kinds of request on a connection that had been used before the pause: reads, writes that change nothing, pipelines, transactions, a script, `DBSIZE`, `CAPTURE` and blocking pops.
+Without the setting the deposed master answered 17 of them, and with it none. But a hidden pause of the *coordinator* [set the nodes' time back](fast-clock-joins.md), which is fixed.

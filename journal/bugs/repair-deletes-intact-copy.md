@@ -14,3 +14,4 @@
 
 **Attacked.** The fix spared any sound file of the same name, even one with other bytes than were ordered, so that order could never be carried out. It takes two ends of one length that differ, which needs a disk that misplaces entries.
 A file is now spared only if it holds what was ordered. `a_sound_file_is_spared_only_if_it_has_the_bytes_that_were_ordered` fails without that.
+In 400 simulated stories, most of five disks failed reads for a second at a time, half of all fetches were lost, and nodes were killed meanwhile. Every key came back, with three copies.

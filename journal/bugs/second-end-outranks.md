@@ -25,7 +25,8 @@ Nor can a loss be mended that a coordinator of release `8b5a952` has itself acce
 **What else was tried.** 1,500 random stories of lost segments, changes of coordinator and dying owners did not find it. By reading, giving up whole segments in the coordinator would have been simpler, but would lose the saved writes in an earlier head.
 
 **Attacked,** in the simulator, with both kinds of second end, and with a key that the new owner had set or deleted. Afterwards two owners died in a row, or the coordinator and the owner died, or all nodes restarted, or the owner was stopped.
-Nothing was undone (`a_second_end_undoes_no_write_whatever_fails_next`). The first test fails if the number is not recorded (the mutant `EndWithoutHighestNumber`). Look-ups, damaged segments and the cleaner were checked only by reading.
+Nothing was undone (`a_second_end_undoes_no_write_whatever_fails_next`). The first test fails if the number is not recorded (the mutant `EndWithoutHighestNumber`). Nor was anything undone when one replica of each segment had a flipped bit, keys were read during the replay, and the owners wrote 45 kB of overwrites before and after it.
+A change of coordinator between the two ends [skipped the check of the keys](second-end-unchecked.md).
 
 **The refusal was attacked** on seven real nodes, of which a master had died and all replicas of its recorded end were then deleted. A new cluster needed no flag. With an end that `8b5a952` had recorded, or below feature level 4 with three nodes of that release,
 the command was refused, and worked with `--later-writes-too`. In the second case it also worked without the flag once the level was raised, for which the dead node had to be drained or started with this build. The key that the new owner had written stayed in every run.

@@ -16,4 +16,4 @@ counter. `a_store_that_lacks_its_first_record_is_not_loaded` covers the coordina
 
 **Cost.** None. The damaged member is not repaired until an operator restarts it, or a snapshot replaces the record.
 
-**Attacked,** by reading only: a gap at the start, in the middle and at the end, and a damaged counter. Nothing was found.
+**Attacked,** by reading, with a gap at the start, in the middle and at the end, and a damaged counter. On real processes, a bit was flipped within a record of the embedded store, which [lost keys](embedded-store-bit.md).
