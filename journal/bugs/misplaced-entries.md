@@ -13,8 +13,13 @@
 **The cost.** After a power cut, replicas of different lengths cost one more read of the head. There are two new messages, which release `8b5a952` drops.
 
 **Before the feature level is raised.** At first the messages were sent only at level 4, so a cluster that was upgraded but could still be rolled back kept the bug. Now a backup is asked whenever its build and the coordinator's support
-that level ([compatibility.md](../../docs/compatibility.md#feature-levels)), and any other is believed, as before. The tests are in the simulator's `upgrades.rs`. The bug remains if the faulty disk's node or the coordinator is old
-(`known_bug_a_misplaced_record_wins_on_a_backup_of_8b5a952`, `known_bug_a_misplaced_record_wins_under_a_coordinator_of_8b5a952`). For an old backup, the coordinator could fetch the bytes and check them itself. We did not try that.
+that level ([compatibility.md](../../docs/compatibility.md#feature-levels)). From a backup of `8b5a952`, the coordinator fetches the bytes as a copying backup would, 256 KiB at a time, and works out the checksum itself (`prefixes.rs`).
+That costs the network up to one head for each shorter replica. The tests are in the simulator's `upgrades.rs`, and `a_misplaced_record_is_outvoted_on_a_backup_of_8b5a952` was an expected failure.
+
+**What is left.** A coordinator of `8b5a952` takes the longest replica unchecked (`known_bug_a_misplaced_record_wins_under_a_coordinator_of_8b5a952`), and one of `be3a1d5` does so if that replica's backup runs `8b5a952`.
+The coordinator alone chooses the end, from the lengths that backups report, and records it before any new owner hears of it. The sound backups cannot stop that by refusing to copy it, since it then copies to others.
+The faulty backup's file passes every check that it can make alone. It could report the file as damaged only after comparing it with the other two backups, before it answers the seal, which would be a second proof of the end among the backups.
+We did not try that. It would not help a backup of `8b5a952`, and a cluster whose coordinators are upgraded first and rolled back last has no other kind under such a coordinator.
 
 **What else was tried.** The order of the numbers alone misses a later or foreign entry in the last place. Taking the shorter of two replicas would trust a disk that has gone back.
 

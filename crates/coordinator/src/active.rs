@@ -18,7 +18,7 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
 use scatterback_protocol::exit::ExitHash;
 use scatterback_protocol::map::Profile;
-use scatterback_protocol::message::{ToCoordinator, ToNode};
+use scatterback_protocol::message::{Fetch, ToCoordinator, ToNode};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
 use scatterback_protocol::{Addr, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
@@ -196,6 +196,10 @@ impl Active {
             }
             ToCoordinator::WantMap { .. } | ToCoordinator::Leading { .. } => {}
         }
+    }
+
+    pub fn fetched(&mut self, from: Addr, fetch: Fetch, bytes: &[u8], turn: &mut Turn) {
+        self.recoveries.fetched(from, fetch, bytes, turn);
     }
 
     pub fn record_exits(&mut self, exits: &BTreeSet<ExitHash>, turn: &Turn) {

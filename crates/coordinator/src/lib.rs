@@ -37,7 +37,7 @@ use membership::RecentExits;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status, StoreMember, StoreStatus};
 use scatterback_protocol::machine::{Input, Machine, Outbox};
-use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
+use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToNode};
 use scatterback_protocol::store::StoreReply;
 use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevel, FeatureLevels, Time, Timing};
 use standby::{RESTART_MIN, Standby};
@@ -344,6 +344,15 @@ impl Machine for Coordinator {
             } if cluster == self.cluster => {
                 if let Role::Active(active) = &self.role {
                     relay::pass_on(message, active.store().committed(), out);
+                }
+            }
+            Input::Message {
+                from,
+                cluster,
+                message: Message::Backup(ToBackup::Fetched { fetch, bytes }),
+            } if cluster == self.cluster => {
+                if let (Some(bytes), (Role::Active(active), mut turn)) = (bytes, self.split(out)) {
+                    active.fetched(from, fetch, &bytes, &mut turn);
                 }
             }
             Input::Disconnected { peer, refused } => match self.split(out) {

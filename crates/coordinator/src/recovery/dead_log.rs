@@ -12,6 +12,7 @@
 use super::copies::Copies;
 use super::digest::DigestFetcher;
 use super::locator::Locator;
+use super::prefixes::PrefixReads;
 use super::proof::{self, Restarted};
 use super::recovery_masters::RecoveryMasters;
 use super::replica_map::ReplicaMap;
@@ -23,7 +24,7 @@ use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{Consent, IncompleteLog, LossEstimate, RecoveryReport};
 use scatterback_protocol::map::Assignment;
-use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
+use scatterback_protocol::message::{CopyReport, Fetch, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
 use scatterback_protocol::{
@@ -55,6 +56,7 @@ pub struct Recovery {
     /// A guess at the end takes no later head than this.
     newest_guess: SegmentId,
     ask_for_prefixes: Retry,
+    prefix_reads: PrefixReads,
     announce_loss: Retry,
     restarted: Restarted,
     /// When an owner last reported, the log was incomplete.
@@ -95,6 +97,7 @@ impl Recovery {
             consent: None,
             newest_guess: SegmentId(u64::MAX),
             ask_for_prefixes: Retry::default(),
+            prefix_reads: PrefixReads::default(),
             announce_loss: Retry::default(),
             restarted: match turn.config.confirm_disks {
                 ConfirmDisks::Always => Restarted::Doubted,
@@ -257,6 +260,12 @@ impl Recovery {
     pub fn prefix_checked(&mut self, backup: LogId, prefix: SegmentInfo, matches: bool) {
         self.replica_map.prefix_checked(backup, prefix, matches);
         self.has_news = true;
+    }
+
+    pub fn fetched(&mut self, from: Addr, fetch: Fetch, bytes: &[u8], turn: &mut Turn) {
+        for (question, matches) in self.prefix_reads.fetched(from, fetch, bytes, turn.out) {
+            self.prefix_checked(question.incarnation, question.prefix, matches);
+        }
     }
 
     pub fn copy_reported(&mut self, report: CopyReport, turn: &Turn) {
@@ -543,9 +552,7 @@ impl Recovery {
         let (log, pause) = (self.log, turn.config.timing.retry());
         let questions = proof::prefix_questions(&self.replica_map, record);
         if !questions.is_empty() && self.ask_for_prefixes.fire(turn.now, pause) {
-            for (backup, prefix) in questions {
-                turn.out.send(backup, ToBackup::CheckPrefix { log, prefix });
-            }
+            self.prefix_reads.ask(log, &questions, turn.out);
         }
     }
 

@@ -5,13 +5,14 @@
 //! saved write is in that head or in its digest. What remains is whether the backup can be
 //! believed.
 
+use super::prefixes::Question;
 use super::replica_map::{Answer, ReplicaMap};
 use crate::store::{LogRecord, Process};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::segment::{
     Custody, DurableMark, OpenHead, ReadOnly, Replica, ReplicaState, SegmentInfo,
 };
-use scatterback_protocol::{Addr, COPIES, NodeId, SegmentId, Time};
+use scatterback_protocol::{COPIES, NodeId, SegmentId, Time};
 use std::time::Duration;
 
 /// An end that holds every saved write. There may be several: they differ only in unsaved ones.
@@ -179,8 +180,8 @@ pub fn cut_short(replica_map: &ReplicaMap, segments: &[SegmentInfo]) -> Option<S
     segments.iter().filter(is_cut_short).map(|it| it.id).min()
 }
 
-/// The backups that have yet to say whether their replicas begin with other backups' shorter ones.
-pub fn prefix_questions(replica_map: &ReplicaMap, record: &LogRecord) -> Vec<(Addr, SegmentInfo)> {
+/// The replicas of which it is not yet known whether they begin with other backups' shorter ones.
+pub fn prefix_questions(replica_map: &ReplicaMap, record: &LogRecord) -> Vec<Question> {
     let replicas = replica_map
         .replicas()
         .take_while(|(_, it)| it.segment.id >= record.min_open_segment);
@@ -188,7 +189,7 @@ pub fn prefix_questions(replica_map: &ReplicaMap, record: &LogRecord) -> Vec<(Ad
     for (answer, long) in replicas.filter(|(_, it)| matches!(it.state, ReplicaState::Open(_))) {
         let others = open_replicas(replica_map, long.segment.id).map(|(_, it, _)| it);
         let unchecked = others.filter(|&it| agrees((answer, long.segment), it).is_none());
-        questions.extend(unchecked.map(|short| (answer.addr, short)));
+        questions.extend(unchecked.map(|short| Question::new(answer, long.segment, short)));
     }
     questions
 }
@@ -300,7 +301,7 @@ fn corroborated(longest: SegmentInfo, mut all: Vec<(&Answer, SegmentInfo)>) -> O
     }
 }
 
-/// Whether a backup's replica begins with the bytes of another. None until the backup has said.
+/// Whether a backup's replica begins with the bytes of another. None until that is checked.
 fn agrees((answer, own): (&Answer, SegmentInfo), other: SegmentInfo) -> Option<bool> {
     match other.length {
         0 => Some(true),
@@ -385,9 +386,8 @@ mod tests {
             ..store.committed().logs[&log].clone()
         };
         // No disk has misplaced anything.
-        for (backup, prefix) in prefix_questions(&replica_map, &record) {
-            let answer = replica_map.answers().find(|it| it.addr == backup);
-            replica_map.prefix_checked(answer.unwrap().incarnation, prefix, true);
+        for question in prefix_questions(&replica_map, &record) {
+            replica_map.prefix_checked(question.incarnation, question.prefix, true);
         }
         Some(
             prove(&replica_map, &record, restarted, driver.now)?

@@ -32,15 +32,17 @@ pub struct Answer {
     stamp: u64,
     replicas: Vec<Replica>,
     /// Its build knows [`ToBackup::CheckPrefix`]. Another build would be another incarnation.
-    checks_prefixes: bool,
-    /// Whether its own replica of a head begins with these bytes, as far as it has said.
+    pub checks_prefixes: bool,
+    /// This coordinator acts like release `8b5a952`, which checks no prefix.
+    is_believed: bool,
+    /// Whether its own replica of a head begins with these bytes, as far as that is known.
     prefixes: Vec<(SegmentInfo, bool)>,
 }
 
 impl Answer {
-    /// None until the backup has said. One that cannot be asked is believed.
+    /// None until that has been checked.
     pub fn begins_with(&self, prefix: SegmentInfo) -> Option<bool> {
-        if !self.checks_prefixes || Mutant::SkipPrefixCheck.is_on() {
+        if self.is_believed || Mutant::SkipPrefixCheck.is_on() {
             return Some(true);
         }
         let found = self.prefixes.iter().find(|(it, _)| *it == prefix);
@@ -222,8 +224,8 @@ impl ReplicaMap {
                 is_disk_failed: member.is_disk_failed,
                 stamp,
                 replicas,
-                checks_prefixes: turn.config.supports_safeguards()
-                    && (member.profile.feature_levels).contains(FeatureLevel::SAFEGUARDS),
+                checks_prefixes: (member.profile.feature_levels).contains(FeatureLevel::SAFEGUARDS),
+                is_believed: !turn.config.supports_safeguards(),
                 prefixes: Vec::new(),
             },
         );

@@ -413,9 +413,9 @@ fn a_rollback_leaves_no_recovery_waiting_for_the_check_of_a_prefix() {
 }
 
 #[test]
-#[should_panic(expected = "no order explains")]
-fn known_bug_a_misplaced_record_wins_on_a_backup_of_8b5a952() {
+fn a_misplaced_record_is_outvoted_on_a_backup_of_8b5a952() {
     a_record_is_misplaced(|_, faulty| vec![faulty]);
+    a_record_is_misplaced(|world, _| world.nodes().collect());
 }
 
 #[test]
