@@ -31,4 +31,7 @@ A change of coordinator between the two ends [skipped the check of the keys](sec
 **The refusal was attacked** on seven real nodes, of which a master had died and all replicas of its recorded end were then deleted. A new cluster needed no flag. With an end that `8b5a952` had recorded, or below feature level 4 with three nodes of that release,
 the command was refused, and worked with `--later-writes-too`. In the second case it also worked without the flag once the level was raised, for which the dead node had to be drained or started with this build. The key that the new owner had written stayed in every run.
 The manual now says how to finish the upgrade, since `fleet roll` waits for the recovery. It also says that a coordinator of `8b5a952` takes the command without the flag, as one did.
-The review's seven scripts that accept a loss pass unchanged, and both tests fail without the refusal. No test in the repo covers the flag's way from the command line to the request.
+The review's seven scripts that accept a loss pass unchanged, and both tests fail without the refusal.
+
+**The command now refuses for an old coordinator.** Without `--later-writes-too`, it is sent only to a coordinator that has just said, over the same connection, that it supports level 4. It refuses any loss, since `status` does not show whether a missing segment is the end.
+The tests are in `accept_loss.rs`, and follow the flag from the command line to the request. The cost is that an operator must first upgrade the coordinators, or give the flag.

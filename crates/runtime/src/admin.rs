@@ -5,7 +5,7 @@ use crate::peers::wire::{self, Decoder, Item};
 use crate::tls::PeerTls;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
 use scatterback_protocol::message::{Lane, Message, ToCoordinator};
-use scatterback_protocol::{Addr, ClusterId};
+use scatterback_protocol::{Addr, ClusterId, FeatureLevel};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{IpAddr, Ipv4Addr, TcpStream};
@@ -69,11 +69,43 @@ impl Admin {
         request: &AdminRequest,
         timeout: Duration,
     ) -> Result<AdminReply, NoCoordinator> {
+        self.go_round(timeout, |call| call.ask(request))
+    }
+
+    /// As [`Self::ask`], but the request goes to no coordinator whose build lacks the level. Returns
+    /// None if the active one lacks it. Both questions share a connection, and so reach one process.
+    pub fn ask_if_supported(
+        &mut self,
+        level: FeatureLevel,
+        request: &AdminRequest,
+        timeout: Duration,
+    ) -> Result<Option<AdminReply>, NoCoordinator> {
+        let mut is_supported = false;
+        let reply = self.go_round(timeout, |call| {
+            let levels = call.ask(&AdminRequest::FeatureLevels)?;
+            is_supported = matches!(levels, AdminReply::FeatureLevels(it) if it.highest >= level);
+            call.ask(if is_supported {
+                request
+            } else {
+                &AdminRequest::Status
+            })
+        })?;
+        Ok(is_supported.then_some(reply))
+    }
+
+    fn go_round(
+        &mut self,
+        timeout: Duration,
+        mut ask: impl FnMut(&mut Call) -> io::Result<AdminReply>,
+    ) -> Result<AdminReply, NoCoordinator> {
         let (began, mut attempt_timeout) = (Instant::now(), FIRST_TIMEOUT);
         loop {
             let mut problems = Vec::new();
             for addr in self.coordinators.clone() {
-                match self.ask_one(addr, request, attempt_timeout) {
+                match self
+                    .call(addr, attempt_timeout)
+                    .and_then(|mut it| ask(&mut it))
+                {
                     Ok(AdminReply::NotActive(active)) => {
                         problems.push(format!("{addr}: a standby"));
                         active.into_iter().for_each(|active| self.prefer(active));
@@ -104,38 +136,29 @@ impl Admin {
         request: &AdminRequest,
         timeout: Duration,
     ) -> Vec<(Addr, io::Result<AdminReply>)> {
-        let ask = |&addr| (addr, self.ask_one(addr, request, timeout));
+        let ask = |&addr| {
+            (
+                addr,
+                self.call(addr, timeout).and_then(|mut it| it.ask(request)),
+            )
+        };
         self.coordinators.iter().map(ask).collect()
     }
 
-    fn ask_one(
-        &self,
-        addr: Addr,
-        request: &AdminRequest,
-        timeout: Duration,
-    ) -> io::Result<AdminReply> {
+    fn call(&self, addr: Addr, timeout: Duration) -> io::Result<Call> {
         let socket = socket_for(self.own_ip, addr)?;
         socket.connect_timeout(&addr.into(), timeout)?;
         let socket = TcpStream::from(socket);
         socket.set_read_timeout(Some(timeout))?;
         let from = socket.local_addr()?;
-        let mut call = match &self.tls {
+        Ok(match &self.tls {
             Some(tls) => Call::over(
                 rustls::StreamOwned::new(tls.dial(addr)?, socket),
                 Lane::Urgent,
                 from,
             ),
             None => Call::over(socket, Lane::Urgent, from),
-        };
-        call.send(
-            ClusterId::UNKNOWN,
-            ToCoordinator::Admin(request.clone()).into(),
-        )?;
-        loop {
-            if let (_, Message::Operator(reply)) = call.receive()? {
-                return Ok(reply);
-            }
-        }
+        })
     }
 
     fn prefer(&mut self, addr: Addr) {
@@ -154,6 +177,18 @@ impl Call {
             unsent,
             decoder: Decoder::default(),
             items: VecDeque::new(),
+        }
+    }
+
+    fn ask(&mut self, request: &AdminRequest) -> io::Result<AdminReply> {
+        self.send(
+            ClusterId::UNKNOWN,
+            ToCoordinator::Admin(request.clone()).into(),
+        )?;
+        loop {
+            if let (_, Message::Operator(reply)) = self.receive()? {
+                return Ok(reply);
+            }
         }
     }
 
