@@ -21,16 +21,32 @@ one and a half more round trips to the coordinator, which overlap the opening of
 
 **Before the feature level is raised.** At first the messages were sent only at level 4, so a cluster that was upgraded but could still be rolled back kept the bug. They are now sent whenever the active coordinator and all live nodes
 support that level ([compatibility.md](../../docs/compatibility.md#feature-levels)). A node sees the other nodes' builds in the map, and the coordinator's in a new field of its pings. A field in the map would be lost when an old node passed the map on.
-If either is old, the node stops waiting for the time, and forgets what it was told, since nobody would confirm a later correction of all clocks. The expiry watermark still goes back only at level 4.
+If either is old, the node stops waiting for the coordinator. The expiry watermark still goes back only at level 4.
 The tests are in the simulator's `upgrades.rs`, and `a_wrong_clock_is_outvoted_while_a_rollback_to_8b5a952_is_still_possible` runs the real release.
 This costs such a cluster the same wait for the time as at level 4. If all nodes are new and the coordinator is old, a node that joins waits for one ping.
 Seeds 0 to 1,999 passed. Their mixed clusters have no stray clock, and seldom only new processes, so we also ran two altered simulators for 120 seeds each. In one, all processes were new below level 4 and a clock strayed.
 In the other, nine starts in ten were new. Both passed.
 
-With an old process the bug remains (`known_bug_one_fast_clock_expires_keys_beside_a_node_of_8b5a952`, `known_bug_one_fast_clock_expires_keys_under_a_coordinator_of_8b5a952`). An old coordinator tells no time, and an old node heeds none
-and may be given any slot. We did not try to protect the new nodes beside an old one: the first to be upgraded would have no majority to wait for, unless the old ones voted through their reports of health.
+**Beside an old process.** At first every node then forgot the cluster's time. So a fast clock that had been outvoted expired keys as soon as a rollback began, and a slow one's deadlines passed when an upgrade ended.
 
-**What we did not do.** Giving such a node no slots would not cover a jump, and would lose its memory to the cluster.
+- A node now keeps its time, and asks a panel of up to nine machines for their clocks once in a heartbeat (`clock_panel.rs`). [The rule](../../docs/rules.md#clocks-are-outvoted) says what the answers decide. Old machines have seats but cannot answer,
+  so that a few upgraded ones with a wrong time cannot overrule a right clock. The panel is drawn evenly from all racks for the same reason. It needs no new message, and nodes of `be3a1d5` answer.
+- A new coordinator compares the clocks in all nodes' reports of health. It gives no slots to a node that is outvoted, and names it in `status`. It leaves that node the slots that it has, since a slow clock's keys would expire if they moved.
+  It does not tell the time from those reports: nothing shows how old one is, so late reports would set right clocks back.
+
+The tests are in `upgrades.rs`, where four were expected failures ([two were changed](../changed-fault-tests.md#expected-failures-about-clocks-beside-an-old-process)). On real processes of all three builds, one clock was two hours fast, and 2,000 keys had an hour to live.
+An old node joined with that clock, or it jumped under an old coordinator, or a rollback began. `be3a1d5` lost 570, 400 and 500 keys, and this build none.
+
+While an old process remains, this costs each new node up to 16 small messages in a heartbeat. One that joins waits for a round trip, or for a heartbeat if its panel is silent. A node whose clock is over 2 s off is lost to the cluster's memory until that is mended, even if slots then have no other place.
+
+**What is left beside an old node.** Each of the first three has an expected failure.
+
+- An old node judges the keys that it has by its own clock, in the turn in which that jumps, and heeds no message about time. Only old code decides that.
+- With fewer than three upgraded machines, a node follows a jump of its clock. It cannot tell that from a correction, and one that it took off would stay wrong. An old node shows its clock only in the answer to a coordinator's ping, which also sets its limit on growth, so another node cannot ask it.
+- With at most half of the machines upgraded, a node that starts with a wrong clock goes by it, and an old coordinator gives it slots. So it does too if its panel is silent for a heartbeat.
+- With at most half upgraded, a correction that a node has kept is not adjusted. If its clock is slewed back and not stepped, its time goes wrong by as much, until the clock is right and other new nodes confirm that.
+
+**What we did not do.** With only new processes, giving such a node no slots would not cover a jump, and would lose its memory to the cluster.
 
 **Attacked.** Two ways remained for wrong clocks to delete keys early, and each now has a test that fails without its fix.
 
@@ -46,9 +62,7 @@ The test is `a_node_that_joins_after_a_hidden_pause_is_told_only_the_right_time`
 
 **Attacked below feature level 4** (89914279). We found no node that waited for good, no wait over 2 s, and no key that came back.
 
-- A node takes up or drops its correction in one step. So a fast clock that was outvoted expires its master's keys as soon as one old process joins (`known_bug_a_fast_clock_that_was_outvoted_expires_keys_once_a_rollback_begins`).
-  The deadlines that a slow clock set beside an old process pass as soon as the last of those is gone (`known_bug_the_deadlines_of_a_slow_clock_pass_once_an_upgrade_ends`). Neither needs a key to move. Without the change such clocks do the same harm whenever keys move, as in every roll, so it stays.
-  We did not try to let a node keep its correction until its own clock next jumps, which would mend the first until that node restarts.
+- A node took up or dropped its correction in one step, which deleted keys although none moved. That is mended, as described above.
 - New scripts in `upgrades.rs` cover late pings from before a rollback and from before an upgrade, an old standby that pings the nodes, a dead old node, and an old node in a crash loop. Each of these five failed on a node that was altered to
   ignore the field in pings, to believe pings with an older map, to count dead members, or to ignore old ones. A sixth shows that an expired key stays gone when its master's time goes back. We did not see that one fail.
 - In 96 simulated rolls of 14 random restarts each, with pings and the messages about time delayed or repeated, reading every key after a restart took at most 0.43 s.

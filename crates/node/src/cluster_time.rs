@@ -2,7 +2,7 @@
 //!
 //! That is its own wall clock for as long as the other machines agree with it. A jump of that clock
 //! shows against the monotonic one, and is taken off again in the same turn. So it has no effect
-//! unless the coordinator says that most clocks have jumped too.
+//! unless the coordinator, or the node's panel, says that most clocks have jumped too.
 
 use scatterback_protocol::clocks::{TOLERANCE_MS, agree};
 use scatterback_protocol::time::drift;
@@ -12,13 +12,15 @@ use scatterback_protocol::{Clock, Time};
 pub struct ClusterTime {
     /// The machine's clocks at the last poll.
     last: Clock,
-    /// What to add to the wall clock. None until a coordinator has told the time.
+    /// What to add to the wall clock. None until the time has been told.
     correction_ms: Option<i64>,
-    /// What a coordinator has said since the last poll: the cluster's time at an earlier moment.
+    /// What has been told since the last poll: the cluster's time at an earlier moment.
     news: Option<Clock>,
-    /// The latest moment of which it has spoken.
+    /// The latest moment of which the time has been told.
     told_of: Time,
     has_jumped: bool,
+    /// A jump has been taken off since the time was last told.
+    is_jump_unjudged: bool,
 }
 
 impl ClusterTime {
@@ -30,6 +32,7 @@ impl ClusterTime {
 
     pub fn forget(&mut self) {
         (self.correction_ms, self.news, self.has_jumped) = (None, None, false);
+        self.is_jump_unjudged = false;
     }
 
     pub fn advance(&mut self, clock: Clock) {
@@ -43,9 +46,12 @@ impl ClusterTime {
         };
         let step_ms_max = TOLERANCE_MS + drift(clock.now - last.now).as_millis() as u64;
         let correction_ms = match (self.news.take(), self.correction_ms) {
-            (Some(then), _) => lag_ms(then),
+            (Some(then), _) => {
+                self.is_jump_unjudged = false;
+                lag_ms(then)
+            }
             (None, Some(ms)) if lag_ms(last).unsigned_abs() > step_ms_max => {
-                self.has_jumped = true;
+                (self.has_jumped, self.is_jump_unjudged) = (true, true);
                 ms.saturating_add(lag_ms(last))
             }
             (None, _) => return,
@@ -66,6 +72,10 @@ impl ClusterTime {
     /// Whether the wall clock has jumped since the last call.
     pub fn take_jump(&mut self) -> bool {
         std::mem::take(&mut self.has_jumped)
+    }
+
+    pub fn is_jump_unjudged(&self) -> bool {
+        self.is_jump_unjudged
     }
 
     /// The machine's own wall clock at the last poll.

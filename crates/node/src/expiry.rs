@@ -4,6 +4,7 @@
 //! *expiry watermark* has passed its time, since no later owner's clock can then be behind it
 //! (rule: only-saved-is-shown).
 
+use crate::clock_panel::ClockPanel;
 use crate::cluster_time::ClusterTime;
 use scatterback_master::Master;
 use scatterback_probes::Mutant;
@@ -11,15 +12,18 @@ use scatterback_protocol::clocks::{ClockReading, TOLERANCE_MS};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::ToCoordinator;
-use scatterback_protocol::{Addr, Clock, LogId, Seq, Time};
+use scatterback_protocol::{Addr, Clock, LogId, Seq, Time, Timing};
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct ExpiryClock {
     time: ClusterTime,
+    /// It exists while no coordinator tells the time.
+    panel: Option<ClockPanel>,
     /// Since when the time has run on from a watermark that lies in the future.
     ahead_since: Option<Time>,
-    /// A coordinator's question, which is answered when the clocks have next been read.
-    asked: Option<(Addr, u64)>,
+    /// Each asker's last question, which is answered when the clocks have next been read.
+    asked: BTreeMap<Addr, u64>,
     /// In this version of the map, this log had deleted all that expires up to the watermark by
     /// this entry.
     swept: Option<((u64, LogId), Seq)>,
@@ -59,24 +63,71 @@ impl ExpiryClock {
         self.time.cluster_ms().is_some()
     }
 
-    /// The node goes by its own clock until it is told the time again.
     pub fn forget_time(&mut self) {
         self.time.forget();
+        self.panel = None;
+    }
+
+    /// Says whether a coordinator tells the time, after a ping or a change of the map. If not, the
+    /// node keeps the time that it has, and asks other nodes.
+    pub fn set_is_told(&mut self, is_told: bool) {
+        self.panel = (!is_told).then(|| self.panel.take().unwrap_or_default());
+        if let Some(panel) = &mut self.panel
+            && self.time.cluster_ms().is_none()
+        {
+            panel.draw_again();
+        }
+    }
+
+    pub fn heard(&mut self, reading: ClockReading) {
+        if let Some(panel) = &mut self.panel {
+            panel.heard(reading);
+        }
+    }
+
+    /// This comes before [`Self::advance`]. Returns when to be called again.
+    pub fn consult_panel(
+        &mut self,
+        clock: Clock,
+        (master, map): (&mut Master, &ClusterMap),
+        timing: Timing,
+        out: &mut Outbox,
+    ) -> Time {
+        let Some(panel) = &mut self.panel else {
+            return Time::NEVER;
+        };
+        self.time.advance(clock);
+        if self.time.take_jump() {
+            panel.begin_round();
+        }
+        let (time_ms, again_at) = panel.poll(clock, (master.member(), map), timing, out);
+        if let Some(wall_ms) = time_ms {
+            self.time.told(Clock { wall_ms, ..clock });
+        } else if self.time.is_jump_unjudged() && !panel.can_judge() {
+            // If the jump was a correction, a node that took it off would be wrong for good.
+            self.time.forget();
+        }
+        let has_time = time_ms.or(self.time.cluster_ms()).is_some();
+        let waits_until = (!has_time)
+            .then(|| panel.wait_until(clock.now, timing))
+            .flatten();
+        master.set_awaits_time(waits_until.is_some());
+        again_at.min(waits_until.unwrap_or(Time::NEVER))
     }
 
     pub fn clock_ahead_ms(&self) -> i64 {
         self.wall_ms().wrapping_sub(self.now_ms()) as i64
     }
 
-    pub fn asked(&mut self, coordinator: Addr, asked_at: u64) {
-        self.asked = Some((coordinator, asked_at));
+    pub fn asked(&mut self, asker: Addr, asked_at: u64) {
+        self.asked.insert(asker, asked_at);
     }
 
     pub fn told(&mut self, then: Clock) {
         self.time.told(then);
     }
 
-    /// Tells the coordinator of a jump, and answers it if it has asked. The clocks must have been
+    /// Tells the coordinator of a jump, and answers those who have asked. The clocks must have been
     /// read since.
     pub fn answer(
         &mut self,
@@ -91,7 +142,7 @@ impl ExpiryClock {
             let log = master.member().log;
             out.send(coordinator.addr, ToCoordinator::ClockJumped { log });
         }
-        if let Some((coordinator, asked_at)) = self.asked.take() {
+        while let Some((asker, asked_at)) = self.asked.pop_first() {
             let reading = ClockReading {
                 log: master.member().log,
                 asked_at,
@@ -100,11 +151,11 @@ impl ExpiryClock {
                 cluster_ms: self.time.cluster_ms(),
                 swept_for_map: self.has_swept(master, map).then_some(map.version),
             };
-            out.send(coordinator, ToCoordinator::Clock(reading));
+            out.send(asker, ToCoordinator::Clock(reading));
         }
     }
 
-    /// While no coordinator can tell the time, a node has only its own clock.
+    /// Until a coordinator or its panel has told the time, a node has only its own clock.
     fn now_ms(&self) -> u64 {
         let cluster_ms = (self.time.cluster_ms()).filter(|_| !Mutant::TrustOwnClock.is_on());
         cluster_ms.unwrap_or(self.time.wall_ms())

@@ -13,11 +13,12 @@
 //! | `gossip` | getting the map from other nodes, and passing it on |
 //! | `halves` | the way to the backup, which may run on a thread of its own |
 //! | `host` | what commands see of the node |
-//! | `expiry`, `cluster_time` | the wall clock by which keys expire |
+//! | `expiry`, `cluster_time`, `clock_panel` | the wall clock by which keys expire |
 //! | `offer` | the slots that the node could give away, and to whom |
 //! | `indirect_probes` | probing a peer on the coordinator's behalf |
 //! | `report`, `traffic` | figures for the coordinator and for operators |
 
+mod clock_panel;
 mod cluster_time;
 mod expiry;
 #[cfg(test)]

@@ -3,9 +3,10 @@
 //! The coordinator asks each node for its wall clock, works out what most machines agree on, and
 //! tells that to the nodes that disagree.
 
-use crate::LogId;
+use crate::{LogId, Time, Timing};
 use minicbor::{Decode, Encode};
 use serde::Serialize;
+use std::time::Duration;
 
 /// Clocks that are no further apart than this agree.
 pub const TOLERANCE_MS: u64 = 2000;
@@ -56,4 +57,25 @@ pub struct WrongClock {
 /// Whether two wall times, or two clocks' offsets, are within the tolerance.
 pub fn agree(one_ms: i64, other_ms: i64) -> bool {
     one_ms.abs_diff(other_ms) <= TOLERANCE_MS
+}
+
+/// The median of these clocks, which are in order, if more than half of so many machines agree with
+/// it. One machine alone is no majority.
+pub fn majority(walls: &[i64], machines: usize) -> Option<i64> {
+    let median = *walls.get(walls.len() / 2)?;
+    let agreeing = walls.iter().filter(|&&it| agree(it, median)).count();
+    (agreeing > (machines / 2).max(1)).then_some(median)
+}
+
+/// The asker's monotonic clock at the reading, to within half a round trip.
+///
+/// None for a reading that was held up on its way, which would pass for that of a slow clock. One
+/// that was asked for in the future answers a process from before this machine rebooted.
+pub fn moment_of_reading(reading: &ClockReading, now: Time, timing: Timing) -> Option<Time> {
+    let (asked_at, took_max) = (
+        Time(reading.asked_at),
+        Duration::from_millis(TOLERANCE_MS / 2),
+    );
+    let is_prompt = asked_at <= now && now - asked_at <= took_max.max(timing.failure_timeout);
+    is_prompt.then(|| asked_at + (now - asked_at) / 2)
 }

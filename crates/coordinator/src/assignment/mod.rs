@@ -247,6 +247,7 @@ fn eligible_nodes(
     let sources: BTreeSet<LogId> = sources.map(|source| source.log).collect();
     let view = View::new(store, inputs.detector);
     eligible.retain(|member| view.is_available(member) && !sources.contains(&member.log));
+    eligible.retain(|member| !inputs.detector.may_use_wrong_clock(member.id));
     let is_last_resort = |member: &&Member| {
         // The dead node's neighbours may be just as dead, and not be missed yet.
         let is_neighbour = member.profile.machine == dead.profile.machine && !dead.up;

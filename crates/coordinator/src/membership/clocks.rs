@@ -4,14 +4,16 @@
 //! coordinator's monotonic clock. So readings of different ages can be compared, and the
 //! coordinator's own wall clock does not come into it.
 
+use super::Detector;
 use crate::store::State;
 use crate::{Ticks, Turn};
-use scatterback_protocol::clocks::{ClockReading, ClockStatus, TOLERANCE_MS, WrongClock, agree};
+use scatterback_protocol::clocks::{
+    ClockReading, ClockStatus, WrongClock, agree, majority, moment_of_reading,
+};
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::ToNode;
 use scatterback_protocol::{Addr, FeatureLevel, LogId, Time, Timing};
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 #[derive(Default)]
 pub struct Clocks {
@@ -67,7 +69,7 @@ impl Clocks {
     /// Asks new members at once, since they serve nothing until they know the time.
     pub fn follow_map(&mut self, map: &ClusterMap, turn: &mut Turn) {
         // With a node that cannot be asked there might never be a majority. The nodes see that in
-        // the map too, and go by their own clocks.
+        // the map too, and ask each other.
         let can_ask_all =
             turn.config.supports_safeguards() && map.all_up_support(FeatureLevel::SAFEGUARDS);
         if !map.is_formed() || !can_ask_all {
@@ -121,7 +123,7 @@ impl Clocks {
         map.up().all(|it| swept_for(it) == Some(map.version))
     }
 
-    pub fn status(&self, map: &ClusterMap, turn: &Turn) -> ClockStatus {
+    pub fn status(&self, map: &ClusterMap, detector: &Detector, turn: &Turn) -> ClockStatus {
         let nodes = map
             .up()
             .filter_map(|it| Some((&it.profile.name, self.sample(it)?.wall())));
@@ -133,8 +135,15 @@ impl Clocks {
             })
         };
         let all = nodes.chain([(&turn.config.name, own_offset(turn))]);
+        let reported = map.up().filter_map(|it| {
+            let (name, ahead_ms) = (&it.profile.name, detector.clock_ahead_ms(it.id)?);
+            Some(WrongClock {
+                name: name.clone(),
+                ahead_ms,
+            })
+        });
         ClockStatus {
-            wrong: all.filter_map(wrong).collect(),
+            wrong: all.filter_map(wrong).chain(reported).collect(),
             lacks_majority: self.lacks_majority,
         }
     }
@@ -145,16 +154,10 @@ impl Clocks {
 
     /// Returns whether the node needs to be told the time.
     fn record(&mut self, reading: ClockReading, turn: &Turn) -> bool {
-        // A reading that was held up on its way would pass for that of a slow clock. One that
-        // was asked for in the future answers a process from before this machine rebooted.
-        let took = turn.now - Time(reading.asked_at);
-        let took_max = Duration::from_millis(TOLERANCE_MS / 2);
-        let is_prompt = Time(reading.asked_at) <= turn.now
-            && took <= took_max.max(turn.config.timing.failure_timeout);
-        let Some(node) = self.nodes.get_mut(&reading.log).filter(|_| is_prompt) else {
+        let at = moment_of_reading(&reading, turn.now, turn.config.timing);
+        let Some((node, at_ms)) = self.nodes.get_mut(&reading.log).zip(at.map(millis)) else {
             return false;
         };
-        let at_ms = millis(Time(reading.asked_at) + took / 2);
         let sample = Sample { reading, at_ms };
         node.sample = Some(sample);
         node.is_awaited = reading.cluster_ms.is_none();
@@ -249,16 +252,8 @@ impl Sample {
 }
 
 impl Ballot {
-    /// The median clock, if more than half of the machines agree with it. One machine alone is no
-    /// majority.
     fn majority(&self) -> Option<i64> {
-        self.majority_among(self.machines)
-    }
-
-    fn majority_among(&self, machines: usize) -> Option<i64> {
-        let median = *self.walls.get(self.walls.len() / 2)?;
-        let agreeing = self.walls.iter().filter(|&&it| agree(it, median)).count();
-        (agreeing > (machines / 2).max(1)).then_some(median)
+        majority(&self.walls, self.machines)
     }
 
     /// Until this coordinator has seen a majority, the cluster goes on from the time that its nodes
@@ -273,11 +268,31 @@ impl Ballot {
         let first_time = || {
             let has_middle = self.walls.len() >= self.machines.max(3);
             let middle = nearest_middle(&self.walls).filter(|_| has_middle);
-            let agreed = self.majority_among(self.walls.len());
+            let agreed = majority(&self.walls, self.walls.len());
             agreed.or(middle).filter(|_| self.is_complete)
         };
         nearest_middle(&self.told).or_else(first_time)
     }
+}
+
+/// Beside a node of release `8b5a952` no time is told, and a node may go by its own clock. Returns
+/// the offset on which most machines' reports of health then agree. A late report passes for that
+/// of a slow clock, so this only decides where slots go.
+pub fn reported_majority(map: &ClusterMap, detector: &Detector, turn: &Turn) -> Option<i64> {
+    if !turn.config.supports_safeguards() || map.all_up_support(FeatureLevel::SAFEGUARDS) {
+        return None;
+    }
+    let reports = map
+        .up()
+        .filter_map(|it| Some((&it.profile.machine, detector.clock_offset(it.id)?)));
+    let mut walls = Vec::from_iter(BTreeMap::from_iter(reports).into_values());
+    walls.sort_unstable();
+    majority(&walls, walls.len())
+}
+
+/// How many milliseconds a wall clock that shows this now is ahead of the monotonic one.
+pub fn offset_of(wall_ms: u64, turn: &Turn) -> i64 {
+    (wall_ms as i64).saturating_sub(millis(turn.now))
 }
 
 fn ask(node: Addr, turn: &mut Turn) {
@@ -286,7 +301,7 @@ fn ask(node: Addr, turn: &mut Turn) {
 }
 
 fn own_offset(turn: &Turn) -> i64 {
-    (turn.wall_ms as i64).saturating_sub(millis(turn.now))
+    offset_of(turn.wall_ms, turn)
 }
 
 fn millis(time: Time) -> i64 {
@@ -298,6 +313,7 @@ mod tests {
     use super::*;
     use crate::testing::{self, Driver};
     use scatterback_protocol::message::Message;
+    use std::time::Duration;
 
     #[test]
     fn only_a_prompt_answer_to_this_process_is_recorded() {

@@ -5,6 +5,7 @@
 //! coordinator that is itself cut off can kill anyone. A wrong verdict is safe, but costs a
 //! recovery. The decision itself is in [`verdict`].
 
+use super::clocks;
 use super::verdict::{self, Conditions, Evidence, Verdict};
 use crate::balance::Reserve;
 use crate::store::State;
@@ -12,6 +13,7 @@ use crate::{Ticks, Turn};
 use bytes::Bytes;
 use scatterback_probes::Mark;
 use scatterback_protocol::admin::Figures;
+use scatterback_protocol::clocks::agree;
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{ToNode, decode};
@@ -41,6 +43,8 @@ pub struct Detector {
     walked_until: Ticks,
     /// The first version of the map that was made while such reports stood.
     walked_since: Option<u64>,
+    /// See [`clocks::reported_majority`].
+    usual_clock_offset: Option<i64>,
 }
 
 #[derive(Default)]
@@ -52,6 +56,8 @@ struct Contact {
     /// What `Detector::answers` was after its last answer.
     last_answer: u64,
     health: Option<Health>,
+    /// That of the wall clock in `health`.
+    clock_offset: Option<i64>,
     /// What came with `health` for operators to see. It is decoded only when one asks.
     figures: Bytes,
     /// It answers, but is no longer the master of `log`, or is not yet.
@@ -81,6 +87,7 @@ impl Detector {
             can_record: true,
             walked_until: 0,
             walked_since: None,
+            usual_clock_offset: None,
         }
     }
 
@@ -130,11 +137,27 @@ impl Detector {
         known.map_or(0, |(reserve, it)| reserve.kept_for_large_slots(it.log))
     }
 
-    /// Whether slots may move to the node: it takes writes, and has been told how far they may
-    /// grow.
+    /// Whether slots may move to the node: it takes writes, has been told how far they may grow,
+    /// and would not expire keys by a wrong clock.
     pub fn takes_slots(&self, node: NodeId) -> bool {
         let contact = self.contacts.get(&node);
         contact.is_some_and(|it| it.is_limited && it.health.is_some_and(|it| it.takes_writes))
+            && !self.may_use_wrong_clock(node)
+    }
+
+    /// Such a node is given no slots (rule: clocks-are-outvoted).
+    pub fn may_use_wrong_clock(&self, node: NodeId) -> bool {
+        self.clock_ahead_ms(node).is_some()
+    }
+
+    /// None unless the node's clock is outvoted while no time is told.
+    pub fn clock_ahead_ms(&self, node: NodeId) -> Option<i64> {
+        let (usual, own) = (self.usual_clock_offset?, self.clock_offset(node)?);
+        (!agree(own, usual)).then(|| own.saturating_sub(usual))
+    }
+
+    pub fn clock_offset(&self, node: NodeId) -> Option<i64> {
+        self.contacts.get(&node)?.clock_offset
     }
 
     /// Whether the node has answered in this incarnation, and there is no reason to doubt it.
@@ -174,6 +197,7 @@ impl Detector {
     }
 
     pub fn follow_map(&mut self, state: &State, turn: &mut Turn) {
+        self.usual_clock_offset = clocks::reported_majority(&state.map, self, turn);
         self.contacts
             .retain(|&node, contact| state.map.alive(node, contact.log).is_some());
         self.probes
@@ -214,6 +238,7 @@ impl Detector {
         }
         (contact.asked, contact.is_overdue, contact.last_answer) = (None, false, self.answers);
         contact.figures = figures;
+        contact.clock_offset = incarnation.map(|(_, it)| clocks::offset_of(it.wall_ms, turn));
         if incarnation.is_some_and(|(_, health)| health.is_walked) {
             self.walked_until = turn.ticks + 2 * turn.config.ticks_in(Timing::heartbeat);
         }
@@ -252,6 +277,7 @@ impl Detector {
     /// Sends the heartbeat, spread evenly over the ticks. It catches a master that died together
     /// with its head's backups, so that nobody reports it.
     pub fn tick(&mut self, state: &State, turn: &mut Turn) {
+        self.usual_clock_offset = clocks::reported_majority(&state.map, self, turn);
         let (heartbeat, retry) = (
             turn.config.ticks_in(Timing::heartbeat),
             turn.config.ticks_in(Timing::retry),

@@ -72,7 +72,7 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
         }),
         recoveries_ended: recoveries.ended_count(),
         racks: Box::new(racks(map, inputs.standbys, turn)),
-        clocks: inputs.clocks.status(map, turn),
+        clocks: inputs.clocks.status(map, inputs.view.detector, turn),
         nodes,
     }
 }

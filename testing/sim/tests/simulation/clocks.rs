@@ -60,28 +60,39 @@ fn a_clock_that_jumps_expires_nothing_and_sets_no_deadlines() {
     play_with(setup, master_jumps_either_way);
 }
 
+pub const EITHER_WAY_MS: [i64; 2] = [2 * HOUR_MS, -2 * HOUR_MS];
+
 pub fn master_jumps_either_way(world: &mut World) {
-    for error_ms in [2 * HOUR_MS, -2 * HOUR_MS] {
-        let Subject { key, master, .. } = expiring_subject(world);
-        set_expiring(world, key, SECOND * 20);
-        stray(world, master, error_ms);
-        assert!(exists(world, key), "it has expired early");
-        set_expiring(world, key, SECOND * 20);
-        world.run_for(SECOND * 2);
-        let status = clock_status(world);
-        assert!(
-            !status.lacks_majority && status.wrong.len() == 1,
-            "{status:?}"
-        );
-        assert!(
-            status.wrong[0].ahead_ms.abs_diff(error_ms) < 1000,
-            "{status:?}"
-        );
-        world.kill(master);
-        expect_its_whole_life_and_no_more(world, key);
-        world.end_faults();
-        world.operator().demand_recovery(false);
+    for error_ms in EITHER_WAY_MS {
+        master_jumps_and_dies(world, error_ms, expect_one_wrong_clock);
     }
+}
+
+pub fn expect_one_wrong_clock(world: &mut World, error_ms: i64) {
+    let status = clock_status(world);
+    assert!(
+        !status.lacks_majority && status.wrong.len() == 1,
+        "{status:?}"
+    );
+    assert!(
+        status.wrong[0].ahead_ms.abs_diff(error_ms) < 1000,
+        "{status:?}"
+    );
+}
+
+/// `check_status` is given the clock's error.
+pub fn master_jumps_and_dies(world: &mut World, error_ms: i64, check_status: fn(&mut World, i64)) {
+    let Subject { key, master, .. } = expiring_subject(world);
+    set_expiring(world, key, SECOND * 20);
+    stray(world, master, error_ms);
+    assert!(exists(world, key), "it has expired early");
+    set_expiring(world, key, SECOND * 20);
+    world.run_for(SECOND * 2);
+    check_status(world, error_ms);
+    world.kill(master);
+    expect_its_whole_life_and_no_more(world, key);
+    world.end_faults();
+    world.operator().demand_recovery(false);
 }
 
 #[test]

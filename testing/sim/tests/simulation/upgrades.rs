@@ -285,9 +285,9 @@ fn an_old_node_in_a_crash_loop_leaves_no_node_waiting_for_the_time() {
     });
 }
 
-/// A slow clock takes the node's time back by two hours, once it has forgotten the cluster's.
+/// The master's own clock is two hours behind the key's deadline.
 #[test]
-fn a_key_that_has_expired_stays_gone_when_its_master_forgets_the_time() {
+fn a_key_that_has_expired_stays_gone_when_its_master_is_no_longer_told_the_time() {
     for is_coordinators in [true, false] {
         play_before_the_level_is_raised(races::setup, |world| {
             let subject = clocks::expiring_subject(world);
@@ -301,41 +301,43 @@ fn a_key_that_has_expired_stays_gone_when_its_master_forgets_the_time() {
     }
 }
 
-fn a_clock_jumps_after_a_rollback(is_coordinators: bool) {
+/// Each way has a cluster of its own, since the old node may inherit the key.
+#[test]
+fn one_wrong_clock_is_outvoted_beside_a_node_of_8b5a952() {
+    for error_ms in clocks::EITHER_WAY_MS {
+        play_before_the_level_is_raised(races::setup, |world| {
+            roll_back_a_part(world, false);
+            world.operator().demand_recovery(false);
+            clocks::master_jumps_and_dies(world, error_ms, clocks::expect_one_wrong_clock);
+        });
+    }
+}
+
+/// That coordinator's `status` says nothing of clocks.
+#[test]
+fn one_wrong_clock_is_outvoted_under_a_coordinator_of_8b5a952() {
     play_before_the_level_is_raised(races::setup, |world| {
-        roll_back_a_part(world, is_coordinators);
+        roll_back_a_part(world, true);
         world.operator().demand_recovery(false);
-        clocks::master_jumps_either_way(world);
+        for error_ms in clocks::EITHER_WAY_MS {
+            clocks::master_jumps_and_dies(world, error_ms, |_, _| ());
+        }
     });
 }
 
 #[test]
-#[should_panic(expected = "expired early")]
-fn known_bug_one_fast_clock_expires_keys_beside_a_node_of_8b5a952() {
-    a_clock_jumps_after_a_rollback(false);
-}
-
-#[test]
-#[should_panic(expected = "expired early")]
-fn known_bug_one_fast_clock_expires_keys_under_a_coordinator_of_8b5a952() {
-    a_clock_jumps_after_a_rollback(true);
-}
-
-#[test]
-#[should_panic(expected = "expired early")]
-fn known_bug_a_fast_clock_that_was_outvoted_expires_keys_once_a_rollback_begins() {
+fn a_fast_clock_that_was_outvoted_expires_no_keys_once_a_rollback_begins() {
     play_before_the_level_is_raised(races::setup, |world| {
         expect_the_master_to_keep_the_time(world);
         let key = clocks::expiring_subject(world).key;
         roll_back_a_part(world, false);
         world.run_for(SECOND);
-        clocks::exists(world, key);
+        assert!(clocks::exists(world, key));
     });
 }
 
 #[test]
-#[should_panic(expected = "expired early")]
-fn known_bug_the_deadlines_of_a_slow_clock_pass_once_an_upgrade_ends() {
+fn the_deadlines_of_a_slow_clock_do_not_pass_once_an_upgrade_ends() {
     play_before_the_level_is_raised(races::setup, |world| {
         roll_back(world, world.coordinators());
         world.operator().demand_recovery(false);
@@ -344,7 +346,152 @@ fn known_bug_the_deadlines_of_a_slow_clock_pass_once_an_upgrade_ends() {
         clocks::set_expiring(world, subject.key, SECOND * 600);
         (world.coordinators()).for_each(|id| restart(world, id, Builds::New));
         world.run_for(SECOND * 3);
-        clocks::exists(world, subject.key);
+        assert!(clocks::exists(world, subject.key));
+    });
+}
+
+/// Rolls back every node but the expiring key's master and so many others.
+fn leave_new(world: &mut World, others: usize) {
+    let master = clocks::expiring_subject(world).master;
+    for id in world.nodes().filter(|&id| id != master).skip(others) {
+        roll_back(world, [id]);
+        world.operator().demand_recovery(false);
+    }
+    assert_eq!(clocks::expiring_subject(world).master, master);
+}
+
+fn five_nodes(seed: u64) -> Setup {
+    Setup {
+        slots_used: 1,
+        ..Setup::plain(seed, 5)
+    }
+}
+
+/// Nobody is left to confirm its correction, so the next jump ends that. This one takes the node's
+/// time back.
+#[test]
+fn the_last_new_node_keeps_its_correction_until_its_clock_next_jumps() {
+    play_before_the_level_is_raised(five_nodes, |world| {
+        expect_the_master_to_keep_the_time(world);
+        let subject = clocks::expiring_subject(world);
+        leave_new(world, 0);
+        assert!(clocks::exists(world, subject.key), "it has expired early");
+        clocks::set_expiring(world, subject.key, SECOND * 20);
+        clocks::expect_its_whole_life_and_no_more(world, subject.key);
+        races::set_all_clocks(world, -clocks::HOUR_MS);
+        assert!(!clocks::exists(world, subject.key), "it has come back");
+        clocks::set_expiring(world, subject.key, SECOND * 600);
+        races::set_all_clocks(world, 0);
+        assert!(!clocks::exists(world, subject.key), "it has not expired");
+    });
+}
+
+#[test]
+fn three_new_nodes_among_old_ones_tell_a_jump_from_a_correction() {
+    play_before_the_level_is_raised(races::setup, |world| {
+        leave_new(world, 2);
+        expect_the_master_to_keep_the_time(world);
+        let key = clocks::expiring_subject(world).key;
+        races::set_all_clocks(world, clocks::HOUR_MS);
+        assert!(!clocks::exists(world, key), "it has not expired");
+    });
+}
+
+/// All nodes restart, and one clock is fast by then. The answers about clocks are slow to come.
+fn all_restart_and_the_master_is_fast(world: &mut World, builds: impl Fn(bool) -> Builds) {
+    let subject = clocks::expiring_subject(world);
+    clocks::set_expiring(world, subject.key, SECOND * 600);
+    world.nodes().for_each(|id| world.kill(id));
+    clocks::stray(world, subject.master, 2 * clocks::HOUR_MS);
+    world.obstruct(Fate::Lost, SECOND / 2, |it| {
+        matches!(it.message, Message::Coordinator(ToCoordinator::Clock(_)))
+    });
+    (world.nodes()).for_each(|id| restart(world, id, builds(id == subject.master)));
+    world.run_for(SECOND * 2 / 5);
+    world.try_get_at(subject.master, subject.key);
+    assert!(clocks::exists(world, subject.key), "it has expired early");
+}
+
+#[test]
+fn a_node_waits_for_other_nodes_clocks_under_a_coordinator_of_8b5a952() {
+    play_before_the_level_is_raised(five_nodes, |world| {
+        roll_back(world, world.coordinators());
+        all_restart_and_the_master_is_fast(world, |_| Builds::New);
+    });
+}
+
+#[test]
+fn silent_clocks_leave_no_node_waiting_under_a_coordinator_of_8b5a952() {
+    play_before_the_level_is_raised(five_nodes, |world| {
+        roll_back(world, world.coordinators());
+        let subject = clocks::expiring_subject(world);
+        clocks::set_expiring(world, subject.key, SECOND * 600);
+        world.obstruct(Fate::Lost, FOREVER, |it| {
+            matches!(it.message, Message::Node(ToNode::AskTime { .. }))
+        });
+        world.nodes().for_each(|id| restart(world, id, Builds::New));
+        world.await_recovery_master(subject);
+        expect_it_within_2_s(world, subject.key);
+    });
+}
+
+/// Neither the balancer nor a recovery gives it any, until its clock is mended.
+#[test]
+fn an_old_node_with_a_wrong_clock_is_given_no_slots() {
+    let setup = |seed| Setup {
+        rebalance: true,
+        ..five_nodes(seed)
+    };
+    play_before_the_level_is_raised(setup, |world| {
+        let slots = |world: &mut World| {
+            let nodes = world.operator().status().expect("one is active").nodes;
+            let old = nodes.iter().find(|it| it.member.profile.name == "n0");
+            old.expect("it has joined").slots
+        };
+        world.kill(0);
+        world.run_for(SECOND * 3);
+        clocks::stray(world, 0, 2 * clocks::HOUR_MS);
+        roll_back(world, [0]);
+        world.run_for(SECOND * 5);
+        assert_eq!(slots(world), 0, "the balancer has given it slots");
+        world.kill(1);
+        world.run_for(SECOND * 3);
+        assert_eq!(slots(world), 0, "a recovery has given it slots");
+        clocks::expect_one_wrong_clock(world, 2 * clocks::HOUR_MS);
+        clocks::stray(world, 0, 0);
+        world.run_for(SECOND * 10);
+        assert_ne!(slots(world), 0);
+    });
+}
+
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_a_node_of_8b5a952_expires_its_own_keys_by_a_fast_clock() {
+    play_before_the_level_is_raised(five_nodes, |world| {
+        roll_back(world, world.nodes());
+        world.operator().demand_recovery(false);
+        expect_the_master_to_keep_the_time(world);
+    });
+}
+
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_one_of_the_only_two_new_nodes_expires_its_own_keys_by_a_fast_clock() {
+    play_before_the_level_is_raised(five_nodes, |world| {
+        leave_new(world, 1);
+        expect_the_master_to_keep_the_time(world);
+    });
+}
+
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_a_coordinator_of_8b5a952_gives_slots_to_a_fast_clock_among_old_nodes() {
+    play_before_the_level_is_raised(five_nodes, |world| {
+        roll_back(world, world.coordinators());
+        all_restart_and_the_master_is_fast(world, |is_master| match is_master {
+            true => Builds::New,
+            false => Builds::Old,
+        });
     });
 }
 
