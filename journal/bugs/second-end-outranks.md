@@ -35,3 +35,9 @@ The review's seven scripts that accept a loss pass unchanged, and both tests fai
 
 **The command now refuses for an old coordinator.** Without `--later-writes-too`, it is sent only to a coordinator that has just said, over the same connection, that it supports level 4. It refuses any loss, since `status` does not show whether a missing segment is the end.
 The tests are in `accept_loss.rs`, and follow the flag from the command line to the request. The cost is that an operator must first upgrade the coordinators, or give the flag.
+On real processes, it refused a coordinator of `8b5a952` and went on with the flag, where the program of `be3a1d5` was not stopped.
+
+**A new owner leaves a gap.** An older program can still send the command to that coordinator. So below level 4, an owner whose manifest lacks the number skips 2^32 numbers, which is more than a master can leave unsaved.
+Its writes then outrank a second end for every later owner, of any release. The test is `accept_loss_under_a_coordinator_of_8b5a952_undoes_no_write_of_a_new_node`. Each such recovery uses up that many of 2^56 numbers, and no gap is left above 2^55.
+
+What is left needs the old coordinator and an older program or the flag. The first owner must also be of an older release, and then only old code decides. Or the dead master's unsaved writes must have been its first after it had taken over a log with higher numbers, which no gap is sure to pass.

@@ -139,7 +139,8 @@ fn an_end_that_8b5a952_recorded_is_given_up_only_together_with_later_writes() {
 }
 
 /// The mutant stands for a coordinator of release `8b5a952`, which also takes the operator's
-/// command. The cluster is below feature level 4, as it must be with that coordinator.
+/// command. The cluster is below feature level 4, as it must be with that coordinator, and some
+/// nodes are old too.
 #[test]
 #[should_panic(expected = "an unacknowledged write has replaced the new owner's")]
 fn known_bug_accept_loss_under_a_coordinator_of_8b5a952_undoes_a_later_write() {
@@ -160,6 +161,33 @@ fn known_bug_accept_loss_under_a_coordinator_of_8b5a952_undoes_a_later_write() {
         if show(ask(world, owner, "GET @key").as_ref()) == "unsaved" {
             Promise::RightAnswers.fail("an unacknowledged write has replaced the new owner's");
         }
+    });
+}
+
+/// The same with nodes of this build.
+#[test]
+fn accept_loss_under_a_coordinator_of_8b5a952_undoes_no_write_of_a_new_node() {
+    let setup = |seed| Setup {
+        mixed_builds: true,
+        ..setup(seed)
+    };
+    play_with(setup, |world| {
+        world.builds = Builds::New;
+        for id in world.nodes() {
+            world.kill(id);
+            world.start(id);
+            world.operator().demand_recovery(false);
+        }
+        Mutant::activate(Some(Mutant::EndWithoutHighestNumber));
+        let (subject, end) = die_with_an_emptier_head(world);
+        expect_at_owner(world, "SET @key new", "OK");
+        give_up(world, subject.log, end);
+        kill_owner(world);
+        world.heal_network();
+        world.run_for(SECOND * 5);
+        Mutant::activate(None);
+        expect_at_owner(world, "GET @key", "new");
+        expect_at_owner(world, "GET @earlier", "kept");
     });
 }
 
