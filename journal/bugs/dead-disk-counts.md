@@ -14,9 +14,14 @@ replica is checked before it counts again. The node does not exit, and goes on g
 
 **Tests.** The simulator's `failed_disks.rs`, its story "with disks that fail for good", the mutant `DisksNeverFail`, and the unit tests in `disk_watch.rs`.
 
-**Cost.** An idle backup syncs a tiny file every 2.4 s, and has one more thread. The map has a new field, at feature level 4. Below that level the failure is only shown (`known_bug_below_feature_level_4_a_hung_disk_counts_as_a_copy`).
+**Cost.** An idle backup syncs a tiny file every 2.4 s, and has one more thread. The map has a new field.
 A disk that stalls for over 5 s has its replicas copied, although it may return. When all disks stall for that long, they are found one after another, so even an idle master changes its head
 several times, and may serve no reads until they return.
+
+**Before the feature level is raised.** At first the field was set only at level 4. It is now set whenever the coordinator and all live nodes support that level, and [a rollback takes it off](../../docs/compatibility.md#feature-levels).
+The tests are in the simulator's `upgrades.rs`, and `a_failed_disk_counts_again_under_a_coordinator_of_8b5a952`. A node of `be3a1d5` does not drop the mark under such a coordinator, and shuns that disk until either node restarts.
+Beside a process of `8b5a952` the bug remains (`known_bug_beside_a_process_of_8b5a952_a_hung_disk_counts_as_a_copy`). Its backups report no failure, its coordinators pass none on, and its masters heed none.
+The new masters beside an old one could heed the mark, but an old node drops it from the maps that it passes on, and `drain` would take the disk for empty while old masters still count it.
 
 **Attacked.** In the simulator, with and without replication threads: errors on all disks at once, disks that hang and return one after another, a master that dies while all disks hang, two disks that fail again and again,
 and a disk that fails with no coordinator up. These held, and are now in `failed_disks.rs`. So did 600 further seeds that are not kept, in which up to all disks of 4 to 8 nodes hung, or failed their reads, writes, syncs or everything, for 4 to 30 s.

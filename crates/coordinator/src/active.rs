@@ -65,6 +65,7 @@ impl Active {
             standbys: Standbys::default(),
         };
         active.committed(turn);
+        duty::repeat_failed_disks(&mut active.store);
         active
     }
 
@@ -298,7 +299,7 @@ impl Active {
             self.renew_reserve(turn);
             let movers = self.source_drops.propose(&mut self.store);
             self.balancer.moves_end(movers, self.store.draft());
-            duty::note_disks(&self.detector, &mut self.store);
+            duty::note_disks(&self.detector, &mut self.store, turn);
             expiry_watermark::advance(&self.detector, &self.clocks, &mut self.store, turn);
             expiry_watermark::bring_back(&self.clocks, &mut self.store, turn);
             let (balancer, store, inputs) = self.balancing();

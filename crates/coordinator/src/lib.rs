@@ -125,7 +125,7 @@ impl Turn<'_> {
 }
 
 impl Config {
-    /// Whether it may send the messages about clocks, and the one that checks a prefix.
+    /// Whether it may outvote clocks, check prefixes and mark failed disks, at any feature level.
     fn supports_safeguards(&self) -> bool {
         self.feature_levels.contains(FeatureLevel::SAFEGUARDS)
     }

@@ -112,6 +112,14 @@ impl MapCopy {
         }
         self.map.version = update.version;
     }
+
+    /// Returns whether any disk was marked as failed.
+    pub fn forget_failed_disks(&mut self) -> bool {
+        let members = self.map.members.values_mut();
+        members.fold(false, |any, it| {
+            std::mem::take(&mut it.is_disk_failed) | any
+        })
+    }
 }
 
 #[cfg(test)]

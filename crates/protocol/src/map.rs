@@ -75,7 +75,8 @@ pub struct Member {
     #[n(6)]
     pub is_disk_low: bool,
     /// Its disk hangs or keeps returning errors, so it counts as a backup no more than a dead node
-    /// does. It is still a master. Set only from [`FeatureLevel::SAFEGUARDS`] on.
+    /// does. It is still a master. Set only while the active coordinator and all members that are
+    /// up support [`FeatureLevel::SAFEGUARDS`].
     #[cbor(n(7), default)]
     pub is_disk_failed: bool,
 }

@@ -2,6 +2,7 @@
 //! fails.
 
 use super::Detector;
+use crate::Turn;
 use crate::store::Store;
 use scatterback_protocol::map::{Duty, Member};
 use scatterback_protocol::{COPIES, FeatureLevel, LogId};
@@ -44,9 +45,10 @@ pub fn drain(name: &str, cancel: bool, store: &mut Store) -> Result<(), String> 
 }
 
 /// Notes in the map which disks are nearly full or have failed, so that masters place no replicas
-/// on them.
-pub fn note_disks(detector: &Detector, store: &mut Store) {
-    let may_note_failures = store.committed().map.feature_level >= FeatureLevel::SAFEGUARDS;
+/// on them. A node of release `8b5a952` would drop the mark of a failure from maps that it passes on.
+pub fn note_disks(detector: &Detector, store: &mut Store, turn: &Turn) {
+    let may_note_failures = turn.config.supports_safeguards()
+        && (store.draft().map).all_up_support(FeatureLevel::SAFEGUARDS);
     let changed = store.draft().map.up().filter_map(|member| {
         store.committed().map.alive(member.id, member.log)?;
         let health = detector.health(member.id)?;
@@ -61,6 +63,17 @@ pub fn note_disks(detector: &Detector, store: &mut Store) {
     });
     for member in Vec::from_iter(changed) {
         store.propose_member(member);
+    }
+}
+
+/// The nodes have dropped these marks if the last coordinator was of release `8b5a952`, and the store
+/// may have kept them.
+pub fn repeat_failed_disks(store: &mut Store) {
+    let map = &store.draft().map;
+    if map.feature_level < FeatureLevel::SAFEGUARDS {
+        for member in Vec::from_iter(map.up().filter(|it| it.is_disk_failed).cloned()) {
+            store.propose_member(member);
+        }
     }
 }
 

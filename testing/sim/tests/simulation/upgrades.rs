@@ -3,10 +3,12 @@
 use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use crate::{clocks, ends, failed_disks, races};
 use scatterback_protocol::admin::{AdminReply, AdminRequest};
-use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
+use scatterback_protocol::map::MapChange;
+use scatterback_protocol::message::{Message, ToCoordinator, ToNode, decode};
 use scatterback_protocol::{FeatureLevel, FeatureLevels};
 use scatterback_sim::upgrade::Builds;
 use scatterback_sim::world::Id;
+use scatterback_sim::world::disk::DiskTrouble;
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Setup, World};
 
@@ -496,12 +498,48 @@ fn known_bug_a_coordinator_of_8b5a952_gives_slots_to_a_fast_clock_among_old_node
 }
 
 #[test]
-#[should_panic(expected = "is unanswered after")]
-fn known_bug_below_feature_level_4_a_hung_disk_counts_as_a_copy() {
+fn a_hung_disk_stops_counting_as_a_copy_before_the_level_is_raised() {
     play_before_the_level_is_raised(
         failed_disks::patient,
         failed_disks::two_disks_hang_and_later_two_servers_die,
     );
+}
+
+/// A node may have dropped the mark under an old coordinator, so each new one sends it again.
+#[test]
+fn the_mark_of_a_failed_disk_is_repeated_and_ends_with_a_rollback() {
+    play_before_the_level_is_raised(five_nodes, |world| {
+        let is_marked = |world: &World| world.observer.map.up().any(|it| it.is_disk_failed);
+        world.trouble_disk(0, DiskTrouble::Dead, FOREVER);
+        assert!(world.run_until(SECOND * 10, is_marked));
+        world.run_for(SECOND * 3);
+        world.kill(world.active_coordinator());
+        world.await_sent(|it| match &it.message {
+            Message::Node(ToNode::Map {
+                since: 1..,
+                changes,
+                ..
+            }) => {
+                let changes: Vec<MapChange> = decode(changes).expect("they are sound");
+                changes
+                    .iter()
+                    .any(|it| matches!(it, MapChange::Member(it) if it.is_disk_failed))
+            }
+            _ => false,
+        });
+        roll_back(world, [1]);
+        assert!(world.run_until(SECOND * 3, |world| !is_marked(world)));
+    });
+}
+
+#[test]
+#[should_panic(expected = "is unanswered after")]
+fn known_bug_beside_a_process_of_8b5a952_a_hung_disk_counts_as_a_copy() {
+    play_before_the_level_is_raised(failed_disks::patient, |world| {
+        roll_back(world, world.coordinators());
+        world.operator().demand_recovery(false);
+        failed_disks::two_disks_hang_and_later_two_servers_die(world);
+    });
 }
 
 /// `old` says which processes come back as old builds, given the backup with the faulty disk.
