@@ -487,3 +487,12 @@ Two expected failures in the simulator's `upgrades.rs` ran `master_jumps_either_
 `a_key_that_has_expired_stays_gone_when_its_master_forgets_the_time` was only renamed, since the master now keeps the time. `the_last_new_node_keeps_its_correction_until_its_clock_next_jumps` has a master whose time does go back.
 
 Not yet reviewed.
+
+## Scripts that need their writes to go to one head
+
+The scripts about a misplaced record, and `a_rollback_leaves_no_recovery_waiting_for_the_check_of_a_prefix`, need an unsaved write to reach one backup of the present head. When nodes began to ask each other for the time, the simulator's random choices changed, and they failed before any check.
+In one seed the head that the script had waited for was opened by the cleaner, in a buffer that was nearly full. In the other, the cleaner opened a head just before the write. Either way the write went to another head.
+
+They now begin with `subject_with_room`, which waits for a write to fill the buffer, and lets the cleaner finish. Their faults, seeds and checks are the same.
+
+Not yet reviewed.

@@ -202,9 +202,7 @@ pub fn disk_puts_a_later_record_in_the_last_place(world: &mut World) {
 /// Only one backup gets the last, long record, and writes it over the saved one before it. Returns
 /// that backup.
 pub fn misplace_a_record_and_stop_everything(world: &mut World) -> Id {
-    let first = world.subject();
-    world.fill_heads(first, 1);
-    let subject = world.subject();
+    let subject = subject_with_room(world);
     let (faulty, head) = (subject.backups[0], head_of(world, subject.log));
     let name = Key::head(subject.log, head).file_name();
     let contents = |world: &World| {
@@ -251,6 +249,29 @@ pub fn misplace_a_record_and_stop_everything(world: &mut World) -> Id {
     assert!(written.is_ok());
     world.replace_disk(faulty, disk);
     faulty
+}
+
+/// Its head will take the next few small writes. The first write after a merge opens a head too, in
+/// the middle of a buffer, so merges are given time and a write of their own.
+pub fn subject_with_room(world: &mut World) -> Subject {
+    let Subject { key, log, .. } = world.subject();
+    let end_merges = |world: &mut World| {
+        for _ in 0..2 {
+            world.run_for(SECOND / 10);
+            world.set(key);
+        }
+    };
+    let mut has_overflowed = false;
+    while !has_overflowed {
+        end_merges(world);
+        let head = head_of(world, log);
+        let request = world.workload.write(key, &mut world.rng);
+        let client = world.begin(&[request]);
+        world.finish(client, SECOND * 20);
+        has_overflowed = head_of(world, log) != head;
+    }
+    end_merges(world);
+    world.subject_of(key)
 }
 
 #[test]

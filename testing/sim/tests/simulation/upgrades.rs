@@ -571,7 +571,7 @@ fn a_rollback_leaves_no_recovery_waiting_for_the_check_of_a_prefix() {
     play_before_the_level_is_raised(
         |seed| Setup::plain(seed, 9),
         |world| {
-            let subject = world.subject();
+            let subject = ends::subject_with_room(world);
             world.set(subject.key);
             world.coordinators().for_each(|id| world.kill(id));
             world.obstruct(Fate::Lost, SECOND, move |it| {
