@@ -91,13 +91,17 @@ Once released, all had their contents and expiries. They were changed, and a sec
 `a_collection_of_an_odd_shape_gets_a_sum_that_later_writes_keep_right` was added. An owner that was killed during the check had withheld some 790 keys that no log named, since a thread writes a node's lines later. The manual now says so.
 The simulator's test first destroyed the segment before the upgrade, and failed on seed 11. That was the test's fault: the log was recovered during the restarts, and no loss was ever accepted. The present test passed on 60 further seeds.
 
+**A tombstone that survives alone.** It had no ties, so its key stayed deleted while the others were served with their older values. A tombstone now lists its partners, and the check withholds each that is there and older.
+The test is `a_tombstone_that_outlasts_its_transaction_has_the_keys_withheld_that_went_back`, whose first case was an expected failure. The list is the tombstone's value, which `be3a1d5` ignores.
+The cost is up to 128 bytes in each tombstone of a request that writes several keys, and a read of such a key waits for the check. The list is left out if it is longer, or if memory is short, so that deleting always frees room.
+
 **What remains.**
 - *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value, and the transaction's entries are lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.
   In that history the other keys are sound and must be served, and in this one they must not. A check could only withhold every key, which is the state that `accept-loss` is there to end. Keeping tombstones would not help, since they can be lost too. The test is `known_bug_a_deletion_outlasts_the_rest_of_its_transaction`.
-  A tombstone that survives alone has the same effect, since it has no ties (`known_bug_a_tombstone_outlasts_the_rest_of_its_transaction`). We built that: a tombstone listed its partners, the check marked it, and reads of its key got `-TORN`. That test's case was then refused.
+  A tombstone that survives alone has the same effect if its partner has no older value (`known_bug_a_tombstone_outlasts_a_key_that_its_transaction_made`), or if it has no list. An older value can also be read before the check has ended.
+  For those, we built a check that marked the tombstone itself, so that reads of its key got `-TORN`.
   But after a move the sweeper dropped the mark, since it hid no value, and the half was served again. `DEL` also no longer freed a withheld key. A lasting mark needs a new kind of entry, for a key that is neither there nor absent, and ties would enlarge deletions.
   Even that would miss a tombstone that was dropped before the loss, which is the first case. So it was not kept.
-  Marking the tombstone's partners in its place needs no new kind of entry, and has not been tried. It would miss a partner that the transaction had created, and one that is read before the check ends, since the older entry has no ties.
   In both cases clients see what they would if the whole transaction were lost and the key had vanished, which an accepted loss allows.
 - *Transactions from below level 4.* No fix is possible. After a copy, the entry of `y` has the same bytes whether `MSET x y` or two `SET`s wrote it, which `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` shows.
   Once `x` is lost, nothing tells the two histories apart. The test is `known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied`.

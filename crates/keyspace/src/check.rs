@@ -7,7 +7,7 @@
 //! or if it has no sum.
 //!
 //! The check then goes through the slots again, and marks each key whose ties it
-//! cannot show to be whole (rule: no-torn-transactions). That comes second, because a collection
+//! cannot show to be whole, or that is older than a tombstone which names it (rule: no-torn-transactions). That comes second, because a collection
 //! that is removed takes its part of a transaction with it.
 
 use crate::collection::header::{Header, Paged, Shape};
@@ -76,6 +76,8 @@ struct Found {
     seq: Seq,
     /// It is a collection whose items add up to this, and whose header has another sum or none.
     other_sum: Option<u64>,
+    /// A tombstone shows that it has gone back to before a transaction.
+    is_behind: bool,
 }
 
 /// The way through one collection's trees, each from its first item to its last.
@@ -152,14 +154,17 @@ impl LossCheck {
                 }
                 (None, None, _) if log.is_saved(self.last_write) => return Checked::All,
                 (None, None, _) => return Checked::Waiting,
-                (None, Some(cursor), _) => work += self.search(log, cursor),
+                (None, Some(cursor), _) => work += self.search(log, cursor, began),
                 // A client has written the key since, without reading it.
                 (Some(found), ..) if log.seq_of(found.slot, &found.key) != Some(found.seq) => {
                     (self.walk, _) = (None, self.found.pop());
                 }
                 (Some(found), ..) if self.is_at_ties => {
                     let entry = log.get(found.slot, &found.key).expect("it has that number");
-                    if found.other_sum.is_some() || !ties::are_whole(entry, log, began, &mut work) {
+                    if found.other_sum.is_some()
+                        || found.is_behind
+                        || !ties::are_whole(entry, log, began, &mut work)
+                    {
                         let Some(seq) = withhold(log, found, may_append, &mut work) else {
                             return Checked::Waiting;
                         };
@@ -201,7 +206,7 @@ impl LossCheck {
     }
 
     /// Finds some more keys to judge, and returns the work that this took.
-    fn search(&mut self, log: &Log, (slot, from): (Slot, u32)) -> usize {
+    fn search(&mut self, log: &Log, (slot, from): (Slot, u32), began: Seq) -> usize {
         let mut work = 0;
         let next = log.scan_visible(slot, from, ENTRIES_PER_STEP, |entry| {
             let Some(entry) = entry else { return };
@@ -210,14 +215,18 @@ impl LossCheck {
                 true => matches!(entry.ties, Ties::Listed(_) | Ties::Unlisted),
                 false => entry.kind == Kind::Root,
             };
+            let found = |it: Entry, is_behind| Found {
+                slot,
+                key: it.key.to_vec(),
+                seq: it.seq,
+                other_sum: None,
+                is_behind,
+            };
             if is_wanted {
-                let (key, seq) = (entry.key.to_vec(), entry.seq);
-                self.found.push(Found {
-                    slot,
-                    key,
-                    seq,
-                    other_sum: None,
-                });
+                self.found.push(found(entry, false));
+            } else if self.is_at_ties && ties::is_tied_tombstone(&entry) {
+                let partners = ties::partners_behind(entry, log, began, &mut work);
+                (self.found).extend(partners.into_iter().map(|it| found(it, true)));
             }
         });
         self.cursor = match next {

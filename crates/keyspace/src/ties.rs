@@ -5,6 +5,9 @@
 //! those, its *partners*, and a value that is made from it goes on naming them. Only the check
 //! after an accepted loss looks at the partners.
 //!
+//! A deleted key cannot be withheld, so its tombstone's list serves to withhold the partners that have
+//! gone back. That list is the tombstone's value, which older releases ignore.
+//!
 //! A list is a run of ties. A partner's key is given by how it differs from the entry's own:
 //!
 //! ```text
@@ -119,7 +122,39 @@ pub(crate) fn tie<'a>(
             write.ties = Ties::Unlisted;
         }
     }
+    if is_transaction && partners.len() <= PARTNERS_MAX {
+        let mut bytes: usize = writes.iter().map(Write::encoded_bytes).sum();
+        for write in (writes.iter_mut()).filter(|it| it.kind == Kind::Tombstone && is_visible(it)) {
+            if let Ties::Listed(list) = list(write.key, &partners, &[], arena, &mut work)
+                && log.has_room_for_record(slot, bytes + list.len())
+            {
+                (write.value, bytes) = (list, bytes + list.len());
+            }
+        }
+    }
     work
+}
+
+/// Whether this is a tombstone that lists its partners.
+pub(crate) fn is_tied_tombstone(entry: &Entry) -> bool {
+    entry.kind == Kind::Tombstone && !entry.value.is_empty() && entry.value != REMOVED_AS_TORN
+}
+
+/// The partners of a tied tombstone that are there, and may be older than it. Adds what this costs to `work`.
+pub(crate) fn partners_behind<'l>(
+    tombstone: Entry,
+    log: &'l Log,
+    began: Seq,
+    work: &mut usize,
+) -> Vec<Entry<'l>> {
+    let behind = |tie: Tie| {
+        let partner = log.get(tombstone.slot, &tie.key.concat());
+        *work += LOOKUP_WORK + partner.as_ref().map_or(0, check_work);
+        let is_served = |it: &Entry| it.kind.is_key() && it.ties != Ties::Broken;
+        partner.filter(|it| is_served(it) && !tie.is_followed_by(it.seq, began))
+    };
+    let ties = decode(tombstone.key, Ties::Listed(tombstone.value));
+    ties.into_iter().flatten().filter_map(behind).collect()
 }
 
 /// Whether this is the header of a collection that became large below feature level 4.
@@ -240,9 +275,7 @@ pub(crate) fn are_whole(entry: Entry, log: &Log, began: Seq, work: &mut usize) -
         *work += LOOKUP_WORK + partner.as_ref().map_or(0, check_work);
         // A page that is gone is for its collection's check to judge.
         let may_be_gone = tie.was_deleted || key.starts_with(&hidden_tag(entry.slot));
-        // No loss ends the last era, so a number of that era may be from after one.
-        let is_of_same_era = |seq: Seq| seq.era() == tie.after.era() && seq.era() < ERAS_MAX;
-        let follows = |seq: Seq| seq > tie.after && (is_of_same_era(seq) || seq > began);
+        let follows = |seq: Seq| tie.is_followed_by(seq, began);
         match partner {
             None => may_be_gone,
             Some(it) if it.kind != Kind::Tombstone => follows(it.seq),
@@ -253,6 +286,13 @@ pub(crate) fn are_whole(entry: Entry, log: &Log, began: Seq, work: &mut usize) -
 }
 
 impl Tie<'_> {
+    /// Whether a partner with this number has the tied write, or has replaced it.
+    fn is_followed_by(&self, seq: Seq, began: Seq) -> bool {
+        // No loss ends the last era, so a number of that era may be from after one.
+        let is_of_same_era = seq.era() == self.after.era() && seq.era() < ERAS_MAX;
+        seq > self.after && (is_of_same_era || seq > began)
+    }
+
     fn key_bytes(&self) -> usize {
         self.key.iter().map(|part| part.len()).sum()
     }

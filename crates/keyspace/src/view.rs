@@ -621,8 +621,9 @@ impl<'a, 'log> View<'a, 'log> {
                     return Err(Stop::Held(self.slot, Cause::NotReady));
                 };
                 // (rule: no-torn-collections) (rule: no-torn-transactions)
-                if entry.is_some_and(|it| it.kind == Kind::Root || it.ties != Ties::None)
-                    && self.log.gap(self.slot) == Some(Gap::Accepted)
+                if entry.is_some_and(|it| {
+                    it.kind == Kind::Root || it.ties != Ties::None || ties::is_tied_tombstone(&it)
+                }) && self.log.gap(self.slot) == Some(Gap::Accepted)
                 {
                     return Err(Stop::Held(self.slot, Cause::NotReady));
                 }

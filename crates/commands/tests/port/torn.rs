@@ -732,22 +732,40 @@ fn a_key_is_withheld_again_if_a_second_loss_takes_its_mark() {
     );
 }
 
-/// The tombstone has no ties, and its record need not stay whole.
-#[test]
-#[should_panic(expected = "half of a transaction is served")]
-fn known_bug_a_tombstone_outlasts_the_rest_of_its_transaction() {
+/// Loses all that the commands wrote but the voucher's tombstone, and returns both keys' values.
+fn lose_all_but_a_tombstone(before: &str, commands: &str) -> String {
     let mut rig = rig_with_ties();
-    rig.ask("SET {t}gold 0;SET {t}voucher 1");
-    let record = write(&mut rig, "MULTI;DEL {t}voucher;INCR {t}gold;EXEC");
+    rig.ask(before);
+    let record = write(&mut rig, commands);
     let tombstone = rig.host.log.export_key(Slot::of(b"t"), b"{t}voucher");
     let tombstone = tombstone.unwrap().to_vec();
     rig.saved.extend(tombstone);
     lose(&mut rig, record);
-    assert_ne!(
-        rig.ask("MGET {t}voucher {t}gold"),
-        "*2 $-1 $1 0",
-        "half of a transaction is served"
-    );
+    rig.ask("MGET {t}voucher {t}gold")
+}
+
+#[test]
+fn a_tombstone_that_outlasts_its_transaction_has_the_keys_withheld_that_went_back() {
+    for commands in [
+        "MULTI;DEL {t}voucher;INCR {t}gold;EXEC",
+        "DEL {t}voucher {t}gold",
+        "RENAME {t}voucher {t}gold",
+    ] {
+        let values = lose_all_but_a_tombstone("SET {t}gold 0;SET {t}voucher 1", commands);
+        assert!(values.starts_with("-TORN"), "{commands}: {values}");
+        let mut rig = rig_with_ties();
+        rig.ask(&format!("SET {{t}}gold 0;SET {{t}}voucher 1;{commands}"));
+        assert_eq!(lose_copies(&mut rig, |_| false), [""; 0], "{commands}");
+    }
+}
+
+/// Neither key has an entry that could be withheld.
+#[test]
+#[should_panic(expected = "half of a transaction is served")]
+fn known_bug_a_tombstone_outlasts_a_key_that_its_transaction_made() {
+    let commands = "MULTI;DEL {t}voucher;INCR {t}gold;EXEC";
+    let values = lose_all_but_a_tombstone("SET {t}voucher 1", commands);
+    assert_ne!(values, "*2 $-1 $-1", "half of a transaction is served");
 }
 
 /// `{t}x` is replaced, so the first loss withholds nothing. The second brings its older entry back.
