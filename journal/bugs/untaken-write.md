@@ -11,13 +11,14 @@ The wait was also for a whole slot, so a departed loader or [a crowd](crowd-list
 So is the rest of a client's input, from its close until the proxy has read and parsed that ahead. A write waits, when its turn comes, for the clients in its lists that left before its own did, so no two wait for each other. Before a write is queued, the waiting connections are accepted.
 
 A wait for input that has not been taken does not count toward giving up, nor toward the 500 ms after which a client overtakes a crowd. [Two earlier attempts](unread-close.md) failed for want of that.
-It does count toward giving up if the client that is waited for has stood still for 250 ms, as in an outage, or if the waiting client is known to have closed. It counts toward the 500 ms once half of the proxy's connections are in use.
+It does count toward giving up if the client that is waited for has stood still for 250 ms, as in an outage, or if the waiting client is known to have closed. It counts toward the 500 ms once half of the proxy's connections or memory is in use. Near the limit of memory, a departed client overtakes a crowd at once.
+The first version looked only at the connections. With `--buffer-memory 32MiB`, 1,285 of a line of 4,000 clients were then evicted, and lost a write (`nobody_is_evicted_from_a_line_behind_input_that_is_not_taken`).
 
 **Found on the way.** A client whose full window had waited over a second for a departed client hung for ever. The proxy held back its writes until a reply showed that it was still there, and none could come. The oldest write now goes (`a_full_window_goes_on_after_a_long_wait_for_a_departed_client`).
 
 **Tests.** `a_write_that_the_proxy_has_not_taken_replaces_none_through_the_same_proxy` and the others in [left_behind.rs](../../crates/proxy/tests/safeguards/left_behind.rs). The three tests of other keys in [giving_up.rs](../../crates/proxy/tests/safeguards/giving_up.rs) were expected to fail, and now pass.
 
-**Cost.** A write waits until a departed client's input has run up to its last write of that key. Departed clients with the same keys therefore go one after another. These are single runs on real processes, on a very busy machine.
+**Cost.** A write waits until a departed client's input has run up to its last write of that key. Departed clients with the same keys therefore go one after another. These are single runs, or the range of a few, on real processes, on a very busy machine.
 
 | | be3a1d5 | With the fix |
 |---|---|---|
@@ -25,7 +26,7 @@ It does count toward giving up if the client that is waited for has stood still 
 | 24 loaders of 600 transactions on one key, and their errors | 3.0 s, 10,446 | 6.1 s, none |
 | The longest wait of another key of that slot | 2.7 s | 0.02 s |
 | 32 loaders of 20,000 writes to 20,000 keys | 3.4 s | 4.5 s |
-| 4,000 clients that write a key, publish, write it again and close | 2.1 s | 7.6 s |
+| 4,000 clients that write a key, publish, write it again and close | 2.1 to 3.1 s | 7.6 to 13 s |
 | 80 loaders with scripts that have no keys, and the longest wait of an unrelated write | 2.1 s, 0.02 s | 8.9 s, 8.1 s |
 
 The last row is the worst cost: such a script holds up all writes until it has run (`known_bug_a_departed_clients_script_without_keys_holds_up_all_writes`). So does input that there is no room to read ahead.

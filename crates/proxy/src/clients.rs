@@ -204,9 +204,13 @@ impl Client {
         self.all.bytes_max / 2
     }
 
-    /// Whether over half of the connections that the proxy allows are in use.
+    /// Whether over half of the connections or of the memory that the proxy allows is in use.
     pub fn is_one_of_too_many(&self) -> bool {
-        self.all.count() > self.all.clients_max / 2
+        self.all.count() > self.all.clients_max / 2 || self.all.bytes() > self.all.bytes_max / 2
+    }
+
+    pub fn is_eviction_near(&self) -> bool {
+        self.all.bytes() > self.all.bytes_max / 4 * 3
     }
 
     /// No other client is evicted for its memory from now on, since that will be freed.

@@ -80,6 +80,10 @@ impl Input {
             biased;
             has_read = poll_fn(|context| self.poll_more(context, buffer)) => {
                 self.was_reset.set(self.state.borrow().end == Some(true));
+                // Thousands of departed clients may wait in line, each with a few requests.
+                if self.pipeline.has_closed.is_set() && buffer.len() < AHEAD_BYTES_MIN {
+                    buffer.shrink_to_fit();
+                }
                 has_read
             }
             // This is reached only if there is nothing to read yet, since `select!` yields before it polls.

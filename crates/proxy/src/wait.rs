@@ -56,7 +56,7 @@ pub fn out_of_time() -> Error {
 
 /// Whether so many are ahead of a write that it need not wait for long. A wait for input that has not been
 /// taken may be long without any fault. For that, and for a write that `is_patient`, it is so only if the
-/// proxy is running out of connections.
+/// proxy is running out of connections or memory.
 pub fn is_behind_crowd(
     pipeline: &Pipeline,
     scopes: &[Scope],
@@ -118,9 +118,10 @@ impl Wait {
                     let is_crowded = pipeline.has_closed.is_set()
                         && is_behind_crowd(pipeline, &self.scopes, self.before, is_patient);
                     crowded_since = crowded_since.or(Some(now)).filter(|_| is_crowded);
-                    if crowded_since.is_some_and(|it| now >= it + CROWD_WAIT)
-                        && pipeline.has_client_left.is_set()
-                    {
+                    let has_waited = crowded_since.is_some_and(|it| now >= it + CROWD_WAIT)
+                        && pipeline.has_client_left.is_set();
+                    // An eviction would drop its writes.
+                    if has_waited || is_crowded && pipeline.output.client().is_eviction_near() {
                         return End::Overtakes;
                     }
                 }

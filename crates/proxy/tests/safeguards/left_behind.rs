@@ -343,6 +343,21 @@ fn a_line_behind_input_that_is_not_taken_does_not_use_up_the_proxys_connections(
 }
 
 #[test]
+fn nobody_is_evicted_from_a_line_behind_input_that_is_not_taken() {
+    let (rig, is_over) = with_outage(|it| it.buffer_bytes_max = 2 << 20);
+    leave(&rig, "WATCH a;SET k old");
+    let commands = format!("CLIENT REPLY OFF;SET k {};WATCH a", "v".repeat(30_000));
+    for _ in 0..60 {
+        drop(half_close(rig.connect(), &commands));
+        // This takes about as long as the write would, if it went on at once.
+        (0..3).for_each(|_| drop(rig.connect().ask("SET other 1", 1)));
+    }
+    is_over.store(true, SeqCst);
+    assert!(await_clients(&rig, 0, 60));
+    assert_eq!((rig.stats().evictions, rig.seen("SET k v").len()), (0, 60));
+}
+
+#[test]
 #[should_panic(expected = "it waits for a script that may not touch its key")]
 fn known_bug_a_departed_clients_script_without_keys_holds_up_all_writes() {
     let (rig, is_over) = with_outage(|_| {});
