@@ -19,7 +19,8 @@ A disk that stalls for over 5 s has its replicas copied, although it may return.
 several times, and may serve no reads until they return.
 
 **Before the feature level is raised.** At first the field was set only at level 4. It is now set whenever the coordinator and all live nodes support that level, and [a rollback takes it off](../../docs/compatibility.md#feature-levels).
-The tests are in the simulator's `upgrades.rs`, and `a_failed_disk_counts_again_under_a_coordinator_of_8b5a952`. A node of `be3a1d5` does not drop the mark under such a coordinator, and shuns that disk until either node restarts.
+The tests are in the simulator's `upgrades.rs`, and `a_failed_disk_counts_again_under_a_coordinator_of_8b5a952`. On four real nodes at level 3, a hung disk was marked, and writes resumed when it returned under a coordinator of `8b5a952`.
+A node of `be3a1d5` does not drop the mark under such a coordinator, and shuns that disk until either node restarts.
 Beside a process of `8b5a952` the bug remains (`known_bug_beside_a_process_of_8b5a952_a_hung_disk_counts_as_a_copy`). Its backups report no failure, its coordinators pass none on, and its masters heed none.
 The new masters beside an old one could heed the mark, but an old node drops it from the maps that it passes on, and `drain` would take the disk for empty while old masters still count it.
 

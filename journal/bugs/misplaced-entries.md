@@ -15,6 +15,7 @@
 **Before the feature level is raised.** At first the messages were sent only at level 4, so a cluster that was upgraded but could still be rolled back kept the bug. Now a backup is asked whenever its build and the coordinator's support
 that level ([compatibility.md](../../docs/compatibility.md#feature-levels)). From a backup of `8b5a952`, the coordinator fetches the bytes as a copying backup would, 256 KiB at a time, and works out the checksum itself (`prefixes.rs`).
 That costs the network up to one head for each shorter replica. The tests are in the simulator's `upgrades.rs`, and `a_misplaced_record_is_outvoted_on_a_backup_of_8b5a952` was an expected failure.
+With real nodes of `8b5a952`, `disk/misplaced_entries` gives the saved value under this coordinator, and the one before under that of `be3a1d5`.
 
 **What is left.** A coordinator of `8b5a952` takes the longest replica unchecked (`known_bug_a_misplaced_record_wins_under_a_coordinator_of_8b5a952`), and one of `be3a1d5` does so if that replica's backup runs `8b5a952`.
 The coordinator alone chooses the end, from the lengths that backups report, and records it before any new owner hears of it. The sound backups cannot stop that by refusing to copy it, since it then copies to others.
@@ -26,4 +27,4 @@ We did not try that. It would not help a backup of `8b5a952`, and a cluster whos
 **Attacked.** The test had stopped reaching the check once heads without a journal were doubted, and [was mended](../changed-fault-tests.md). The rest was only read. The part of the longest replica beyond the next longest is still checked only by its entries' checksums and order. No saved write can be there unless a second disk is at fault.
 
 **Attacked below feature level 4** (89914279). By reading, we found no question that a recovery could wait on after a rollback: an old backup is never asked, and its answers die with its incarnation.
-The [runs with the real `8b5a952`](fast-clock-joins.md) crashed all processes of mixed clusters many times, and each cluster healed. They cut no power and misplaced no record, so only the simulator has tested the outvoting itself below level 4.
+The [runs with the real `8b5a952`](fast-clock-joins.md) crashed all processes of mixed clusters many times, and each cluster healed. They cut no power and misplaced no record.
