@@ -18,3 +18,6 @@ They then go on with a map or a min open segment that the store does not have, a
 
 - Declaring the silent nodes dead at the takeover would only shorten that time, and would cost a recovery for each node that misses one question.
 - A counter that jumps at such a takeover would tell the two histories apart. It needs a new feature level, since earlier releases take a node's higher counter for proof of an old store.
+- A prototype had the coordinator ping nodes after each commit, and act on it only when three machines had answered with its counter, or all that stay up. It needs no new format, and the store of the expected failure was then refused.
+  But it costs a round trip for each commit, and four other tests of the simulator failed. In one, a proven exit took too long to recover, and in a random seed no slot was served. The tests in which a coordinator must act while it reaches only one node
+  were left out, and would have to be replaced. Nor did it cover a new coordinator's first write. It is still the most promising fix.

@@ -13,3 +13,5 @@
 **Cost.** One more walk through the assignments for each offer of a node that is leaving.
 
 **Attacked,** by taking the fix out, which fails its test, and by reading. Claims now follow the draft, so a dead node's could be missed if its slots were given away first. They cannot be: the assigner learns of orphans from the same draft, just afterwards.
+In the simulator, 36 rolling restarts with a store that took up to 10, 40 or 100 ms ended with the ranges that they began with. At 200 ms the eighth ended with more ranges, and with nothing lost.
+Two of its nodes had stopped after 350 ms without handing over their slots, and were recovered as after a crash. The cause of the extra ranges was not traced further.

@@ -17,3 +17,4 @@ The fix's own test has no `repair-delay`.
 **Attacked.** The figures had only to be recent, so those of a master that had missed the map with the death still counted. They must now go with that map
 (`a_vacated_log_is_not_ended_before_its_master_has_heard_of_the_last_death`, which fails without that). Only this unit test shows it. In 12 seeds of a script, the deaf master always still had a part in some slots, and so was not ended.
 Someone else saw that test fail without the change, and found nothing by reading it.
+In 72 more runs of the script, all orders for copies were lost for 2 s from a random moment after the death, and in half of the runs the coordinator died then. Every key survived the loss of two more machines.
