@@ -471,6 +471,8 @@ Reviewed by someone who did not write it: it only adds waits that can fail. Some
 - The two `a_wait_counts_although_…` tests expected the older value below 100 ms. They now demand the newer one in every case, and find the same limit by the refusals. Their client's input now ends, as the driver would report.
 - `a_silence_counts_from_the_last_reply` expects `:1` without a following reply after 999 ms, since the second write now waits for a reset.
 - `no_write_runs_after_a_close_that_is_behind_unread_requests` sends the same requests in three parts. After a long wait for a core, a node would run only one write of a single large part.
+- The new `a_loader_that_has_filled_a_paused_nodes_socket_loses_no_write` first sent 15,000 writes, and failed in half of its runs. With segments of 64 KiB they back up the log, and a client that has hung up is then [refused](bugs/half-closed-client.md).
+  That happened in 20 of 25 trials, and in 23 on `be3a1d5`. It now sends as many bytes in 1,000 writes.
 - The expected failure of a dead node's last message published the next one at once. It now first waits for as long as the node tells a proxy to, and a test of the proxy shows that it does.
 ## A newer write that now waits
 

@@ -92,7 +92,7 @@ Once released, all had their contents and expiries. They were changed, and a sec
 The simulator's test first destroyed the segment before the upgrade, and failed on seed 11. That was the test's fault: the log was recovered during the restarts, and no loss was ever accepted. The present test passed on 60 further seeds.
 
 **A tombstone that survives alone.** It had no ties, so its key stayed deleted while the others were served with their older values. A tombstone now lists its partners, and the check withholds each that is there and older.
-The test is `a_tombstone_that_outlasts_its_transaction_has_the_keys_withheld_that_went_back`, whose first case was an expected failure. The list is the tombstone's value, which `be3a1d5` ignores.
+The test is `a_tombstone_that_outlasts_its_transaction_has_the_keys_withheld_that_went_back`, whose first case was an expected failure. The list is the tombstone's value, which `be3a1d5` ignores. On real processes, its nodes recovered a log with such tombstones.
 The cost is up to 128 bytes in each tombstone of a request that writes several keys, and a read of such a key waits for the check. The list is left out if it is longer, or if memory is short, so that deleting always frees room.
 
 **What remains.**

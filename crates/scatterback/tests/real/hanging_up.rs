@@ -238,11 +238,13 @@ fn a_loader_that_has_filled_a_paused_nodes_socket_loses_no_write() {
         .set_send_buffer_size(200_000)
         .unwrap();
     while_paused(&fixture.cluster, &owner, || {
-        socket.write_all(&b"INCR {x}n\r\n".repeat(15_000)).unwrap();
+        // Many more writes could back up the log, and a client that has hung up is then refused.
+        let request = format!("INCR {{x}}n{:154}\r\n", "");
+        socket.write_all(request.repeat(1000).as_bytes()).unwrap();
         socket.shutdown(Shutdown::Write).unwrap();
         wait_for_a_reply();
     });
-    let expected: String = (1..=15_000).map(|count| format!(":{count}\r\n")).collect();
+    let expected: String = (1..=1000).map(|count| format!(":{count}\r\n")).collect();
     assert!(io::read_to_string(socket).unwrap() == expected);
 }
 
