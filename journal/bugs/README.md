@@ -82,6 +82,7 @@ Each of these still has a test that is expected to fail.
 - [journal-replaced-too-soon](journal-replaced-too-soon.md): A disk that filled up during start-up made the next process doubt sound heads
 - [large-slot-stays](large-slot-stays.md): A drain never ended if a slot needed over half of another node's free memory
 - [last-journal-record](last-journal-record.md): One flipped bit in the last record of a journal cost that record
+- [largest-pop](largest-pop.md): The largest elements could be pushed through the proxy, but not popped
 - [late-digest](late-digest.md): A late digest of another head was stored with the copies of a log's end
 - [late-flush](late-flush.md): A FLUSHALL that the proxy had answered ran again later, and deleted newer writes
 - [leader-without-store](leader-without-store.md): An active coordinator that had lost the store held up the standbys for 2 s
@@ -166,6 +167,7 @@ Each of these still has a test that is expected to fail.
 - [tombstones-never-fit](tombstones-never-fit.md): After one crash, a slot with many deleted keys fitted on no other node
 - [tombstones-take-the-room](tombstones-take-the-room.md): After two failures, old tombstones took the room that was kept for the dead masters
 - [torn-collections](torn-collections.md): After `accept-loss`, large collections contradicted themselves for good
+- [transaction-count](transaction-count.md): At the proxy, `PUBLISH` in a transaction left out the proxy's own subscribers
 - [trim-deletes-new-items](trim-deletes-new-items.md): After `accept-loss`, a trim deleted new items outside its range
 - [two-silent-machines](two-silent-machines.md): Two machines that fell silent together froze keys for 2.7 s
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount

@@ -11,3 +11,6 @@
 **The test.** `a_command_that_needs_several_nodes_fails_its_transaction`, in `scatterback-proxy`.
 
 **The cost.** An application must send those commands outside its transactions.
+
+**Attacked.** The test fails without the fix. On real processes, `DBSIZE`, `KEYS`, `SCAN`, `RANDOMKEY`, `FLUSHALL`, `INFO`, `CONFIG SET`, `SLOWLOG` and `CLIENT ID` are refused inside `MULTI` too. Scripts still work in the transactions and pipelines of redis-py and ioredis.
+But [`PUBLISH` counted for one node](transaction-count.md).

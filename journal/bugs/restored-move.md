@@ -19,3 +19,9 @@ A restore into the live cluster kept the list as it should, but seven elements a
 Such an element is now reported by the check, and its list is skipped as a whole (`a_list_with_an_element_in_transit_is_restored_whole_or_reported`). Expired sources, `--match`, `--replace` and the transit lists of older proxies were only read.
 
 That test fails when its fix is taken out. By reading, an element in transit that is too large is also reported when `--match` leaves out its list, which loses nothing.
+
+**Attacked again,** on real processes, with five moves caught in a snapshot. Sources that were plain, emptied or expired, and an element that had arrived, were restored rightly with and without `--match` and `--replace`, also over live lists and when run twice.
+
+**A move during a snapshot.** A `RENAME` or an `LMOVE` between the first and the last slot, made while a slow snapshot ran, left the value in both slots or in neither, depending on its direction.
+That is what the documents of 3f21284 promise: such a move is a write to one slot and a deletion from another, each slot is shown at its own instant, and only keys with one hash tag are sure to agree.
+Each slot did hold every write from before the snapshot, and what had been done to it since. One instant for all slots would be a new feature.

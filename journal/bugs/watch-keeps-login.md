@@ -11,3 +11,6 @@
 **The test.** `a_watch_is_lost_when_its_client_changes_its_user_or_its_protocol`, in `scatterback-proxy`.
 
 **The cost.** Such a client must begin again at `WATCH`, which Valkey would not ask of it.
+
+**Attacked.** The test fails without the fix. On real processes, `SELECT`, `CLIENT SETNAME`, a plain `HELLO` and a refused `AUTH` keep the watch, and `RESET` ends it. After a change of protocol, no part of a transaction across slots runs, and the next try succeeds.
+Watched transactions of redis-py, in both protocols, and of ioredis work. Nothing was found.

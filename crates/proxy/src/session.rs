@@ -848,6 +848,7 @@ impl Session {
         let (is_indivisible, scopes) = (plan.is_indivisible(), Scopes::from(plan.scopes()));
         let run = plan.run(
             self.proxy.cluster.clone(),
+            self.proxy.hub.clone(),
             self.pipeline.clone(),
             origin,
             watch,

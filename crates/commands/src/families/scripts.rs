@@ -40,8 +40,13 @@ const RESERVED_CODES: [&str; 14] = [
     "UNAVAILABLE",
 ];
 
-/// The same for how the errors begin after which a client sends a script again without `ONCE`.
-const RESERVED_TEXTS: [&[u8]; 2] = [b"ERR within ONCE", b"ERR seq, acked and sent-ms"];
+/// The same for how the errors begin by which `ONCE` says that a request has not run.
+const RESERVED_TEXTS: [&[u8]; 4] = [
+    b"ERR sent-ms",
+    b"ERR seq, acked and sent-ms",
+    b"ERR this request was given up",
+    b"ERR within ONCE",
+];
 
 /// Runs a script's commands.
 struct Gateway<'c, 'a, 'log> {

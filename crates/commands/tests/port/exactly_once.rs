@@ -1,6 +1,6 @@
 //! `ONCE`: a request that is sent again gets its first reply, or a refusal, and never runs twice.
 
-use crate::rig::{Rig, START_MS, catching};
+use crate::rig::{Rig, START_MS, catching, encode};
 use scatterback_log::Kind;
 use scatterback_probes::Mutant;
 
@@ -235,6 +235,46 @@ fn settling_finds_the_saved_reply_or_keeps_the_request_from_ever_running() {
     let late = rig.ask(&once("c", 3, 0, START_MS, "INCR k"));
     assert!(late.starts_with("-ERR this request was given up"), "{late}");
     assert_eq!(rig.ask("GET k"), "$1 1");
+}
+
+#[test]
+fn a_script_cannot_pass_for_a_request_that_was_given_up() {
+    let script = "redis.call('INCR', KEYS[1]) return redis.error_reply(ARGV[1])";
+    let eval = format!("EVAL \"{script}\" 1 k \"ERR this request was given up before it had run\"");
+    let mut rig = Rig::new();
+    let failure = rig.ask(&once("c", 1, 0, START_MS, &eval));
+    assert_eq!(rig.ask("GET k"), "$1 1");
+    let saved = rig.ask(&format!("ONCE c 1 SETTLE {START_MS} {eval}"));
+    assert_eq!(saved, format!("*1 {failure}"));
+}
+
+#[test]
+fn the_largest_element_under_the_longest_key_can_be_popped() {
+    for (segment_bytes, key_bytes) in [(8 << 20, 65_535), (64 << 10, 16_000)] {
+        let (key, most) = ("k".repeat(key_bytes), (segment_bytes / 4).min(1 << 20));
+        for (add, spare_bytes, pop) in [
+            ("SET KEY", 0, "GETDEL KEY"),
+            ("RPUSH KEY", 16, "BLPOP KEY 0"),
+            ("ZADD KEY -1.25e-300", 32, "ZMPOP 1 KEY MIN"),
+        ] {
+            let mut rig = Rig::new();
+            rig.recover_with_segments_of(segment_bytes);
+            let (value, add) = ("v".repeat(most - spare_bytes), add.replace("KEY", &key));
+            let words = Vec::from_iter(add.split(' ').chain([&*value]));
+            rig.send_bytes(0, &encode(&words));
+            rig.save();
+            assert!(!rig.read(0).starts_with('-'), "before {pop}");
+            let request = once(&"c".repeat(64), 1, 0, START_MS, &pop.replace("KEY", &key));
+            for _ in 0..2 {
+                rig.send_bytes(0, &encode(&Vec::from_iter(request.split(' '))));
+                rig.save();
+                let reply = rig.read(0);
+                assert!(reply.contains(&value), "{pop}: {reply:.100}");
+                rig.recover_with_segments_of(segment_bytes);
+            }
+            assert_eq!(rig.ask("DBSIZE"), ":0");
+        }
+    }
 }
 
 #[test]

@@ -172,12 +172,21 @@ impl Budget {
     pub fn check_size(&self, writes: &[Write]) -> Result<usize, AppendError> {
         let bytes = writes.iter().map(Write::encoded_bytes).sum();
         let is_too_large = |write: &Write| {
-            write.key.len() > KEY_BYTES_MAX || write.value.len() > self.limits.value_bytes_max
+            write.key.len() > KEY_BYTES_MAX
+                || write.value.len() > self.limits.value_bytes_max
+                    && (write.kind != Kind::Receipts
+                        || write.value.len() > self.receipt_bytes_max())
         };
         if bytes > self.limits.segment_bytes || writes.iter().any(is_too_large) {
             return Err(AppendError::TooLarge);
         }
         Ok(bytes)
+    }
+
+    /// The saved reply of a pop must hold the largest element, and the name of its key.
+    fn receipt_bytes_max(&self) -> usize {
+        let value_bytes = self.limits.value_bytes_max;
+        value_bytes + value_bytes.min(KEY_BYTES_MAX) + SMALL_RECEIPT_BYTES
     }
 
     /// How much of the memory may be in use once the record is appended.

@@ -1,7 +1,7 @@
 //! Transactions, and commands whose keys are in several slots. Both are cut into one part for each
 //! slot, and the parts' replies are put together again. Each part is atomic, and runs exactly once.
 
-use super::pubsub::may_publish;
+use super::pubsub::{Family, Hub, may_publish};
 use super::watch::Watch;
 use crate::any_node;
 use crate::clients::{Charge, Client};
@@ -41,6 +41,8 @@ pub struct Plan {
     /// Each `PUBLISH` and `SPUBLISH`, that has no script's part to go with: its position in `merges`,
     /// its channel's slot, and whether it is sharded.
     messages: Vec<(usize, Slot, bool)>,
+    /// Every `PUBLISH` and `SPUBLISH`: its position in `merges`, and its channel.
+    channels: Vec<(usize, Family, Vec<u8>)>,
     /// Not all scripts can run after all other writes. So the nodes hand their messages back, and
     /// those are published last.
     withholds: bool,
@@ -133,6 +135,7 @@ impl Plan {
             by_slot: HashMap::default(),
             merges: Vec::new(),
             messages: Vec::new(),
+            channels: Vec::new(),
             withholds: false,
             behind: None,
             is_implicit: false,
@@ -208,6 +211,12 @@ impl Plan {
         if publishes && !is_script {
             let is_sharded = args[0].eq_ignore_ascii_case(b"spublish");
             (self.messages).push((self.merges.len(), Slot::of(args[1]), is_sharded));
+            let family = if is_sharded {
+                Family::Shard
+            } else {
+                Family::Channel
+            };
+            (self.channels).push((self.merges.len(), family, args[1].to_vec()));
         }
         if let (true, &Merge::Whole((part, position))) = (is_script, &merge) {
             self.parts[part].scripts.insert(position, self.merges.len());
@@ -393,6 +402,7 @@ impl Plan {
     pub async fn run(
         mut self,
         cluster: Rc<Cluster>,
+        hub: Rc<Hub>,
         pipeline: Rc<Pipeline>,
         mut origin: Origin,
         watch: Option<Watch>,
@@ -475,7 +485,7 @@ impl Plan {
         }
         let is_partial = self.may_have_effect(&results);
         match results.into_iter().flatten().collect::<Result<Vec<_>, _>>() {
-            Ok(replies) => self.merge(&replies).ok_or_else(unexpected),
+            Ok(replies) => self.merge(&replies, &cluster, &hub).ok_or_else(unexpected),
             Err(Error::Server(why)) if is_partial => {
                 Err(Error::Unknown(format!("in one slot: {why}")))
             }
@@ -597,7 +607,7 @@ impl Plan {
         position
     }
 
-    fn merge(&self, replies: &[Vec<u8>]) -> Option<Vec<u8>> {
+    fn merge(&self, replies: &[Vec<u8>], cluster: &Cluster, hub: &Hub) -> Option<Vec<u8>> {
         let by_part = replies.iter().map(|reply| match self.is_transaction {
             true => frames::items(reply).map(Iterator::collect),
             false => Some(vec![&reply[..]]),
@@ -606,6 +616,16 @@ impl Plan {
         let reply_to = |&(part, command): &Piece| by_part[part].get(command).copied();
         let merged = self.merges.iter().map(|merge| merge.apply(reply_to));
         let mut merged: Vec<_> = merged.collect::<Option<_>>()?;
+        let mut work = 0;
+        for &(merge, family, ref channel) in &self.channels {
+            if let Merge::Whole((part, _)) = self.merges[merge] {
+                // A script without keys may have taken its part to any node.
+                let is_placed = self.parts[part].ties > 0 || self.parts[part].scripts.is_empty();
+                let node = cluster.owner(self.request(part).slot).filter(|_| is_placed);
+                let reply = std::mem::take(&mut merged[merge]);
+                merged[merge] = hub.complete_count(reply, family, channel, node, &mut work);
+            }
+        }
         match self.is_transaction && !self.is_implicit {
             true => Some(replies::array(&merged)),
             false => merged.pop(),

@@ -37,7 +37,7 @@ const SUBSCRIPTION_BYTES: usize = 2 << 10;
 const REFUSED_PAUSE: Duration = Duration::from_secs(1);
 /// How long `PUBSUB` waits for each node.
 const NODE_TIMEOUT: Duration = Duration::from_millis(500);
-/// The most pairs of bytes that are compared to count the patterns that one `PUBLISH` matches.
+/// The most pairs of bytes that are compared to count the patterns that one request matches.
 const MATCH_WORK_MAX: usize = 64 << 10;
 /// A message's stamp is the id of the node where it was published, and then a number that rises.
 const STAMP_NODE_BYTES: usize = 4;
@@ -155,10 +155,10 @@ impl Hub {
     ) -> Result<Vec<u8>, Error> {
         let (channel, command) = (args[1], Command::from_words(args));
         let mut attempts = Attempts::new(&self.cluster, Slot::of(channel), origin);
-        let reply = loop {
+        let (reply, node) = loop {
             let node = attempts.next_node().await?;
             match fence::send(&self.cluster, &attempts, (node, origin.caller), &command).await {
-                Ok(Some(reply)) => break reply,
+                Ok(Some(reply)) => break (reply, node),
                 Ok(None) if family == Family::Shard => return Ok(replies::integer(0)),
                 Ok(None) => {
                     let told = await_all_told(&self.cluster, origin.arrived, None);
@@ -168,11 +168,25 @@ impl Hub {
                 Err(error) => attempts.pause_after(error, node).await?,
             }
         };
-        let mut more = self.uncounted(family, channel);
+        Ok(self.complete_count(reply, family, channel, Some(node), &mut 0))
+    }
+
+    /// Adds to a node's reply to `PUBLISH` those of our clients that it has not counted. If the node
+    /// is unknown, it is taken to have counted each of our subscriptions. All messages of a
+    /// transaction share one `work`.
+    pub fn complete_count(
+        &self,
+        reply: Vec<u8>,
+        family: Family,
+        channel: &[u8],
+        node: Option<Node>,
+        work: &mut usize,
+    ) -> Vec<u8> {
+        let mut more = self.uncounted(family, channel, node);
         if family == Family::Channel {
-            more += self.uncounted_patterns(channel);
+            more += self.uncounted_patterns(channel, node, work);
         }
-        Ok(frames::integer(&reply).map_or(reply, |count| replies::integer(count + more)))
+        frames::integer(&reply).map_or(reply, |count| replies::integer(count + more))
     }
 
     /// `PUBSUB`. Each node knows only its own subscribers.
@@ -202,7 +216,7 @@ impl Hub {
         };
         let mut counts: Vec<_> = args[2..]
             .iter()
-            .map(|name| self.uncounted(family, name))
+            .map(|name| self.uncounted(family, name, None))
             .collect();
         for list in lists() {
             let theirs = list.filter_map(frames::integer);
@@ -220,39 +234,26 @@ impl Hub {
         }))
     }
 
-    /// A node counts each of our subscriptions as one, however many clients share it.
-    fn uncounted(&self, family: Family, name: &[u8]) -> i64 {
+    fn uncounted(&self, family: Family, name: &[u8], node: Option<Node>) -> i64 {
         let topics = self.topics.borrow();
         let from_name = topics.range((family, name.to_vec(), None)..);
         let same = from_name.take_while(|(key, _)| key.0 == family && key.1 == name);
         let topics = same.filter_map(|(_, topic)| topic.upgrade());
-        topics
-            .map(|topic| topic.listeners.borrow().len().saturating_sub(1) as i64)
-            .sum()
+        topics.map(|topic| topic.uncounted_by(node)).sum()
     }
 
-    /// Nor does the channel's node count the patterns that we have subscribed to at other nodes.
-    fn uncounted_patterns(&self, channel: &[u8]) -> i64 {
-        let (owner, mut work) = (self.cluster.owner(Slot::of(channel)), 0);
+    fn uncounted_patterns(&self, channel: &[u8], node: Option<Node>, work: &mut usize) -> i64 {
         let topics = self.topics.borrow();
         let patterns =
             topics.range((Family::Pattern, Vec::new(), None)..(Family::Shard, Vec::new(), None));
         let affordable = patterns.take_while(|((_, pattern, _), _)| {
-            work += (pattern.len() + 1) * (channel.len() + 1);
-            work <= MATCH_WORK_MAX
+            *work += (pattern.len() + 1) * (channel.len() + 1);
+            *work <= MATCH_WORK_MAX
         });
         let matching = affordable.filter(|((_, pattern, _), _)| glob::matches(pattern, channel));
-        let uncounted = |topic: Rc<Topic>| {
-            let is_counted = topic.feed.borrow().as_ref().map(|feed| feed.node) == owner;
-            topic
-                .listeners
-                .borrow()
-                .len()
-                .saturating_sub(is_counted.into()) as i64
-        };
         matching
             .filter_map(|(_, topic)| topic.upgrade())
-            .map(uncounted)
+            .map(|topic| topic.uncounted_by(node))
             .sum()
     }
 
@@ -495,6 +496,13 @@ impl Got {
 }
 
 impl Topic {
+    /// Its own node counts it as one subscriber, however many clients share it, and others as none.
+    fn uncounted_by(&self, node: Option<Node>) -> i64 {
+        let own = self.feed.borrow().as_ref().map(|feed| feed.node);
+        let is_counted = node.is_none() || node == own;
+        (self.listeners.borrow().len()).saturating_sub(is_counted.into()) as i64
+    }
+
     /// Notes what each listener has got, and dismisses those for which `step` returns None. As at a
     /// node, a closed connection tells a subscriber that it may have missed messages.
     fn advance(&self, step: impl Fn(Got) -> Option<Got>) {

@@ -34,6 +34,26 @@ fn a_lost_attempt_is_fenced_before_its_command_is_answered() {
 }
 
 #[test]
+fn a_message_in_a_transaction_counts_this_proxys_subscribers_wherever_it_runs() {
+    // The subscriptions are at node 0, which counts each as one subscriber.
+    let rig = Rig::new(2, |it| {
+        let count = if it.node == 0 { 2 } else { 0 };
+        (it.command.ends_with("EXEC")).then(|| format!("*2\r\n:7\r\n:{count}"))
+    });
+    let channel = rig.name_at(0);
+    let _subscribers = ["SUBSCRIBE", "SUBSCRIBE", "PSUBSCRIBE"].map(|command| {
+        let mut client = rig.connect();
+        client.ask(&format!("{command} {channel}"), 1);
+        client
+    });
+    for key in [0, 1].map(|node| rig.name_at(node)) {
+        let commands = format!("MULTI;INCR {key};PUBLISH {channel} 1;EXEC");
+        let reply = rig.connect().ask(&commands, 4);
+        assert!(reply.ends_with("*2 :7 :3"), "{reply}");
+    }
+}
+
+#[test]
 fn a_lost_attempt_that_cannot_be_fenced_stays_in_doubt() {
     let old_node = |_| Some("-ERR unknown subcommand".into());
     let unreachable_node = |is_lost: bool| is_lost.then(|| stay_silent());
