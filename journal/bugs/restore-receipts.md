@@ -16,3 +16,4 @@ That compares a development build with the old release build, so it may overstat
 Each run still leaves receipts of about a fortieth of its data, and one for each slot, for ten minutes.
 
 **Attacked.** On real processes, snapshots of small and large collections were restored 32 times while nodes failed, and every key arrived. Those clusters were nearly empty. A slot with waiting keys always has one in flight, so none is left unsent at the end of a file. Nothing was found.
+In a full cluster, `restore --replace` of 150 lists stopped ten times with `-OOM`, while room was made step by step, and then succeeded. Each list was always whole, or as it had been. But [staging keys were left](restore-twice.md).

@@ -14,3 +14,6 @@ A later attempt deletes what the marker names. Random names alone would leave an
 **The cost.** None in requests, since the marker's takes the place of the one that began the collection.
 
 **Attacked.** On real processes, two runs overlapped, one of them was killed, and a third followed, while nodes failed. In 32 such rounds, every key then equalled Valkey's copy of the file. A deletion of the staging key before each step, and a snapshot that holds staging keys, were only read, and give no wrong key.
+
+**A second bug.** After ten runs that a full cluster had stopped, and one that succeeded, seven staging keys were left to take memory for a day. A run replaced the marker before it deleted what the marker had named, and could end in between.
+It now deletes first, which costs two more requests only where a marker is found. The test is `a_restore_that_is_interrupted_forgets_no_staging_key_of_an_earlier_one`.

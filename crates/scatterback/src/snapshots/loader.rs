@@ -156,7 +156,11 @@ impl Loader {
             .arg("GET")
             .arg("PX")
             .number(STAGING_LIFE_MS);
-        if let Some(earlier) = self.client.call(mark).await?.into_bytes() {
+        // A marker is replaced only once its staging key is gone, since this run may end at any step.
+        for mark in [mark.clone().arg("NX"), mark] {
+            let Some(earlier) = self.client.call(mark).await?.into_bytes() else {
+                break;
+            };
             self.client
                 .call(Command::write("DEL", staging(&earlier)))
                 .await?;

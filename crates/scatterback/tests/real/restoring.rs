@@ -58,6 +58,27 @@ fn restores_that_overlap_leave_no_collection_cut_short() {
 }
 
 #[test]
+fn a_restore_that_is_interrupted_forgets_no_staging_key_of_an_earlier_one() {
+    const COUNT: usize = 1000;
+    let target = Target::with((0..COUNT).flat_map(|number| {
+        let key = format!("key{number}");
+        let (slot, name) = (Slot::of(key.as_bytes()), hex::encode(Sha256::digest(&key)));
+        let marker = format!("{}-restoring-{name}", slot.some_key());
+        let staging = format!("{marker}-{}", hex::encode("v"));
+        [(key, hash("v")), (marker, text(1)), (staging, text(1))]
+    }));
+    succeed(&mut target.restore(&["--match", "*-restoring-*"]));
+    for _ in 0..5 {
+        let before = target.total("keys=");
+        let mut run = target.restore(&["--match", "key*"]).spawn().unwrap();
+        while target.total("keys=") == before && run.try_wait().unwrap().is_none() {}
+        drop(run.kill().and_then(|()| run.wait()));
+    }
+    succeed(&mut target.restore(&["--match", "key*"]));
+    assert_eq!(target.total("keys="), COUNT);
+}
+
+#[test]
 fn the_receipts_of_a_restore_take_little_memory_beside_its_keys() {
     let key = |number: usize| format!("{{{}}}{number}", number / 300);
     let target = Target::with((0..12_000).map(|it| (key(it), text(10))));
