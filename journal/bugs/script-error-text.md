@@ -14,3 +14,4 @@
 
 **Attacked.** The test fails without the fix. We read every place where the proxy or the Rust client acts on an error's text, and found two more that a script could forge.
 After `ERR this request was given up before it had run`, `SETTLE` said that the script had not run, although it had (`a_script_cannot_pass_for_a_request_that_was_given_up`). `ERR sent-ms is too far ahead` could, by reading, only cause a repeat that its receipt answered. Both are now reserved too.
+With the Rust client, 319,000 increments were each applied once while nodes failed and connections were cut. They were commands, transactions, watched transactions and scripts, some of which returned these errors. Only scripts that cannot go inside `ONCE` ended in doubt.

@@ -32,7 +32,9 @@ An abandoned element is out of both lists until a proxy looks: about 10 s after 
 - A blocking move whose client hung up while the source's master was away took a job that was pushed later. It now takes none (`a_worker_that_has_hung_up_during_an_outage_takes_no_later_job`).
 
 On real nodes, nine workers then lost or doubled none of 200 elements: with the lists' masters full, after 41 `FLUSHALL`s, and while six nodes went from `8b5a952` to this build under an old proxy and two new ones. A proxy was killed repeatedly in each run.
-Two hundred more proxies made their first search without a death, and the slowest move took 0.36 s, while they were starting. A proxy with a read-only login settled another's moves under a client's new password. With receipts that were kept for only 2 s, 116,000 moves left each of 2,000 elements in one list, while proxies and nodes were killed and paused. `accept-loss` was only read.
+Two hundred more proxies made their first search without a death, and the slowest move took 0.36 s, while they were starting. A proxy with a read-only login settled another's moves under a client's new password. With receipts that were kept for only 2 s, 116,000 moves left each of 2,000 elements in one list, while proxies and nodes were killed and paused.
+Three losses were accepted in the log of a list that moves used. None of 90 elements was missing. The list was withheld each time, and once it had gone back, so that three elements were there twice when it was released.
+One transit list stayed behind without a note, with no element missing from the lists. No proxy removes such a key. Moves to and from a withheld list get `-TORN`.
 
 On real nodes of `8b5a952`, a move from or to a key of another type got `-WRONGTYPE` and left the list as it was, also when the request or the reply of the step that failed was lost.
 
