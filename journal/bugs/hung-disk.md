@@ -10,6 +10,6 @@
 
 **Test.** `not_even_a_small_write_is_made_on_the_drivers_thread`.
 
-**Cost.** Under that setting, each batch of small writes waits for a thread to wake on each backup. That has not been measured, so the published latencies for that setting are too low. The default setting is not affected.
+**Cost.** Under that setting, each batch of small writes waits for a thread to wake on each backup. The published latencies for that setting are therefore too low, and [many nodes on one machine](thousand-on-one-machine.md) need about a fifth more processor time. The default setting is not affected.
 
 **Attacked.** With the old code put back, the test fails. The rest of the driver's use of the disk was only read, and nothing was found.

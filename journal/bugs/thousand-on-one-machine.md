@@ -8,16 +8,36 @@
 |---|---|---|---|
 | 3f21284 | 824 | 219 | 241 |
 | fcd18ff, twice | 2,256 and 2,516 | 172,339 and 139,367 | 317 and 317 |
-| with the fix below, twice | 3,247 and 2,766 | 17,249 and 19,981 | 300 and 298 |
+| with the first fix below, twice | 3,247 and 2,766 | 17,249 and 19,981 | 300 and 298 |
 
-**Cause.** The fixes need more processor time, and 3f21284 already kept three quarters of this machine busy. In the last run, coordinators waited up to 0.7 s for a core, and took over from each other during a recovery.
-A profile showed two large shares. Since 5ee5033, each turn of a node searched all members for its own name, which took about a tenth of the machine. And [small writes now go through the disk's thread](hung-disk.md), which took 5%.
+**Cause.** Ordinary writes need more processor time, so less is left for a recovery. 3f21284 already kept three quarters of this machine busy.
+Most of the increase comes from [the fix for hung disks](hung-disk.md). Each write now wakes the disk's thread on three backups, and each of those then needs a second turn to confirm it.
+We ran copies of the workload with 100 nodes, two programs at a time on the same cores of a busy machine. Each line has three such pairs.
 
-**Fix.** A node looks up its own entry only while it is offering slots. That made ordinary requests quicker, but **not the recoveries**.
+| program | against | processor time for a request |
+|---|---|---|
+| be3a1d5 | 3f21284 | 25%, 31% and 34% more |
+| with the second fix below | be3a1d5 | 5%, 5% and 6% less |
+| with that fix, and with small writes made on the driver's thread again, as an experiment | 3f21284 | 7%, 4% and 7% more |
 
-**Test.** `an_ordinary_turn_does_not_search_all_members`, which fails without the fix.
+We found nothing on the path of a recovery that could take seconds by itself.
+
+- With 150 nodes on six cores and a quarter of the requests, keys were back after 111 to 184 ms in four runs, and after 102 to 451 ms with 3f21284. With all the requests it was 157 to 330 ms, against 101 to 158 ms.
+- With 300 nodes on eight cores that other programs used too, 3f21284 itself took 0.2 to 2.0 s in seven runs, and be3a1d5 took 0.5 to 2.0 s.
+- The increase in processor time is no larger with 1,000 nodes than with 100, so no large share of it grows with the cluster.
+
+**Fixes.** Since 5ee5033, each turn of a node searched all members for its own name. It now does so only while it is offering slots. That made ordinary requests quicker, but not the recoveries.
+And a turn in which only the backup has something to do no longer runs the master and the client port. A node with a replication thread has always worked like that.
+
+**Tests.** `an_ordinary_turn_does_not_search_all_members` and `a_turn_of_the_backup_alone_does_not_run_the_master_and_the_client_port`. Each fails without its fix.
 
 **Cost.** None.
 
-**What remains.** The freeze is over 2 s. We take that for the lack of processors, and have not shown that it is the only cause. We kept the disk's thread, without which a hung disk stops a node.
-No test shows this, since it needs a large machine and depends on that machine's speed. The simulator does not model the competition for cores.
+**What else was tried.** Starved coordinators take over from each other, so we let the nodes of a crowded machine yield more, at a niceness of 15 and not 5. No coordinator was then held up or replaced in seven runs with 300 nodes.
+But in the four most starved of those, keys were back only after 1.7 to 3.3 s, against 0.8 to 2.2 s. So we dropped that.
+A write with `RWF_NOWAIT` would be safe on the driver's thread, but ext4 refuses it for the page cache.
+
+**What remains.** The full workload has not been run with the second fix, which wins back only about a fifth of the increase. We kept the disk's thread, without which a hung disk stops a node.
+`known_bug_a_crowded_machine_switches_threads_on_every_backup_for_each_write` counts its wake-ups, and no longer fails with the experiment above. No test shows the freeze itself, which depends on the machine.
+Three smaller shares are about 1 to 2% each: the two calls of `stat` for each disk job, the probes of disks, and the reading of the thread's processor time in each turn.
+A master that is cut off also [probes 32 new nodes](few-backups-keeps-slots.md) every 200 ms, which could add to an overload. Two runs in which we counted the connections during the recovery did not show that.

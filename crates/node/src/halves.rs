@@ -160,6 +160,13 @@ impl Machine for BackupHalf {
     }
 }
 
+pub fn is_only_for_backup(input: &Input) -> bool {
+    match input {
+        Input::Message { message, .. } => matches!(message, Message::Backup(_)),
+        input => matches!(input, Input::Disk(_)),
+    }
+}
+
 fn hand_to(backup: &mut Backup, now: Time, input: Input, out: &mut Outbox) {
     match input {
         Input::Message {

@@ -49,6 +49,8 @@ pub struct Clients {
     unauthenticated_due: Time,
     /// The time of the last call to `serve`.
     now: Time,
+    /// The driver has since done something that calls for another.
+    has_news: bool,
     /// The version of the map that sharded subscriptions were last checked against.
     shards_checked: Option<u64>,
     /// The slots that have left, and still have sharded subscriptions to be ended.
@@ -91,6 +93,7 @@ impl Clients {
                 Time(0)
             },
             now: Time(0),
+            has_news: false,
             shards_checked: None,
             moved_shards: BTreeSet::new(),
             shared: Shared {
@@ -107,7 +110,7 @@ impl Clients {
     /// Releases the replies that are saved, and runs a bounded share of the requests. Returns when
     /// to be called again if nothing else happens.
     pub fn serve(&mut self, clock: Clock, host: &mut impl Host) -> Time {
-        self.now = clock.now;
+        (self.now, self.has_news) = (clock.now, false);
         self.shared.started_at.get_or_insert(clock.now);
         if let Some(map) = host.map() {
             self.shared.feature_level = Some(map.feature_level);
@@ -166,6 +169,11 @@ impl Clients {
         } else {
             clock.now
         }
+    }
+
+    /// Whether [`Self::serve`] must be called before the time that it last returned.
+    pub fn has_news(&self) -> bool {
+        self.has_news
     }
 
     /// Takes in what another node says about subscribers and messages.
@@ -415,6 +423,7 @@ impl Clients {
 
     /// Closes the connections of every user that is gone, or has another role or password now.
     pub fn replace_users(&mut self, users: Vec<User>) {
+        self.has_news = true;
         assert!(
             !users.is_empty() && !self.shared.config.users.is_empty(),
             "only a restart turns authentication on or off"
@@ -634,6 +643,7 @@ impl Clients {
 
 impl ClientPort for Clients {
     fn open(&mut self, client: ClientId) {
+        self.has_news = true;
         self.close(client);
         self.shared.connections += 1;
         self.shared.connections_ever += 1;
@@ -653,6 +663,7 @@ impl ClientPort for Clients {
     }
 
     fn receive(&mut self, client: ClientId, bytes: &[u8]) {
+        self.has_news = true;
         self.shared.stats.input_bytes += bytes.len() as u64;
         if self
             .connections
@@ -668,6 +679,7 @@ impl ClientPort for Clients {
     }
 
     fn hang_up(&mut self, client: ClientId, waited: Duration) {
+        self.has_news = true;
         self.shared.waiters.remove(client);
         if (self.connections.get(client)).is_some_and(|it| !it.session.has_hung_up) {
             self.shared.precedence.claim(client, None);
@@ -692,6 +704,7 @@ impl ClientPort for Clients {
     }
 
     fn close(&mut self, client: ClientId) {
+        self.has_news = true;
         let Some(mut connection) = self.connections.close(client) else {
             return;
         };
@@ -722,10 +735,13 @@ impl ClientPort for Clients {
     fn advance(&mut self, client: ClientId, sent: usize) -> bool {
         self.shared.stats.output_bytes += sent as u64;
         let now = self.now;
-        self.update(client, |connection| connection.advance(sent, now))
+        let has_work = self.update(client, |connection| connection.advance(sent, now));
+        self.has_news |= has_work;
+        has_work
     }
 
     fn note_socket_full(&mut self, client: ClientId) {
+        self.has_news = true;
         self.update(client, Connection::note_socket_full);
     }
 

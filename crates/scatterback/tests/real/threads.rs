@@ -1,9 +1,9 @@
-//! A node with a replication thread, when only one of its two threads is stuck.
+//! A node's threads: when only one of them is stuck, and how often they are woken.
 
 use crate::fixture::Fixture;
 use crate::harness::eventually;
 use redis::{Cmd, Commands};
-use scatterback::local::Settings;
+use scatterback::local::{Durability, Settings};
 use std::fs;
 
 const NODE: &str = "node-0";
@@ -91,4 +91,44 @@ fn stop_thread(name: &str) {
     let value: String = fixture.stock_client().get(&key).unwrap();
     assert_eq!(value, "new");
     fixture.check_data();
+}
+
+/// With 1,000 nodes on 32 cores, those wake-ups take the processor time that a recovery would need.
+#[test]
+#[should_panic(expected = "further threads were woken")]
+fn known_bug_a_crowded_machine_switches_threads_on_every_backup_for_each_write() {
+    const WRITES: u64 = 500;
+    let fixture = Fixture::start_with_fixed_slots(Settings {
+        // So many that they get no replication threads.
+        nodes: (std::thread::available_parallelism().unwrap().get() / 4 + 1).max(4),
+        durability: Durability::Memory,
+        ..Settings::default()
+    });
+    let wake_ups = || -> u64 {
+        let nodes = fixture.cluster.nodes().iter();
+        nodes.map(|node| wake_ups_of_workers(node.pid)).sum()
+    };
+    let (mut client, before) = (fixture.stock_client(), wake_ups());
+    for number in 0..WRITES {
+        eventually("a key is written", || client.set::<_, _, ()>("k", number));
+    }
+    let woken = wake_ups().saturating_sub(before);
+    drop(fixture);
+    assert!(
+        woken < WRITES,
+        "further threads were woken {woken} times for {WRITES} writes"
+    );
+}
+
+/// How often the threads of this process other than its first have left a core.
+fn wake_ups_of_workers(pid: u32) -> u64 {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let workers = threads.filter(|it| it.file_name() != *pid.to_string());
+    let text: String = workers
+        .filter_map(|it| fs::read_to_string(it.path().join("status")).ok())
+        .collect();
+    let counts = text
+        .lines()
+        .filter_map(|it| it.split_once("ctxt_switches:"));
+    counts.map(|it| it.1.trim().parse::<u64>().unwrap()).sum()
 }

@@ -1,0 +1,134 @@
+//! Tests of a whole node.
+
+use super::*;
+use crate::fixtures::{addr, map_of, member, moved};
+use scatterback_protocol::disk::{self, DiskDone, DiskOp, DiskValue, Durability};
+use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::map::MapChange;
+use scatterback_protocol::message::{Append, ToBackup};
+use std::time::Duration;
+
+fn node() -> Node {
+    Node::new(Config {
+        profile: member(1).profile,
+        coordinators: Vec::new(),
+        segment_bytes: 1 << 20,
+        journal_bytes: 2 << 20,
+        small_write_bytes: 1 << 10,
+        disk_rate: 0,
+        disk_seek: Duration::ZERO,
+        durability: Durability::Disk,
+        timing: Default::default(),
+        scrub_interval: Duration::from_secs(3600),
+        repair_delay: Duration::ZERO,
+        boot_id: 1,
+        notes: Default::default(),
+        seed: 1,
+        watch: Default::default(),
+        clients: Default::default(),
+    })
+}
+
+#[test]
+fn a_failed_disk_counts_again_under_a_coordinator_of_8b5a952() {
+    let (mut node, mut failed) = (node(), member(2));
+    failed.is_disk_failed = true;
+    let update = Update {
+        since: 0,
+        version: 5,
+        encoded: Default::default(),
+    };
+    node.map.apply(&update, vec![MapChange::Member(failed)]);
+    // The second is of a coordinator that has been deposed.
+    for (map_version, can_tell_time, stays) in
+        [(5, true, true), (4, false, true), (6, false, false)]
+    {
+        let ping = ToNode::Ping {
+            node: NodeId(1),
+            counter: map_version,
+            map_version,
+            growth_limit: None,
+            can_record: true,
+            grown_bytes_max: None,
+            walked_since: None,
+            can_tell_time,
+        };
+        node.receive_own(Time(0), addr(9), ping, &mut Outbox::default());
+        assert_eq!(node.map.get().members[&NodeId(2)].is_disk_failed, stays);
+    }
+}
+
+#[test]
+fn an_ordinary_turn_does_not_search_all_members() {
+    let mut node = node();
+    let (now, wall_ms) = (Time(0), 0);
+    for _ in 0..10 {
+        node.poll(Clock { now, wall_ms }, &mut Outbox::default());
+    }
+    assert_eq!(node.map.searches.get(), 0);
+}
+
+/// Takes turns, on an empty disk that does all that it is told, until the node is idle. Returns
+/// in how many of them the master and the client port ran, and when the next is due.
+fn run(node: &mut Node, now: Time, message: Option<Message>) -> (usize, Time) {
+    let (out, before) = (&mut Outbox::default(), node.serving_turns);
+    if let Some(message) = message {
+        node.handle(
+            now,
+            Input::Message {
+                from: addr(2),
+                cluster: ClusterId(1),
+                message,
+            },
+            out,
+        );
+    }
+    loop {
+        let due = node.poll(Clock { now, wall_ms: 0 }, out);
+        if let Some(job) = out.disk.pop() {
+            let results = disk::run(&job.ops, |op| match op {
+                DiskOp::List => Ok(DiskValue::Files(Vec::new())),
+                DiskOp::FreeSpace => Ok(DiskValue::FreeSpace(u64::MAX)),
+                DiskOp::Read { .. } => Err(std::io::ErrorKind::NotFound),
+                _ => Ok(DiskValue::Done),
+            });
+            let lane = job.lane;
+            node.handle(now, Input::Disk(DiskDone { lane, results }), out);
+        } else if due > now {
+            return (node.serving_turns - before, due);
+        }
+    }
+}
+
+#[test]
+fn a_turn_of_the_backup_alone_does_not_run_the_master_and_the_client_port() {
+    let (node, now) = (&mut node(), Time(0));
+    run(node, now, None);
+    let nonce = node.joining.nonce();
+    let members = [Member { nonce, ..member(1) }, member(2), member(3)];
+    let mut map = map_of((members.map(MapChange::Member).into_iter()).chain([moved(2, 3)]));
+    map.version = 1;
+    run(node, now, Some(Update::whole(&map).to_message().into()));
+    assert!(node.master.is_some());
+
+    let append = || {
+        Some(Message::Backup(ToBackup::Append(Append {
+            log: LogId(2),
+            segment: Default::default(),
+            ticket: 0,
+            records: Default::default(),
+            is_partial: false,
+            counter: None,
+        })))
+    };
+    assert_eq!(run(node, now, append()).0, 0);
+    // Whatever else has come, or is due, is not put off.
+    assert_eq!(run(node, now, Some(ToNode::Probe.into())).0, 1);
+    node.clients().open(ClientId(0));
+    run(node, now, None);
+    node.clients().receive(ClientId(0), b"PING\r\n");
+    let (turns, due) = run(node, now, append());
+    assert_eq!(node.clients().output(ClientId(0)), b"+PONG\r\n");
+    assert_eq!(turns, 1);
+    assert_eq!(run(node, due, append()).0, 1);
+}
