@@ -498,3 +498,12 @@ In one seed the head that the script had waited for was opened by the cleaner, i
 They now begin with `subject_with_room`, which waits for a write to fill the buffer, and lets the cleaner finish. Their faults, seeds and checks are the same.
 
 Not yet reviewed.
+
+## A script that took the coordinator for a migration source
+
+`a_receipt_outlives_the_migration_source_of_its_slot` takes the receiver of a move's next request for the old owner. If the move has been stuck for a while, that request can go to the coordinator, which passes it on. The script then failed before any check, with "the migration source has other keys".
+That happened in one of 60 seeds both before and after [nodes began to skip work in their backups' turns](bugs/thousand-on-one-machine.md), but only afterwards in one of the test's twelve.
+
+It now waits for a request between two nodes. Its faults, seeds and checks are the same.
+
+Not yet reviewed.

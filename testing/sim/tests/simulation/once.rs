@@ -101,9 +101,13 @@ fn write_is_repeated_after_its_migration_source_died(world: &mut World, absence:
     let (key, assignment) = migrating_in(world).expect("it has just been found");
 
     // One answer lets the slots be served, and the rest of the migration never comes.
-    let packet = world.await_sent(
-        |packet| matches!(&packet.message, Master(ToMaster::Pull(it)) if it.assignment == assignment),
-    );
+    let nodes = world.nodes();
+    let packet = world.await_sent(|packet| {
+        // The coordinator passes on the requests of a move that has been stuck for a while.
+        let is_direct = nodes.contains(&packet.from) && nodes.contains(&packet.to);
+        is_direct
+            && matches!(&packet.message, Master(ToMaster::Pull(it)) if it.assignment == assignment)
+    });
     let Master(ToMaster::Pull(pull)) = packet.message.clone() else {
         unreachable!()
     };
