@@ -43,7 +43,7 @@ impl NodeHost<'_> {
         let Some(peer) = neighbours::for_slot(self.map, &self.config.profile.name, slot) else {
             return Access::Wait;
         };
-        if let Some(silent) = (self.master.as_ref()).and(self.neighbours.silent_node(slot)) {
+        if let Some(silent) = (self.master.as_ref()).and(self.neighbours.silent_node(self.now)) {
             return Access::Moved(silent);
         }
         if self.master.is_some() && self.neighbours.know_no_better(peer.log, self.now) {

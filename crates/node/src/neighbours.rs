@@ -35,7 +35,7 @@ struct Asked {
     is_neighbour: bool,
     /// Until when its last answer is believed.
     believed_until: Time,
-    /// It has refused a connection since that answer.
+    /// Its incarnation has ended since that answer.
     has_stopped: bool,
     /// In how many rounds it has been asked since that answer.
     unanswered: u32,
@@ -115,17 +115,20 @@ impl Neighbours {
         }
     }
 
-    pub fn refused(&mut self, peer: Addr) {
+    /// It has refused a connection, or a process that has not joined has answered in its place.
+    pub fn has_stopped(&mut self, peer: Addr) {
         for asked in self.asked.values_mut() {
             asked.has_stopped |= asked.peer_addr == peer;
         }
     }
 
-    /// A node for this slot's clients that may be on the coordinators' side of a partition.
-    pub fn silent_node(&self, slot: Slot) -> Option<Addr> {
+    /// A node that may be on the coordinators' side of a partition. The choice varies with the time,
+    /// or two islands could pass a slot's clients back and forth for ever.
+    pub fn silent_node(&self, now: Time) -> Option<Addr> {
         let silent = || self.asked.values().filter(|it| it.is_silent());
         let count = Some(silent().count()).filter(|&count| count >= SILENT_MIN)?;
-        silent().nth(slot.index() % count).map(|it| it.client_addr)
+        let drawn = fastrand::Rng::with_seed(now.0).usize(..count);
+        silent().nth(drawn).map(|it| it.client_addr)
     }
 
     /// Whether most neighbours have lately shown that a redirection would lead back here, and this

@@ -127,3 +127,73 @@ fn a_master_that_is_cut_off_with_all_its_neighbours_leads_its_clients_to_the_oth
         assert!(!island.contains(&next), "{text}");
     }
 }
+
+/// Asks each key's present owner after the fault, unless that is node 0 or 1, and follows up to 16
+/// redirections. Returns the last replies.
+fn last_replies_after(nodes: usize, fault: fn(&mut World)) -> Vec<Option<Reply>> {
+    let mut world = World::new(scatterback_sim::Setup::plain(0, nodes));
+    world.operator().await_service();
+    world.run_for(SECOND * 3);
+    let owner = |key: usize| world.observer.owner(world.workload.keys[key].slot).unwrap();
+    let keys = world.keys(|_| true).into_iter();
+    let owners: Vec<_> = keys.map(|key| (key, owner(key))).collect();
+    fault(&mut world);
+    world.run_for(SECOND * 5);
+    let follow = |(key, owner)| {
+        let mut reply = world.try_get_at(owner, key);
+        for _ in 0..16 {
+            if is_redirection(&reply) {
+                let text = reply.as_ref().and_then(Reply::error).unwrap();
+                let next = id_of(text.rsplit(' ').next().unwrap().parse().unwrap());
+                reply = world.try_get_at(next, key);
+            }
+        }
+        reply
+    };
+    let asked = owners.into_iter().filter(|&(_, owner)| owner > 1);
+    asked.map(follow).collect()
+}
+
+#[test]
+fn two_islands_do_not_pass_clients_back_and_forth() {
+    let replies = last_replies_after(20, |world| {
+        world.isolate(&[0, 1, 2, 3], FOREVER);
+        world.isolate(&[4, 5, 6], FOREVER);
+    });
+    for reply in replies {
+        let is_served = reply.as_ref().is_some_and(|it| it.error().is_none());
+        assert!(is_served, "{reply:?}");
+    }
+}
+
+fn demand_answers_or_refusals(replies: Vec<Option<Reply>>) {
+    for reply in &replies {
+        assert!(reply.is_some(), "a client was left waiting");
+        assert!(!is_redirection(reply), "a client goes in a circle");
+    }
+    assert!(replies.iter().flatten().any(|it| it.is_error("TRYAGAIN")));
+}
+
+/// They are back before anyone's connection is refused, and would hold a client until they join.
+#[test]
+fn clients_are_not_sent_to_restarted_nodes_that_cannot_join() {
+    demand_answers_or_refusals(last_replies_after(8, |world| {
+        OUTAGES[0](world);
+        world.run_for(SECOND * 2);
+        for node in [0, 1] {
+            world.kill(node);
+            world.start(node);
+        }
+    }));
+}
+
+/// Each side takes the other for the one on which the cluster goes on.
+#[test]
+#[should_panic(expected = "a client goes in a circle")]
+fn known_bug_a_partition_without_a_coordinator_redirects_in_a_circle() {
+    demand_answers_or_refusals(last_replies_after(12, |world| {
+        OUTAGES[0](world);
+        world.run_for(SECOND * 2);
+        world.isolate(&[0, 1], FOREVER);
+    }));
+}
