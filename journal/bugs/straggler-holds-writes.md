@@ -30,7 +30,7 @@ Disks that had been slow for 5 s gave the same figures as before, at 70, 100 and
 **What is left.**
 
 - A master cannot tell a passing delay from disks that have all turned slow. It still waits 1 s (`known_bug_a_passing_delay_makes_a_busy_master_wait_over_1_s_for_a_straggler`, `known_bug_a_passing_delay_makes_an_idle_master_wait_over_1_s_for_a_straggler`). Backups could report how long their syncs have lately taken. We have not tried that.
-- A backup that has failed a master, or been left by it, is no spare for 1.6 s unless it closes one of its heads meanwhile, because it may be out of reach. If that holds for every spare, writes wait for a straggler. No test shows this.
+- A backup that has failed a master, or been left by it, is no spare for 1.6 s unless it closes one of its heads meanwhile, because it may be out of reach. If that holds for every spare, writes wait for a straggler (`known_bug_a_master_waits_over_1_s_for_a_straggler_if_its_only_spare_has_just_been_silent`).
 - We only read this, and no test shows it: a disk that hangs after it has confirmed every write, but before it holds a counter of the store, is given as long as three late disks, at least 0.8 s, unless another write comes.
 
 **Attacked,** at 2eb2e6db. Without each part, its test failed. The audit's `hung-disk`, `hung-rack`, `few-machines` and `failing-disks` broke no promise with seed 9341.
@@ -68,3 +68,8 @@ A backup that closes a head has shown that it is in reach and that its disk work
 
 We looked for the harm that the first part had done. With all disks slow from the moment of a crash, writes waited 2 s or more in the same runs with and without this fix: 1 of 1,000 at 70 ms, 13 of 1,000 at 90 ms, and none of 100 with other traffic at 50 or 70 ms.
 With five nodes whose disks took 100 ms for 2 s of every 4 s, it was the same 2 of 100.
+
+**That fix was attacked** in the simulator. Its test fails without it. A spare that was cut off or lost power after it had closed a head cost nothing.
+But if its disk hung, the master left a straggler that would have recovered after 0.7 s, and a write waited for 7 s. A spare that had been slow 2 s earlier had the same effect, of up to 5.8 s.
+The master's last quick trip counted for 1.6 s, which is just as long as it avoids the straggler, and a head that waits makes no further trips. So the straggler's mark of 6.4 s as a slow machine applied.
+A quick trip now counts for as long as the wait in which it was made. `a_master_returns_to_a_straggler_if_the_disk_of_its_only_spare_has_hung` fails without that. The write still takes 2.1 s, which is the second case under "What is left", and 1.4 s more than if the master had stayed.

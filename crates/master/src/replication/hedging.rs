@@ -72,9 +72,11 @@ impl Hedging {
     }
 
     /// Whether a lone late backup has taken so long, beside quick ones, that a machine which was
-    /// slow a while ago is the better choice.
+    /// slow a while ago is the better choice. A head that waits makes no more trips, so a quick one
+    /// counts for as long as the wait in which it was made.
     pub fn is_overdue(&self, waited: Duration, now: Time) -> bool {
-        waited >= self.timing.overdue() && now < self.quick_until
+        let was_quick_since = now + self.timing.lately_quick() <= self.quick_until + waited;
+        waited >= self.timing.overdue() && (now < self.quick_until || was_quick_since)
     }
 
     /// If all three disks are slow, the next three probably are too.

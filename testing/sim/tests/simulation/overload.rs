@@ -377,6 +377,56 @@ fn a_master_leaves_a_straggler_for_a_spare_that_it_has_just_left() {
     write_with_a_spare_that_was_slow(MS * 200);
 }
 
+/// The spare was out of reach for a moment, and so has closed no head.
+#[test]
+#[should_panic(expected = "a write at a living master took")]
+fn known_bug_a_master_waits_over_1_s_for_a_straggler_if_its_only_spare_has_just_been_silent() {
+    play(6, |world| {
+        world.run_for(SECOND * 10);
+        let Subject {
+            key,
+            master,
+            backups: [spare, ..],
+            ..
+        } = world.subject();
+        world.obstruct(Fate::Lost, MS * 150, move |it| {
+            (it.from, it.to) == (master, spare)
+        });
+        world.set(key);
+        world.run_for(MS * 200);
+        let backups = world.subject_of(key).backups;
+        assert!(!backups.contains(&spare));
+        world.trouble_disk(backups[0], DiskTrouble::Hung, SECOND * 8);
+        world.kill(backups[1]);
+        let write = world.new_value(key);
+        let took = time_of(world, write);
+        assert!(took < SECOND, "a write at a living master took {took:?}");
+    });
+}
+
+/// The straggler recovers just after it was left. It is no spare for 1.6 s, but not for 6.4 s.
+#[test]
+fn a_master_returns_to_a_straggler_if_the_disk_of_its_only_spare_has_hung() {
+    play(6, |world| {
+        world.run_for(SECOND * 10);
+        let Subject {
+            key,
+            backups: [spare, ..],
+            ..
+        } = world.subject();
+        world.trouble_disk(spare, DiskTrouble::Stuck(DiskLane::Head), MS * 100);
+        world.set(key);
+        world.run_for(MS * 200);
+        let backups = world.subject_of(key).backups;
+        world.trouble_disk(spare, DiskTrouble::Hung, SECOND * 8);
+        world.trouble_disk(backups[0], DiskTrouble::Hung, MS * 700);
+        world.kill(backups[1]);
+        let write = world.new_value(key);
+        let took = time_of(world, write);
+        assert!(took < MS * 2500, "a write at a living master took {took:?}");
+    });
+}
+
 /// A recovery takes several syncs, one after the other, before the new owner can save a write.
 #[test]
 #[should_panic(expected = "a write to the dead master's key took")]
