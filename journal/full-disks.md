@@ -23,7 +23,7 @@ generation of logs for a while. [The run that failed](separate-machines.md#what-
 With under 32 segments of room, a node is *low on disk*. The cluster map says so, and masters choose other backups. If
 there are not three others, they refuse writes. Copies go on down to 16 segments of room, because finishing them is what
 frees dead logs and the cleaner's old segments. The rest is for masters' newest segments
-([`space.rs`](../crates/backup/src/housekeeping/space.rs)).
+([`space.rs`](../crates/backup/src/housekeeping/space.rs)). A node stops being low once it has 40 segments of room, or has had 32 for 3.2 s.
 
 **The first attempt passed in the simulator, and failed on real processes.** We flooded six nodes on one file system of
 400 MB with values of 10 KB:

@@ -1,6 +1,6 @@
 # With full disks even deletes were refused
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** In the simulator, with 30 segments of room on every disk, `DEL` got `-TRYAGAIN a write needs three other machines whose disks are not nearly full`.
 
@@ -25,3 +25,13 @@ The tests are `one_fuller_disk_among_full_disks_does_not_refuse_a_masters_delete
 
 **What else was tried.** `deleting_keys_frees_full_disks` demands that every disk ends with 40 segments of room, which depends on where the last segments happen to lie. Of 120 seeds, one missed that before the second fix, and three do with it.
 Nine did when masters left a disk at once and kept copies off it too, and three of 60 when they only left it at once.
+
+**Why those seeds failed.** A disk that had once been under 32 segments of room counted as nearly full until it had 40. Each log keeps some garbage, and replicas lie at random, so one disk often ended with 36 to 39. That was so in 3 of 300 seeds without the second fix, and in 12 with it.
+Had enough disks ended so, writes would have stayed refused although everything was deleted. Now 32 segments are enough once they have lasted for 3.2 s, and 312 seeds of the unchanged scenario pass.
+`writes_resume_on_disks_that_get_back_the_room_that_they_had` fails without that. The cost is that a disk near the limit can change the map twice in 3.2 s, where it took 8 segments of change before.
+
+**The second fix was attacked** in the simulator. Its first test fails without it. In 60 runs the active coordinator, all coordinators or the store failed around the change of head. Reads worked afterwards in all of them, and so did deletes where a coordinator could take over.
+Deletes were also taken with six nodes in two or three racks, and with eight in four.
+
+**What is left.** Racks count for more than room for deletes. With five nodes in three or four racks, a master kept the fuller disk in 11 of 24 runs (`known_bug_a_fuller_disk_that_a_head_needs_for_its_rack_refuses_deletes`).
+We did not try the other order. The master would return to that disk for its rack whenever it had forgotten how full it is, and each change of head takes room.

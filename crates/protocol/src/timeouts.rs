@@ -210,6 +210,8 @@ impl Timing {
         first_inventory = 2;
         /// Between the inventories that a backup sends unasked.
         inventory = 16;
+        /// How long a disk that was nearly full must have had just enough room before it says so.
+        lastingly_roomy = 64;
         /// Between measurements of the free space, while that is low.
         free_space = 16;
         /// Before an operation that the disk has failed is tried again.

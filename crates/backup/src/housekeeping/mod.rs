@@ -167,7 +167,7 @@ impl Housekeeping {
                 }
                 Chore::MeasureSpace => {
                     if let Ok(DiskValue::FreeSpace(bytes)) = results[ops.start] {
-                        self.space.measured(bytes);
+                        (self.space).measured(bytes, cx.now, self.timing.lastingly_roomy());
                     }
                 }
                 Chore::WriteDirectories => {

@@ -15,7 +15,7 @@ use scatterback_protocol::Time;
 use std::time::Duration;
 
 const DISK_LOW_BELOW_SEGMENTS: u64 = 32;
-/// Higher, because each change is sent to the whole cluster.
+/// Higher, because each change is sent to the whole cluster. Less room has to last for a while.
 const ROOMY_FROM_SEGMENTS: u64 = 40;
 const NO_REMOVALS_BELOW_SEGMENTS: u64 = 24;
 const HEADS_ONLY_BELOW_SEGMENTS: u64 = 16;
@@ -23,6 +23,8 @@ const HEADS_ONLY_BELOW_SEGMENTS: u64 = 16;
 pub struct Space {
     segment_bytes: u64,
     is_disk_low: bool,
+    /// When it was last found to have too little room for writes.
+    short_at: Time,
     takes_removals: bool,
     takes_copies: bool,
     /// When it was last measured, and how much the backup had written by then.
@@ -34,6 +36,7 @@ impl Space {
         Space {
             segment_bytes: segment_bytes as u64,
             is_disk_low: false,
+            short_at: Time(0),
             takes_removals: true,
             takes_copies: true,
             measured: None,
@@ -67,14 +70,14 @@ impl Space {
         is_due
     }
 
-    pub fn measured(&mut self, free_bytes: u64) {
+    pub fn measured(&mut self, free_bytes: u64, now: Time, lasting: Duration) {
         let free = free_bytes / self.segment_bytes;
-        let is_disk_low = free
-            < if self.is_disk_low {
-                ROOMY_FROM_SEGMENTS
-            } else {
-                DISK_LOW_BELOW_SEGMENTS
-            };
+        let is_short = free < DISK_LOW_BELOW_SEGMENTS;
+        if is_short {
+            self.short_at = now;
+        }
+        let is_in_doubt = free < ROOMY_FROM_SEGMENTS && now < self.short_at + lasting;
+        let is_disk_low = is_short || self.is_disk_low && is_in_doubt;
         if is_disk_low && !self.is_disk_low {
             tracing::warn!(
                 free_bytes,
@@ -90,6 +93,8 @@ impl Space {
 mod tests {
     use super::*;
 
+    const SECOND: Duration = Duration::from_secs(1);
+
     #[test]
     fn a_disk_that_was_low_needs_more_room_to_be_roomy_again() {
         let mut space = Space::new(1);
@@ -101,9 +106,19 @@ mod tests {
             (40, false, true),
         ];
         for (free, is_low, takes_copies) in steps {
-            space.measured(free);
+            space.measured(free, Time(0), SECOND);
             let found = (space.is_disk_low(), space.takes_copies());
             assert_eq!(found, (is_low, takes_copies), "{free}");
+        }
+    }
+
+    #[test]
+    fn or_it_needs_the_same_room_for_a_while() {
+        let mut space = Space::new(1);
+        let steps = [(31, true), (32, true), (31, true), (39, true), (32, false)];
+        for (second, (free, is_low)) in (0..).zip(steps) {
+            space.measured(free, Time(0) + SECOND * second, SECOND * 2);
+            assert_eq!(space.is_disk_low(), is_low, "{second}");
         }
     }
 }

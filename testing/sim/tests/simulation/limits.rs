@@ -116,6 +116,23 @@ fn deleting_keys_frees_full_disks() {
     });
 }
 
+#[test]
+fn writes_resume_on_disks_that_get_back_the_room_that_they_had() {
+    play(6, |world| {
+        let subject = world.subject();
+        for (room, is_refused) in [(36, false), (30, true), (36, false)] {
+            give_room(world, world.nodes(), room);
+            world.run_for(SECOND * 8);
+            let write = world.new_value(subject.key);
+            let reply = world.try_at(subject.master, write).expect("it answers");
+            assert_eq!(reply.is_refusal(), is_refused, "{room}: {reply:?}");
+        }
+        world
+            .nodes()
+            .for_each(|node| world.processes[node].disk.capacity_bytes = None);
+    });
+}
+
 /// The rest of the room is for the cleaner's copies, and for the heads that reads need.
 #[test]
 fn deletes_leave_the_last_of_the_disks_alone() {
@@ -161,7 +178,21 @@ fn with_full_disks_deletes_are_still_taken() {
 /// Four other backups have the room.
 #[test]
 fn one_fuller_disk_among_full_disks_does_not_refuse_a_masters_deletes() {
-    play_with(small_memories, |world| {
+    delete_beside_one_fuller_disk(small_memories);
+}
+
+/// Of five nodes in four racks, three are alone in theirs.
+#[test]
+#[should_panic(expected = "the delete was refused")]
+fn known_bug_a_fuller_disk_that_a_head_needs_for_its_rack_refuses_deletes() {
+    delete_beside_one_fuller_disk(|seed| Setup {
+        racks: Some(4),
+        ..Setup::plain(seed, 5)
+    });
+}
+
+fn delete_beside_one_fuller_disk(setup: fn(u64) -> Setup) {
+    play_with(setup, |world| {
         let key = world.subject().key;
         give_room(world, world.nodes(), 30);
         world.run_for(SECOND * 8);
