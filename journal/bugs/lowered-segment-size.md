@@ -13,7 +13,7 @@
 **Cost.** None for other writes, and no format changed.
 
 **The second fix.** `RENAME` of such a value was still refused, and so was a request that wrote several such keys. A value may now also be as long as one that its record deletes, and any number of writes may exceed the limit on a value.
-`a_value_from_larger_segments_can_be_renamed` and `values_from_larger_segments_are_moved_whole_but_not_multiplied` fail without that. It costs other writes nothing, and has not been attacked.
+`a_value_from_larger_segments_can_be_renamed` and `values_from_larger_segments_are_moved_whole_but_not_multiplied` fail without that. It costs other writes nothing.
 
 **What remains.** All of a record but its largest write must still fit a segment, as `known_bug_one_request_cannot_write_two_values_from_larger_segments` shows.
 The index has no bits for an entry that begins further into its buffer, and a record cannot span two buffers. We did not try to change either.
@@ -21,3 +21,6 @@ The index has no bits for an entry that begins further into its buffer, and a re
 **The first fix was attacked.** Six real nodes were restarted with segments of 64 KiB in place of 4 MiB. Values of 1 MB, keys of 60 KB and paged collections with elements of 200 KB were changed, expired and deleted, some under `ONCE`.
 All was the same after a crash and after another restart, and the space came back. A copy of the log's model test whose crashes change the segment size passed 600 seeds, with 15,000 records beyond the limits.
 Nothing was found. The proxy was not tried.
+
+**The second fix was attacked** in the same way, at feature levels 3 and 4. Both tests fail without it. In each run, 700 requests tried to rename one to three values of 17 KB to 1 MB, in plain commands, transactions and scripts, directly and through the proxy.
+Only those beyond the documented limit were refused. Every value was right after a crash and a drain. It was also right after a rollback to `8b5a952` or `be3a1d5`, and after a crash and a drain there. On a full node, such a `RENAME` got `-OOM` at once, and changed nothing. Nothing was found.
