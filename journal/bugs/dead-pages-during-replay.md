@@ -31,6 +31,12 @@ So those tombstones are now treated as in a slot without sources: each goes once
 A later owner reads this log beside the same sources, and so finds no such value either. If a note were wrong, a freed page could return, but no page would refer to it, since page numbers are never used twice. No client's key is concerned.
 
 `the_tombstones_of_freed_pages_do_not_fill_a_node_during_a_long_replay` was the expected failure. `during_a_takeover_only_tombstones_of_collections_made_here_are_dropped` shows which ones stay. The model above passed 200 seeds, in which 133,000 tombstones went early.
-The cost is that the cleaner may merge more during a takeover, to set such tombstones free. In two drains of 15 to 27 s under the clients of `commands/page_garbage`, the fullest node reached 48% and 41% with this change, and 40% both times without it. So the gain shows only in the test, whose move is far longer. No format has changed. This part has not been attacked.
+The cost is that the cleaner may merge more during a takeover, to set such tombstones free. In two drains of 15 to 27 s under the clients of `commands/page_garbage`, the fullest node reached 48% and 41% with this change, and 40% both times without it. So the gain shows only in the test, whose move is far longer. No format has changed.
+
+**That part was attacked,** and nothing was found. The first of its tests fails without it.
+- *Real processes.* Three clients replaced, renamed, trimmed and deleted sorted sets of 600 members through the proxy, and compared them with a model. In three runs, the owner was killed, restarted or drained 21 times, often before the last takeover had ended. Nodes of `be3a1d5` or `8b5a952` were among the others in two runs.
+  No answer was wrong. After all keys were deleted and the owner was killed once more, under 400 bytes were in use, so no page had returned. In the third run we counted about 875,000 tombstones that went early, and took ten snapshots, which all ended well but which we did not read. Takeovers took as long as in the same run without the change.
+  In a fourth run, the owner and four disks were lost. The clients were refused until `accept-loss`, and the new owner was killed 2 s after that. About 16,700 tombstones went early, with the same result. The simulator's random seeds do not reach this code: none of 900 dropped a tombstone early.
+- *By reading.* The note goes with the slot's epoch, so it cannot outlive a stay. No other hidden key looks like a page's. A move's cursor is a hash, which a removal does not disturb. The check after `accept-loss` already lets a hidden partner be missing.
 
 A collection that expires during a replay still keeps its pages until a request touches its key, or the replay ends.
