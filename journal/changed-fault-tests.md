@@ -479,6 +479,9 @@ Reviewed by someone who did not write it: it only adds waits that can fail. Some
 `known_bug_a_write_that_the_proxy_has_not_taken_replaces_one_through_the_same_proxy` let the node answer the older client's read only after the newer write had been acknowledged, and then demanded that the older write never ran. [The fix](bugs/untaken-write.md) makes the newer write wait for the older, so that script could not end.
 In `a_write_that_the_proxy_has_not_taken_replaces_none_through_the_same_proxy`, the clients send the same. The node answers 100 ms after the newer write was sent, and that write must be acknowledged and must be the last. It fails without the fix.
 The set-up of TLS in `the_farewell_of_tls_is_not_taken_for_a_last_request` moved to a function of its own. `what_a_crowd_that_has_left_keeps_of_each_other_grows_only_with_its_size` counts the entries of the new lists, against the same limit.
+
+Not yet reviewed.
+
 ## Expected failures about clocks beside an old process
 
 Two expected failures in the simulator's `upgrades.rs` ran `master_jumps_either_way`, and failed at its first check. When they became ordinary tests, its later steps asked for things that only the old release decides.
@@ -488,7 +491,8 @@ Two expected failures in the simulator's `upgrades.rs` ran `master_jumps_either_
 
 `a_key_that_has_expired_stays_gone_when_its_master_forgets_the_time` was only renamed, since the master now keeps the time. `the_last_new_node_keeps_its_correction_until_its_clock_next_jumps` has a master whose time does go back.
 
-Not yet reviewed.
+Reviewed by someone who did not write them. Both fail without the fix, and keep every check of keys, in both directions. No document promises that an old coordinator names a clock, so that check needs no expected failure.
+The second round that was given up had a *slow* clock on the old node, and the expected failure named above has a fast one. `known_bug_a_node_of_8b5a952_sets_deadlines_by_a_slow_clock` was added for it. With that, they are as strict.
 
 ## Scripts that need their writes to go to one head
 

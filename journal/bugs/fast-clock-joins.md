@@ -29,22 +29,24 @@ In the other, nine starts in ten were new. Both passed.
 
 **Beside an old process.** At first every node then forgot the cluster's time. So a fast clock that had been outvoted expired keys as soon as a rollback began, and a slow one's deadlines passed when an upgrade ended.
 
-- A node now keeps its time, and asks a panel of up to nine machines for their clocks once in a heartbeat (`clock_panel.rs`). [The rule](../../docs/rules.md#clocks-are-outvoted) says what the answers decide. Old machines have seats but cannot answer,
+- A node now keeps its time, and asks a panel of up to nine machines for their clocks once in a heartbeat (`clock_panel.rs`). [The rule](../../docs/rules.md#clocks-are-outvoted) says what the answers decide. Old machines count but cannot answer,
   so that a few upgraded ones with a wrong time cannot overrule a right clock. The panel is drawn evenly from all racks for the same reason. It needs no new message, and nodes of `be3a1d5` answer.
-- A new coordinator compares the clocks in all nodes' reports of health. It gives no slots to a node that is outvoted, and names it in `status`. It leaves that node the slots that it has, since a slow clock's keys would expire if they moved.
+- A new coordinator compares the clocks in all nodes' reports of health. It gives no slots to a node that goes by an outvoted clock, and names the clock in `status`. It leaves that node the slots that it has, since a slow clock's keys would expire if they moved.
   It does not tell the time from those reports: nothing shows how old one is, so late reports would set right clocks back.
 
 The tests are in `upgrades.rs`, where four were expected failures ([two were changed](../changed-fault-tests.md#expected-failures-about-clocks-beside-an-old-process)). On real processes of all three builds, one clock was two hours fast, and 2,000 keys had an hour to live.
 An old node joined with that clock, or it jumped under an old coordinator, or a rollback began. `be3a1d5` lost 570, 400 and 500 keys, and this build none.
 
-While an old process remains, this costs each new node up to 16 small messages in a heartbeat. One that joins waits for a round trip, or for a heartbeat if its panel is silent. A node whose clock is over 2 s off is lost to the cluster's memory until that is mended, even if slots then have no other place.
+While an old process remains, this costs each new node up to 16 small messages in a heartbeat. One that joins waits for a round trip, or for a heartbeat if its panel is silent. A node that goes by a clock that is over 2 s off is lost to the cluster's memory until that is mended, even if slots then have no other place.
 
-**What is left beside an old node.** Each of the first three has an expected failure.
+**What is left beside an old node.** Each has an expected failure.
 
 - An old node judges the keys that it has by its own clock, in the turn in which that jumps, and heeds no message about time. Only old code decides that.
 - With fewer than three upgraded machines, a node follows a jump of its clock. It cannot tell that from a correction, and one that it took off would stay wrong. An old node shows its clock only in the answer to a coordinator's ping, which also sets its limit on growth, so another node cannot ask it.
 - With at most half of the machines upgraded, a node that starts with a wrong clock goes by it, and an old coordinator gives it slots. So it does too if its panel is silent for a heartbeat.
-- With at most half upgraded, a correction that a node has kept is not adjusted. If its clock is slewed back and not stepped, its time goes wrong by as much, until the clock is right and other new nodes confirm that.
+- If most upgraded machines are wrong alike, they bear each other out. That rule is what lets a few new nodes follow a correction of all clocks.
+- With fewer than three upgraded machines, a correction that a node has kept is not adjusted. If its clock is slewed back and not stepped, its time goes wrong by as much, until the clock is right and another new node confirms that, or it jumps.
+  f19709d3 brought this in. The node cannot see it alone, since Linux slews the monotonic clock too. The old bug was worse: the node took on the whole error at once when a rollback began, whether or not anyone slewed the clock.
 
 **What we did not do.** With only new processes, giving such a node no slots would not cover a jump, and would lose its memory to the cluster.
 
@@ -69,3 +71,15 @@ The test is `a_node_that_joins_after_a_hidden_pause_is_told_only_the_right_time`
 - With the real `8b5a952`, the audit's `upgrade` broke nothing (seed 9101). Nor did two scratch scenarios, which rolled the nodes first, crashed coordinators while one was old, rolled the coordinators back first, and had an old node dead or in a crash loop. Their longest wait after a crash was 0.30 s.
   Two more gave each restarted process a random build, with 103 faults each. One broke P37 with [a known limit](innocent-request-given-up.md), after the level had been raised, as such runs did on 24f71d60. None of these runs had a wrong clock.
 - `a_wrong_clock_is_outvoted_while_a_rollback_to_8b5a952_is_still_possible` fails with the program of 24f71d60, whose node stays 7,200 s off.
+
+**Attacked beside an old process** (f19709d3). We found five faults, and each now has a test that fails without its fix.
+
+- After an outage, the slots of a node with a wrong clock waited for it although it had returned and could not have them. A key waited 4.8 s. The outage now ends once only such slots are left.
+- If that node returned first, nothing outvoted it yet, so it got its slots and expired their keys. Beside an old node, slots that wait out an outage now also wait until three machines have reported their clocks.
+- A new node was given no slots even if it took its clock's error off, which a full cluster cannot afford. Reports of health now have the field `clock_ahead_ms`, which both releases skip.
+- In a cluster of more than nine machines, a node could draw only old ones, and then followed a jump of its clock. That happened with 3 of 18 upgraded, and could with 19 of 27. The panel is now drawn from the upgraded machines.
+- A kept correction went wrong as the clock was slewed, unless most machines were upgraded. Three are now enough.
+
+Two new scripts broke nothing: a crash and a restart of all nodes while all clocks differ are recovered within 2 s, and a coordinator that has just taken over gives a wrong clock no slots.
+Of 200 mixed seeds that were altered to have a stray clock, 199 passed. In seed 167 all processes restarted with random builds while one clock was 16 hours slow, and `ONCE` was refused with an error. That fits the limits above, but we did not trace it further.
+By reading only, we found no node that waits for good, and nothing that harms a process of `be3a1d5`. At level 4 the only change is that a node answers each coordinator that asks, and not only the last.

@@ -4,7 +4,8 @@
 //! In each round the node draws a *panel* of machines, and asks those that know the question. It
 //! goes by its own clock if most of those agree with it, and by another time only if most of the
 //! whole panel does. So a few upgraded machines cannot overrule a clock that the old ones would
-//! bear out. Otherwise it goes on from the time that it has.
+//! bear out. Otherwise it goes on from the time that it has, and keeps that in step with those
+//! that it has asked if most of them agree with it.
 
 use scatterback_protocol::clocks::{ClockReading, agree, majority, moment_of_reading};
 use scatterback_protocol::machine::Outbox;
@@ -17,7 +18,7 @@ const MACHINES_MAX: usize = 9;
 
 #[derive(Default)]
 pub struct ClockPanel {
-    /// With the node's own, and those that cannot be asked.
+    /// With the node's own, and a share for those that cannot be asked.
     machines: usize,
     peers: Vec<Peer>,
     /// These are timed in the next poll, whose clock is read after they have arrived.
@@ -65,9 +66,10 @@ impl ClockPanel {
     }
 
     /// Returns the time to go by, if new answers have settled that, and when to be called again.
+    /// `kept_ms` is the time that the node has.
     pub fn poll(
         &mut self,
-        clock: Clock,
+        (clock, kept_ms): (Clock, Option<u64>),
         (me, map): (&Member, &ClusterMap),
         timing: Timing,
         out: &mut Outbox,
@@ -93,7 +95,7 @@ impl ClockPanel {
                 (peer.offset, has_news) = (Some(offset(at, reading.wall_ms)), true);
             }
         }
-        let time_ms = has_news.then(|| self.verdict(clock)).flatten();
+        let time_ms = has_news.then(|| self.verdict(clock, kept_ms)).flatten();
         if time_ms.is_some() {
             self.ask_at = Time::NEVER;
         } else if now >= self.ask_at {
@@ -121,9 +123,11 @@ impl ClockPanel {
             *voter = voter.or(Some(member).filter(|it| is_new(it) && is_new(me)));
         }
         let (all, after_me) = (others.len() + 1, others.split_off(&place(me)));
-        let others = Vec::from_iter(after_me.into_values().chain(others.into_values()));
-        self.machines = all.min(MACHINES_MAX);
-        let drawn = (1..self.machines).filter_map(|seat| others[seat * all / self.machines - 1]);
+        let others = Vec::from_iter(after_me.into_values().chain(others.into_values()).flatten());
+        let new = others.len() + 1;
+        let seats = new.min(MACHINES_MAX);
+        self.machines = seats * all / new;
+        let drawn = (1..seats).map(|seat| others[seat * new / seats - 1]);
         let known = |log| self.peers.iter().find(|it| it.log == log)?.offset;
         self.peers = Vec::from_iter(drawn.map(|it| Peer {
             log: it.log,
@@ -132,7 +136,7 @@ impl ClockPanel {
         }));
     }
 
-    fn verdict(&self, clock: Clock) -> Option<u64> {
+    fn verdict(&self, clock: Clock, kept_ms: Option<u64>) -> Option<u64> {
         let own = offset(clock.now, clock.wall_ms);
         let mut walls = Vec::from_iter(self.peers.iter().filter_map(|it| it.offset).chain([own]));
         walls.sort_unstable();
@@ -140,8 +144,13 @@ impl ClockPanel {
         if like_own > self.peers.len().div_ceil(2).max(1) {
             return Some(clock.wall_ms);
         }
-        let ahead_ms = majority(&walls, self.machines)?.saturating_sub(own);
-        clock.wall_ms.checked_add_signed(ahead_ms)
+        // A correction that was never adjusted would go wrong as the clock is slewed.
+        let like_kept = || {
+            let kept = offset(clock.now, kept_ms?);
+            majority(&walls, self.peers.len() + 1).filter(|&it| agree(it, kept))
+        };
+        let agreed = majority(&walls, self.machines).or_else(like_kept)?;
+        clock.wall_ms.checked_add_signed(agreed.saturating_sub(own))
     }
 }
 
@@ -179,6 +188,7 @@ mod tests {
         let timing = Timing {
             failure_timeout: Duration::from_millis(350),
         };
+        let clock = (clock, None);
         panel.poll(clock, (&entry(me), &map), timing, out);
         assert!(out.messages.len() < MACHINES_MAX);
         for (asked, _) in out.messages.drain(..) {
@@ -206,6 +216,21 @@ mod tests {
             let clocks = hours.iter().map(|&it| Some(it)).chain(vec![None; old]);
             let members = Vec::from_iter(clocks.map(|it| (0, it)));
             assert_eq!(verdict(0, &members), expected, "{hours:?} and {old} old");
+        }
+    }
+
+    #[test]
+    fn it_does_not_matter_which_machines_of_a_large_cluster_are_old() {
+        let third_old = |it: usize| (!it.is_multiple_of(3)).then_some(5);
+        let few_new = |it: usize| (it < 3).then_some(5);
+        let mut members = Vec::from_iter((0..27).map(|it| (it, few_new(it))));
+        assert_eq!(verdict(0, &members), Some(5));
+        members[0].1 = Some(7);
+        assert_eq!(verdict(0, &members), None, "two have overruled it");
+        for me in 0..27 {
+            let hour = |it| if it == me { Some(7) } else { third_old(it) };
+            let members = Vec::from_iter((0..27).map(|it| (it, hour(it))));
+            assert_eq!(verdict(me, &members), Some(5), "{me}");
         }
     }
 

@@ -100,7 +100,8 @@ impl ExpiryClock {
         if self.time.take_jump() {
             panel.begin_round();
         }
-        let (time_ms, again_at) = panel.poll(clock, (master.member(), map), timing, out);
+        let clocks = (clock, self.time.cluster_ms());
+        let (time_ms, again_at) = panel.poll(clocks, (master.member(), map), timing, out);
         if let Some(wall_ms) = time_ms {
             self.time.told(Clock { wall_ms, ..clock });
         } else if self.time.is_jump_unjudged() && !panel.can_judge() {

@@ -59,6 +59,7 @@ impl Sources<'_> {
             requests_per_second: self.traffic.total_rate(),
             hottest: self.traffic.hottest(),
             wall_ms: self.expiry.wall_ms(),
+            clock_ahead_ms: self.expiry.clock_ahead_ms(),
             awaits_expiry_watermark: self.expiry.awaits_watermark(self.map),
             map_version: self.map.version,
             largest_slots,

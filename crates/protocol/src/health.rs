@@ -63,6 +63,9 @@ pub struct Health {
     /// Its own wall clock, a moment ago.
     #[n(11)]
     pub wall_ms: u64,
+    /// How far that is ahead of the time by which it expires keys.
+    #[cbor(n(24), default)]
+    pub clock_ahead_ms: i64,
     /// It can write no tombstones, and a key that was asked for has expired since the map's expiry
     /// watermark.
     #[n(12)]

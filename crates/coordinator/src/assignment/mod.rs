@@ -122,11 +122,15 @@ impl Assigner {
         inputs: Inputs,
         turn: &mut Turn,
     ) {
+        // An outage is over once every slot has an owner that answers, or a node that has returned
+        // and may not have it. The next nodes to die must not be waited for.
+        let draft = store.draft();
+        let is_barred = |log| inputs.detector.may_use_wrong_clock(draft.logs[log].node);
+        let answers = |member: &Member| inputs.detector.is_responsive(member.id);
+        (self.outage).end_if(|_| {
+            is_tick && self.orphaned.keys().all(is_barred) && draft.map.up().all(answers)
+        });
         if self.orphaned.is_empty() {
-            // An outage is over once every slot has an owner that answers. The next nodes to die
-            // must not be waited for.
-            let answers = |member: &Member| inputs.detector.is_responsive(member.id);
-            (self.outage).end_if(|_| is_tick && store.draft().map.up().all(answers));
             return;
         }
         if self.orphaned.len() > ORPHANED_LOGS_PER_TURN_MAX && !is_tick {
@@ -196,7 +200,7 @@ impl Assigner {
             let death_is_recorded = store.committed().live_log(log).is_none();
             let has_returned = || inputs.detector.is_responsive(draft.logs[&log].node);
             if is_outage {
-                return death_is_recorded && has_returned();
+                return death_is_recorded && has_returned() && !inputs.detector.lacks_clocks();
             }
             // The sizes come with a digest. Without any the slots still need an owner, to say why
             // they are unavailable.

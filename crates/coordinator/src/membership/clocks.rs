@@ -275,19 +275,30 @@ impl Ballot {
     }
 }
 
-/// Beside a node of release `8b5a952` no time is told, and a node may go by its own clock. Returns
-/// the offset on which most machines' reports of health then agree. A late report passes for that
-/// of a slow clock, so this only decides where slots go.
-pub fn reported_majority(map: &ClusterMap, detector: &Detector, turn: &Turn) -> Option<i64> {
+/// Beside a node of release `8b5a952` no time is told, and a node may go by its own clock. So the
+/// clocks in the reports of health are compared. A late report passes for that of a slow clock, so
+/// this only decides where slots go.
+#[derive(Default)]
+pub struct Reported {
+    /// The offset on which most machines agree.
+    pub usual: Option<i64>,
+    /// Too few machines have reported to outvote one.
+    pub are_too_few: bool,
+}
+
+pub fn reported(map: &ClusterMap, detector: &Detector, turn: &Turn) -> Reported {
     if !turn.config.supports_safeguards() || map.all_up_support(FeatureLevel::SAFEGUARDS) {
-        return None;
+        return Reported::default();
     }
     let reports = map
         .up()
         .filter_map(|it| Some((&it.profile.machine, detector.clock_offset(it.id)?)));
     let mut walls = Vec::from_iter(BTreeMap::from_iter(reports).into_values());
     walls.sort_unstable();
-    majority(&walls, walls.len())
+    Reported {
+        usual: majority(&walls, walls.len()),
+        are_too_few: walls.len() < 3,
+    }
 }
 
 /// How many milliseconds a wall clock that shows this now is ahead of the monotonic one.

@@ -43,8 +43,7 @@ pub struct Detector {
     walked_until: Ticks,
     /// The first version of the map that was made while such reports stood.
     walked_since: Option<u64>,
-    /// See [`clocks::reported_majority`].
-    usual_clock_offset: Option<i64>,
+    clocks: clocks::Reported,
 }
 
 #[derive(Default)]
@@ -87,7 +86,7 @@ impl Detector {
             can_record: true,
             walked_until: 0,
             walked_since: None,
-            usual_clock_offset: None,
+            clocks: clocks::Reported::default(),
         }
     }
 
@@ -147,12 +146,19 @@ impl Detector {
 
     /// Such a node is given no slots (rule: clocks-are-outvoted).
     pub fn may_use_wrong_clock(&self, node: NodeId) -> bool {
-        self.clock_ahead_ms(node).is_some()
+        let taken_off = self.health(node).map_or(0, |it| it.clock_ahead_ms);
+        let offsets = self.clocks.usual.zip(self.clock_offset(node));
+        offsets.is_some_and(|(usual, own)| !agree(own.saturating_sub(taken_off), usual))
+    }
+
+    /// Whether a node may go by a wrong clock, and too few have reported theirs to tell which.
+    pub fn lacks_clocks(&self) -> bool {
+        self.clocks.are_too_few
     }
 
     /// None unless the node's clock is outvoted while no time is told.
     pub fn clock_ahead_ms(&self, node: NodeId) -> Option<i64> {
-        let (usual, own) = (self.usual_clock_offset?, self.clock_offset(node)?);
+        let (usual, own) = (self.clocks.usual?, self.clock_offset(node)?);
         (!agree(own, usual)).then(|| own.saturating_sub(usual))
     }
 
@@ -197,7 +203,7 @@ impl Detector {
     }
 
     pub fn follow_map(&mut self, state: &State, turn: &mut Turn) {
-        self.usual_clock_offset = clocks::reported_majority(&state.map, self, turn);
+        self.clocks = clocks::reported(&state.map, self, turn);
         self.contacts
             .retain(|&node, contact| state.map.alive(node, contact.log).is_some());
         self.probes
@@ -277,7 +283,7 @@ impl Detector {
     /// Sends the heartbeat, spread evenly over the ticks. It catches a master that died together
     /// with its head's backups, so that nobody reports it.
     pub fn tick(&mut self, state: &State, turn: &mut Turn) {
-        self.usual_clock_offset = clocks::reported_majority(&state.map, self, turn);
+        self.clocks = clocks::reported(&state.map, self, turn);
         let (heartbeat, retry) = (
             turn.config.ticks_in(Timing::heartbeat),
             turn.config.ticks_in(Timing::retry),

@@ -1,6 +1,6 @@
 //! The feature level: when it can be raised, and what it keeps out afterwards.
 
-use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
 use crate::{clocks, ends, failed_disks, races};
 use scatterback_protocol::admin::{AdminReply, AdminRequest};
 use scatterback_protocol::map::MapChange;
@@ -466,6 +466,147 @@ fn an_old_node_with_a_wrong_clock_is_given_no_slots() {
     });
 }
 
+/// The key's master comes back first or last, as an old build whose clock is fast.
+fn an_old_node_returns_from_an_outage_with_a_fast_clock(is_first: bool) {
+    play_before_the_level_is_raised(five_nodes, |world| {
+        let Subject { key, master, .. } = clocks::expiring_subject(world);
+        clocks::set_expiring(world, key, SECOND * 600);
+        world.nodes().for_each(|id| world.kill(id));
+        clocks::stray(world, master, 2 * clocks::HOUR_MS);
+        for is_masters_turn in [is_first, !is_first] {
+            world.run_for(SECOND);
+            for id in world
+                .nodes()
+                .filter(|&id| (id == master) == is_masters_turn)
+            {
+                let builds = if id == master {
+                    Builds::Old
+                } else {
+                    Builds::New
+                };
+                restart(world, id, builds);
+            }
+        }
+        expect_it_within_2_s(world, key);
+    });
+}
+
+#[test]
+fn after_an_outage_no_slots_wait_for_a_node_that_may_not_have_them() {
+    an_old_node_returns_from_an_outage_with_a_fast_clock(false);
+}
+
+#[test]
+fn a_wrong_clock_that_returns_first_from_an_outage_is_given_no_slots() {
+    an_old_node_returns_from_an_outage_with_a_fast_clock(true);
+}
+
+fn has_slots(world: &World, node: Id) -> bool {
+    let log = world.observer.log_of(node);
+    (world.observer.map.assignments()).any(|it| Some(it.log) == log)
+}
+
+/// A full cluster would have no other place for a dead node's.
+#[test]
+fn a_node_that_takes_its_clocks_error_off_is_given_slots() {
+    let setup = |seed| Setup {
+        rebalance: true,
+        ..five_nodes(seed)
+    };
+    play_before_the_level_is_raised(setup, |world| {
+        roll_back(world, [1]);
+        world.operator().demand_recovery(false);
+        world.kill(0);
+        world.run_for(SECOND * 3);
+        clocks::stray(world, 0, 2 * clocks::HOUR_MS);
+        world.start(0);
+        assert!(world.run_until(SECOND * 10, |world| has_slots(world, 0)));
+    });
+}
+
+#[test]
+fn a_coordinator_that_has_just_taken_over_gives_no_slots_to_a_wrong_clock() {
+    play_before_the_level_is_raised(five_nodes, |world| {
+        let subject = clocks::expiring_subject(world);
+        let old = world.nodes().find(|&id| id != subject.master).unwrap();
+        world.kill(old);
+        world.run_for(SECOND * 3);
+        clocks::stray(world, old, 2 * clocks::HOUR_MS);
+        roll_back(world, [old]);
+        world.run_for(SECOND * 3);
+        world.kill(world.active_coordinator());
+        world.kill(subject.master);
+        world.run_for(SECOND * 5);
+        assert!(!has_slots(world, old));
+    });
+}
+
+#[test]
+fn a_crash_is_recovered_beside_an_old_node_although_all_clocks_differ() {
+    for is_coordinators in [true, false] {
+        play_before_the_level_is_raised(five_nodes, |world| {
+            roll_back_a_part(world, is_coordinators);
+            world.operator().demand_recovery(false);
+            let Subject { key, master, .. } = clocks::expiring_subject(world);
+            clocks::set_expiring(world, key, SECOND * 600);
+            for id in world.everyone() {
+                world.set_wall_clock(world.processes[id].machine, id as i64 * 10_000);
+            }
+            world.run_for(SECOND * 2);
+            world.kill(master);
+            expect_it_within_2_s(world, key);
+            for id in world.nodes() {
+                let is_old = id == master && !is_coordinators;
+                restart(world, id, if is_old { Builds::Old } else { Builds::New });
+            }
+            expect_it_within_2_s(world, key);
+        });
+    }
+}
+
+/// As a time daemon would, in steps too small to pass for jumps. The clock was 30 s slow.
+fn slew_the_masters_clock(world: &mut World, new_others: usize) {
+    let Subject { key, master, .. } = clocks::expiring_subject(world);
+    clocks::stray(world, master, -30_000);
+    world.run_for(SECOND * 2);
+    leave_new(world, new_others);
+    clocks::set_expiring(world, key, SECOND * 40);
+    for error_ms in (-30_000..=0).step_by(250) {
+        clocks::stray(world, master, error_ms);
+        world.run_for(SECOND / 4);
+        assert!(clocks::exists(world, key), "it has expired early");
+    }
+}
+
+#[test]
+fn three_new_nodes_among_old_ones_keep_the_time_while_a_clock_is_slewed() {
+    play_before_the_level_is_raised(races::setup, |world| slew_the_masters_clock(world, 2));
+}
+
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_the_last_new_node_keeps_its_correction_while_its_clock_is_slewed() {
+    play_before_the_level_is_raised(five_nodes, |world| slew_the_masters_clock(world, 0));
+}
+
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_two_fast_clocks_of_three_new_nodes_bear_each_other_out() {
+    play_before_the_level_is_raised(five_nodes, |world| {
+        leave_new(world, 3);
+        let Subject { key, master, .. } = clocks::expiring_subject(world);
+        let others = Vec::from_iter(world.nodes().filter(|&id| id != master));
+        clocks::set_expiring(world, key, SECOND * 600);
+        clocks::stray(world, others[0], 2 * clocks::HOUR_MS);
+        clocks::stray(world, master, 2 * clocks::HOUR_MS);
+        world.run_for(SECOND * 2);
+        assert!(clocks::exists(world, key));
+        roll_back(world, [others[2]]);
+        world.run_for(SECOND * 2);
+        clocks::exists(world, key);
+    });
+}
+
 #[test]
 #[should_panic(expected = "expired early")]
 fn known_bug_a_node_of_8b5a952_expires_its_own_keys_by_a_fast_clock() {
@@ -473,6 +614,16 @@ fn known_bug_a_node_of_8b5a952_expires_its_own_keys_by_a_fast_clock() {
         roll_back(world, world.nodes());
         world.operator().demand_recovery(false);
         expect_the_master_to_keep_the_time(world);
+    });
+}
+
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_a_node_of_8b5a952_sets_deadlines_by_a_slow_clock() {
+    play_before_the_level_is_raised(five_nodes, |world| {
+        roll_back(world, world.nodes());
+        world.operator().demand_recovery(false);
+        clocks::master_jumps_and_dies(world, -2 * clocks::HOUR_MS, clocks::expect_one_wrong_clock);
     });
 }
 
