@@ -480,6 +480,16 @@ Reviewed by someone who did not write it: it only adds waits that can fail. Some
 In `a_write_that_the_proxy_has_not_taken_replaces_none_through_the_same_proxy`, the clients send the same. The node answers 100 ms after the newer write was sent, and that write must be acknowledged and must be the last. It fails without the fix.
 The set-up of TLS in `the_farewell_of_tls_is_not_taken_for_a_last_request` moved to a function of its own. `what_a_crowd_that_has_left_keeps_of_each_other_grows_only_with_its_size` counts the entries of the new lists, against the same limit.
 
+Reviewed by someone who did not write it, and accepted. The old script could only have passed by dropping the older write, which no promise demands. The new one demands what matters: the newer write is acknowledged, and nothing replaces it.
+With the proxy's source from before c857bcd5, it failed in 20 of 20 runs, for that reason. With the fix, a reset may stop the older write, so that it can pass without any wait. `no_write_overtakes_one_that_is_still_in_a_departed_clients_input` covers that, since it demands that both writes run, and in order. The other two changes loosen nothing.
+
+## A half-close after a wait for a loader
+
+`a_client_does_not_give_up_by_waiting_for_a_loaders_input`, and one case of the script `proxy/untaken_write`, demanded `OK` for a client that waits 40 or 50 ms behind a loader and then half-closes. A client that times out sends the same packets, and [its write must not run](bugs/untaken-write.md#the-attack).
+So those checks demanded the loss of acknowledged data. Their case is kept as `known_bug_a_client_that_shuts_down_its_sending_side_behind_a_loader_gets_errors`.
+The test's eight clients now fill their windows, wait 400 ms, and half-close with a last request. The script's client half-closes with its request. Both demand the same replies and the same order as before.
+`a_client_that_times_out_behind_a_loader_can_go_on_at_another_proxy` was an expected failure. Its five clients now send different commands, and it demands that none of their writes runs at all. Each waits for the proxy's close, so that a busy machine cannot turn it into the case of a write that is on its way.
+
 Not yet reviewed.
 
 ## Expected failures about clocks beside an old process

@@ -10,8 +10,8 @@ The wait was also for a whole slot, so a departed loader or [a crowd](crowd-list
 **Fix.** What departed clients may still write is listed by key ([left_behind.rs](../../crates/proxy/src/left_behind.rs)). A script is listed under its slot. A script without keys and a flush are listed under everything.
 So is the rest of a client's input, from its close until the proxy has read and parsed that ahead. A write waits, when its turn comes, for the clients in its lists that left before its own did, so no two wait for each other. Before a write is queued, the waiting connections are accepted.
 
-A wait for input that has not been taken does not count toward giving up, nor toward the 500 ms after which a client overtakes a crowd. [Two earlier attempts](unread-close.md) failed for want of that.
-It does count toward giving up if the client that is waited for has stood still for 250 ms, as in an outage, or if the waiting client is known to have closed. It counts toward the 500 ms once half of the proxy's connections or memory is in use. Near the limit of memory, a departed client overtakes a crowd at once.
+A loader's wait for input that has not been taken does not count toward giving up, and no such wait counts toward the 500 ms after which a client overtakes a crowd. [Two earlier attempts](unread-close.md) failed for want of that.
+It does count toward giving up if the client that is waited for has stood still for 250 ms, as in an outage, or if the waiting client [does not look like a loader](#the-attack). It counts toward the 500 ms once half of the proxy's connections or memory is in use. Near the limit of memory, a departed client overtakes a crowd at once.
 The first version looked only at the connections. With `--buffer-memory 32MiB`, 1,285 of a line of 4,000 clients were then evicted, and lost a write (`nobody_is_evicted_from_a_line_behind_input_that_is_not_taken`).
 
 **Found on the way.** A client whose full window had waited over a second for a departed client hung for ever. The proxy held back its writes until a reply showed that it was still there, and none could come. The oldest write now goes (`a_full_window_goes_on_after_a_long_wait_for_a_departed_client`).
@@ -35,8 +35,41 @@ If the departed client is waiting for a dead master, so are the keys that it hol
 
 **What remains, and why.**
 
-- *A client that times out behind a healthy loader, and goes on at another proxy.* Its close looks like that of a script that ends its input, whose write must run. This case is new. The test is `known_bug_a_client_that_times_out_behind_a_loader_cannot_go_on_at_another_proxy`.
+- *A deep pipeline that times out behind a healthy loader, closes straight after its last request, and goes on at another proxy.* It sends what a second loader would, whose writes must run. This case is new with the fix.
+  The test is `known_bug_a_deep_pipeline_that_times_out_behind_a_loader_cannot_go_on_at_another_proxy`.
 - *A client that half-closes, and leaves an eighth of `--buffer-memory` in replies unread.* It could hold its keys for ever, so the rest of its input is no longer waited for. One that has closed sends a reset, which ends its input. The test is `known_bug_a_client_that_half_closes_and_reads_late_replaces_a_newer_write`.
 - *A client that half-closes an open connection before a busy proxy has accepted the one that it closed earlier.* The proxy learns of the two closes in the wrong order. The kernel's times of them could tell, to within a few milliseconds, which we have not tried.
   The test is `known_bug_a_client_that_half_closes_overtakes_a_connection_that_is_not_yet_accepted`.
 - *A crowd on one key* still gets `-INDOUBT`, as [it must to keep the line short](gone-client.md). Of the writes of 64 loaders with 100 transactions on one key, 73% got it, and 84% at be3a1d5.
+
+## The attack
+
+Someone who did not write c857bcd5, 1939be73 and 8fc95349 compared them with be3a1d5 on real processes, on a busy machine. The script is [`proxy/departed_holds`](../../testing/reproductions/proxy/departed_holds.py). Three faults were new.
+
+**A client that timed out behind a healthy loader did not count as having given up.** It went on at another proxy, and 20 of 20 values were replaced. None was at be3a1d5, and none is now (`a_client_that_times_out_behind_a_loader_can_go_on_at_another_proxy`).
+The wait is now excused only for a client that the proxy was not reading, and whose close came straight after its last request, without TLS. Any other is judged by the usual rule.
+*Cost:* a script that half-closes 20 ms or more after its request, while that waits for a loader with the same key, gets an error, and its write does not run. It sends the same packets as the client that timed out, so only one of the two can be served.
+The test is `known_bug_a_client_that_shuts_down_its_sending_side_behind_a_loader_gets_errors`. To send the write at the close would not do, since it would race with the one through the other proxy.
+
+**A read-only user could hold up all writes.** Any `HELLO`, `RESET` or `AUTH` in its input made the rest count as a writer's. Behind 2,000 slow reads and a script without keys, another key waited 4 to 5 s. Now it waits 0.03 s.
+Only a login counts now, and 20 ms after the close a node checks the logins, up to 16 different ones. Unless one is a writer's, the rest is not waited for (`a_departed_client_that_may_not_write_holds_up_no_write`, `no_write_overtakes_one_that_a_departed_client_has_left_behind_a_login`).
+A writer's login is therefore missed, as at be3a1d5, if it comes after 16 others that are not, or if a reader sends it in input that there is no room to read ahead. Neither has a test.
+
+**A script without keys spread an outage to all keys.** A departed client that might write any key is now stopped, if a write waits for it, it has stood still for 250 ms, and the proxy is retrying some request (`a_departed_client_that_waits_out_an_outage_does_not_hold_up_all_writes`).
+*Cost:* that client gets errors in place of riding out the outage, and one that has closed loses the rest of its input. The retried request need not be its own, so a slow flush can be stopped while slots move.
+Without that last condition, every flush that takes 250 ms would be stopped. With it, a silent master holds up all writes until it is declared dead, which took 0.35 s.
+A client that has turned its replies off is not stopped, since it would lose writes without a word, and to overtake it would lose acknowledged ones. A writer can also still hold up all writes with a long input that keeps going.
+We did not try to ask a node ahead of time which slot a script will use. That would leave flushes.
+
+**What held.**
+
+- Beside a blocked pop, 200 MiB of unread replies, a writer's read-only scripts and 3,000 clients with wrong passwords, another key waited at most 0.21 s, and 0.16 s at be3a1d5.
+- With malformed, cut-off and oversized requests around the older write, over TCP and a Unix socket, none of 150 newer values was replaced, and 145 were at be3a1d5.
+- Twenty-four clients left random pipelines over TCP, TLS and a Unix socket, during 17 failovers and 500 empty connections a second. None of 11,086 newer values was replaced or refused, no write waited over 0.85 s, and no client stayed counted. The proxy's peak was 18 MiB.
+  A first run had 5 of 6,052 replaced, and be3a1d5 had 2,913 of 7,730. Those clients only closed their sockets, while the script started processes that hold copies for a moment. The later runs shut the sockets down first. We did not trace the five.
+- On SIGTERM behind a loader, the waiting write got its `OK`, and the proxy exited with 0.
+- Each of the three commits has tests that fail when its change is taken out.
+
+The proxy's 113 tests of safeguards passed 23 times in 23, three copies at a time on two cores beside four busy loops.
+With eight copies beside twelve loops, on a machine whose load was near 300, a run took 150 s in place of 20 s, and 6 to 11 tests failed each time. Most had reached a limit of 10 to 60 s, and we did not trace the others.
+The first to fail are those with a thousand round trips in a row, such as the ones behind a slow loader, and `loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies`.

@@ -2,6 +2,7 @@
 
 use crate::output::Output;
 use crate::pipeline::Pipeline;
+use crate::wait::spreads_outage;
 use scatterback_runtime::{has_gone, has_hung_up, last_traffic};
 use std::os::fd::RawFd;
 use std::rc::Rc;
@@ -26,7 +27,9 @@ pub async fn give_up_once_gone<T>(pipeline: &Pipeline, socket: RawFd, is_tcp: bo
             pipeline.is_client_gone.set();
         }
         let may_be_gone = pipeline.is_client_gone.is_set() || pipeline.has_left_late.get();
-        if may_be_gone && (is_suspected.is_set() || is_held_up(&pipeline.output)) {
+        if may_be_gone && (is_suspected.is_set() || is_held_up(&pipeline.output))
+            || spreads_outage(pipeline)
+        {
             break;
         }
         sleep(HANG_UP_POLL).await;
@@ -42,6 +45,37 @@ pub fn look_for_hang_up(pipeline: &Pipeline, socket: RawFd) -> bool {
         pipeline.seen_open_at.set(Some(Instant::now()));
     }
     is_found
+}
+
+/// `waited` is for how long it may have waited for a reply before that. The kernel knows better when
+/// the close came. One that follows a request at once only ends the input, unless there is an outage.
+/// If the connection `is_held_back`, it was not being read, so a loader could not end its input sooner.
+/// Only that excuses a wait for another's input. Any other client may have reached its timeout.
+pub fn judge_hang_up(
+    pipeline: &Pipeline,
+    (socket, tcp): (RawFd, Option<RawFd>),
+    mut waited: Duration,
+    is_held_back: bool,
+    was_reset: bool,
+) {
+    let output = &pipeline.output;
+    let silence = output.whole_silence();
+    let is_excused = is_held_back && output.is_excused() && !has_gone(socket);
+    waited = waited.min(silence);
+    if let Some([_, since_data, since_close]) = tcp.map(last_traffic) {
+        // The kernel does not record when a reset came.
+        let since_close = match was_reset {
+            true => Duration::ZERO,
+            false => since_close,
+        };
+        waited = waited.min(silence.saturating_sub(since_close));
+        let is_at_once = since_data < since_close + PATIENCE_MIN / 2;
+        let is_soon = waited < GIVEN_UP_AFTER || is_excused;
+        if is_soon && is_at_once && !pipeline.closes_with_data.get() {
+            waited = Duration::ZERO;
+        }
+    }
+    note_hang_up(pipeline, socket, waited >= PATIENCE_MIN);
 }
 
 /// Only the first sight of a hang-up tells anything. If a reply has followed the last request, the kernel's
@@ -78,7 +112,7 @@ pub async fn give_up_if_held_up(pipeline: Rc<Pipeline>) {
 }
 
 fn is_held_up(output: &Output) -> bool {
-    output.silence() >= GIVEN_UP_AFTER && output.is_awaited()
+    output.whole_silence() >= GIVEN_UP_AFTER && output.is_awaited()
 }
 
 /// Whether the client has hung up straight after its last request, and not long after `began`.

@@ -4,11 +4,17 @@
 //! its session has to wait for anything.
 
 use crate::clients::{Charge, Client};
-use crate::hang_up::HANG_UP_POLL;
+use crate::cluster::Caller;
+use crate::commands::connection::role_of;
+use crate::hang_up::{HANG_UP_POLL, PATIENCE_MIN};
 use crate::left_behind::Scope;
 use crate::link::read_more;
-use crate::look_ahead::{LookAhead, Position};
+use crate::look_ahead::{Credentials, LookAhead, Position};
 use crate::pipeline::Pipeline;
+use crate::request::Origin;
+use futures_util::future::join_all;
+use scatterback_client::Error;
+use scatterback_commands::Role;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -17,7 +23,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use tokio::io::AsyncRead;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 /// A client may have this much read ahead even if the others have used up the room.
 const AHEAD_BYTES_MIN: usize = 4 << 10;
@@ -188,6 +194,55 @@ impl Input {
             state.ahead.iter().for_each(|it| look_ahead.feed(it));
             self.update_share(state);
         }
+    }
+
+    /// A client that may not write must not hold up writes by merely claiming that it will log in as one
+    /// that may. So its logins are checked ahead of their turn. It never returns.
+    pub async fn ignore_unless_writer<T>(&self) -> T {
+        self.pipeline.has_closed.wait().await;
+        if self.pipeline.cluster.has_users() && !Box::pin(self.may_become_writer()).await {
+            self.ignore_rest();
+        }
+        std::future::pending().await
+    }
+
+    async fn may_become_writer(&self) -> bool {
+        let mut checked = 0;
+        while !self.state.borrow().is_ignored {
+            // Most clients have ended by then.
+            sleep(PATIENCE_MIN).await;
+            let is_last = self.state.borrow().end.is_some() || !self.has_room_ahead();
+            let logins = match self
+                .state
+                .borrow()
+                .look_ahead
+                .as_ref()
+                .map(LookAhead::logins)
+            {
+                None => continue,
+                Some(None) => return true,
+                Some(Some(logins)) => logins[checked..].to_vec(),
+            };
+            match self.has_writer(&logins).await {
+                Some(false) if !is_last => checked += logins.len(),
+                Some(has_writer) => return has_writer,
+                None => {}
+            }
+        }
+        false
+    }
+
+    /// None if no node has said.
+    async fn has_writer(&self, logins: &[Credentials]) -> Option<bool> {
+        let (cluster, caller, arrived) =
+            (&self.pipeline.cluster, Caller::default(), Instant::now());
+        let origin = Origin { caller, arrived };
+        let roles =
+            (logins.iter()).map(|[user, password]| role_of(cluster, origin, user, password));
+        let roles = join_all(roles).await;
+        let has_writer = roles.iter().flatten().any(|&role| role > Role::ReadOnly);
+        let is_known = |role| matches!(role, Ok(_) | Err(Error::Server(_)));
+        (has_writer || roles.into_iter().all(is_known)).then_some(has_writer)
     }
 
     fn has_room_ahead(&self) -> bool {

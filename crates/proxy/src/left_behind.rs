@@ -180,6 +180,17 @@ impl LeftBehind {
 }
 
 impl Departure {
+    /// Whether it may write any key, and some write is waiting for that.
+    pub fn holds_up_all(&self) -> bool {
+        let (writes, waiters) = (self.all.writes.borrow(), self.all.waiters.borrow());
+        let lists = Stage::ALL.map(|stage| List::Of(stage, Scope::All));
+        lists.into_iter().any(|list| {
+            let mut later = waiters.range((list, self.number + 1)..=(list, u64::MAX));
+            writes.contains_key(&(list, self.number))
+                && later.any(|(_, latch)| Rc::strong_count(latch) > 1)
+        })
+    }
+
     pub fn add(&self, scope: Scope, stage: Stage) {
         let mut writes = self.all.writes.borrow_mut();
         for list in scope.lists(stage) {

@@ -10,6 +10,11 @@ use std::rc::Rc;
 
 /// About what one scope takes, here and in the lists.
 const SCOPE_BYTES: usize = 128;
+/// A client that may not write can have so many logins checked ahead of their turn.
+const LOGINS_MAX: usize = 16;
+
+/// A user and a password.
+pub type Credentials = [Vec<u8>; 2];
 
 /// Where a session is in its input. The rest of its buffer begins with the present request.
 pub struct Position<'a> {
@@ -38,7 +43,8 @@ pub struct LookAhead {
     partial: Vec<u8>,
     /// That request's number.
     number: u64,
-    may_write: bool,
+    /// None if the client may write. Otherwise the logins that may yet allow it to.
+    logins: Option<Vec<Credentials>>,
     /// Nothing after that is run.
     is_malformed: bool,
     /// Each with the number of its request, in that order.
@@ -53,7 +59,7 @@ impl LookAhead {
             parser: at.parser.clone(),
             partial: Vec::new(),
             number: at.number,
-            may_write: at.may_write,
+            logins: (!at.may_write).then(Vec::new),
             is_malformed: false,
             scopes: VecDeque::new(),
         };
@@ -89,11 +95,31 @@ impl LookAhead {
         let Some(name) = args.first().map(|it| Keyword::new(it)) else {
             return;
         };
-        // It may be another user afterwards.
-        self.may_write |= matches!(name.as_str(), "auth" | "hello" | "reset");
-        if let (true, Ok(entry)) = (self.may_write, Entry::find_or_explain(&args)) {
+        match (name.as_str(), &args[1..]) {
+            ("auth", [password]) => self.note_login([b"default", password]),
+            ("auth", [user, password]) => self.note_login([user, password]),
+            ("hello", options) => (options.windows(3))
+                .filter(|it| it[0].eq_ignore_ascii_case(b"auth"))
+                .for_each(|it| self.note_login([it[1], it[2]])),
+            _ => {}
+        }
+        let may_write = self.logins().is_none_or(|it| !it.is_empty());
+        if let (true, Ok(entry)) = (may_write, Entry::find_or_explain(&args)) {
             (Scope::all_of(entry, &args).into_iter()).for_each(|scope| self.add(scope));
         }
+    }
+
+    fn note_login(&mut self, login: [&[u8]; 2]) {
+        if let Some(logins) = &mut self.logins
+            && logins.len() < LOGINS_MAX
+            && !logins.iter().any(|known| *known == login)
+        {
+            logins.push(login.map(<[u8]>::to_vec));
+        }
+    }
+
+    pub fn logins(&self) -> Option<&[Credentials]> {
+        self.logins.as_deref()
     }
 
     fn add(&mut self, scope: Scope) {

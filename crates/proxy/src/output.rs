@@ -73,7 +73,7 @@ enum Pending {
         bytes: usize,
         is_wanted: bool,
         is_in_doubt: bool,
-        /// How many waits it is in that do not count toward giving up.
+        /// How many waits it is in by which a loader does not give up.
         excuses: u16,
     },
     Reply(Vec<u8>),
@@ -157,7 +157,7 @@ impl Output {
         self.state.borrow_mut().is_next_in_doubt = true;
     }
 
-    /// Begins or ends a wait that does not count as [silence](Self::silence).
+    /// Begins or ends a wait for the input of a client that has hung up, and is not held up.
     pub fn excuse(&self, Place(place): Place, begins: bool) {
         let state = &mut *self.state.borrow_mut();
         let position = (place - state.first) as usize;
@@ -280,14 +280,6 @@ impl Output {
         self.state.borrow().first
     }
 
-    /// For how long a request has kept all replies back, unless it is excused.
-    pub fn silence(&self) -> Duration {
-        match self.is_excused() {
-            true => Duration::ZERO,
-            false => self.whole_silence(),
-        }
-    }
-
     pub fn is_excused(&self) -> bool {
         let state = self.state.borrow();
         matches!(
@@ -301,6 +293,7 @@ impl Output {
         self.state.borrow().first_since.elapsed()
     }
 
+    /// For how long a request has kept all replies back.
     pub fn whole_silence(&self) -> Duration {
         let state = self.state.borrow();
         (state.pending.front()).map_or(Duration::ZERO, |_| state.first_since.elapsed())

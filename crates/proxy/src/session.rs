@@ -14,7 +14,7 @@ use crate::commands::rename::Rename;
 use crate::commands::watch::Watch;
 use crate::commands::{info, queues, whole};
 use crate::hang_up::{
-    GIVEN_UP_AFTER, HANG_UP_POLL, PATIENCE_MIN, give_up_if_held_up, give_up_once_gone,
+    HANG_UP_POLL, PATIENCE_MIN, give_up_if_held_up, give_up_once_gone, judge_hang_up,
     look_for_hang_up, note_hang_up, only_ends_input, suspect_late_hang_up,
 };
 use crate::input::Input;
@@ -34,7 +34,7 @@ use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
-use scatterback_runtime::{has_gone, has_hung_up, last_traffic, unacknowledged_bytes};
+use scatterback_runtime::{has_gone, has_hung_up, unacknowledged_bytes};
 use smallvec::{SmallVec, smallvec};
 use std::os::fd::RawFd;
 use std::pin::pin;
@@ -130,6 +130,7 @@ pub async fn serve(
         _ = pipeline.output.write_to(&mut writer) => None,
         () = client.killed.wait() => None,
         never = give_up_once_gone(&pipeline, socket, tcp.is_some()) => never,
+        never = input.ignore_unless_writer() => never,
     };
     input.abandon();
     pipeline.leave_behind();
@@ -259,31 +260,13 @@ impl Session {
             self.pipeline.seen_open_at.set(Some(Instant::now()));
         }
         if !self.client.ending.is_set() {
-            self.note_hang_up(self.pipeline.output.whole_silence());
+            self.note_hang_up(self.pipeline.output.whole_silence(), false);
         }
     }
 
-    /// `waited` is for how long it may have waited for a reply before that. The kernel knows better when
-    /// the close came. One that follows a request at once only ends the input, unless there is an outage.
-    fn note_hang_up(&self, mut waited: Duration) {
-        let silence = match has_gone(self.socket) {
-            true => self.pipeline.output.whole_silence(),
-            false => self.pipeline.output.silence(),
-        };
-        waited = waited.min(silence);
-        if let Some([_, since_data, since_close]) = self.tcp.map(last_traffic) {
-            // The kernel does not record when a reset came.
-            let since_close = match self.input.was_reset.get() {
-                true => Duration::ZERO,
-                false => since_close,
-            };
-            waited = waited.min(silence.saturating_sub(since_close));
-            let is_at_once = since_data < since_close + PATIENCE_MIN / 2;
-            if waited < GIVEN_UP_AFTER && is_at_once && !self.pipeline.closes_with_data.get() {
-                waited = Duration::ZERO;
-            }
-        }
-        note_hang_up(&self.pipeline, self.socket, waited >= PATIENCE_MIN);
+    fn note_hang_up(&self, waited: Duration, is_held_back: bool) {
+        let (sockets, was_reset) = ((self.socket, self.tcp), self.input.was_reset.get());
+        judge_hang_up(&self.pipeline, sockets, waited, is_held_back, was_reset);
     }
 
     /// Nothing is read meanwhile, so only the kernel can tell of a close. One that is still on the
@@ -299,7 +282,7 @@ impl Session {
                 waited = timeout(poll, output.until(holds)) => waited.is_ok(),
                 // It must be judged before the next reply, after which more would be taken.
                 () = self.pipeline.has_closed.wait(), if !is_judged => {
-                    self.note_hang_up(output.whole_silence());
+                    self.note_hang_up(output.whole_silence(), true);
                     false
                 }
             };
@@ -316,7 +299,7 @@ impl Session {
                 return;
             }
             if look_for_hang_up(&self.pipeline, self.socket) {
-                self.note_hang_up(waited);
+                self.note_hang_up(waited, true);
             } else if self.tcp.is_some() && !output.has_room() {
                 self.pipeline.list_begun_writes();
                 if output.whole_silence() >= SILENCE_MAX {

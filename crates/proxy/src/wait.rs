@@ -69,6 +69,15 @@ pub fn is_behind_crowd(
             || !is_patient && !all.has_rivals(1, &untaken, scopes, before))
 }
 
+/// Whether a client that has hung up waits out an outage while other writes wait for it, only because it
+/// might write any key. It cannot be overtaken, so it has to be stopped, unless it would not learn of that.
+pub fn spreads_outage(pipeline: &Pipeline) -> bool {
+    pipeline.cluster.counters.waiting.get() > 0
+        && Progress::stall_of(pipeline) >= GIVEN_UP_AFTER
+        && pipeline.departure().is_some_and(|it| it.holds_up_all())
+        && pipeline.output.is_awaited()
+}
+
 impl Wait {
     /// A list that has ended stays so, since writes only move on to later stages.
     pub async fn run(&self, pipeline: &Pipeline) -> End {
@@ -81,6 +90,9 @@ impl Wait {
         let end = self.go_through_lists(pipeline, &mut told).await;
         if told.is_moving {
             pipeline.progress.renew();
+        }
+        if told.is_excused {
+            pipeline.output.restart_silence(self.place);
         }
         told.set(false, false);
         end
@@ -100,7 +112,7 @@ impl Wait {
                     first.upgrade().map_or_else(Default::default, |it| {
                         (Progress::stall_of(&it), it.output.is_excused())
                     });
-                // Such a wait can be long in a healthy cluster, so a client that then hangs up may only
+                // Such a wait can be long in a healthy cluster, so a loader that then hangs up may only
                 // have ended its input. In an outage, it counts like any other.
                 is_behind_input |= stage == Stage::Read || is_first_excused;
                 let is_moving = stall < GIVEN_UP_AFTER;
@@ -129,9 +141,7 @@ impl Wait {
                 tokio::select! {
                     biased;
                     () = pipeline.is_client_gone.wait() => return End::Free,
-                    () = ended.wait() => if told.is_excused {
-                        pipeline.output.restart_silence(self.place);
-                    },
+                    () = ended.wait() => {}
                     () = sleep_until(next_look) => {}
                 }
             }
@@ -167,6 +177,9 @@ impl Told<'_> {
         waits.update(|it| it + usize::from(is_moving) - usize::from(self.is_moving));
         if is_excused != self.is_excused {
             self.pipeline.output.excuse(self.place, is_excused);
+        }
+        if self.is_excused && !is_excused && is_moving {
+            self.pipeline.output.restart_silence(self.place);
         }
         (self.is_moving, self.is_excused) = (is_moving, is_excused);
     }

@@ -71,10 +71,7 @@ note(lost, "of %d newer values were replaced" % rounds)
 failed = 0
 for n in range(3):
     slow = half_close((encode("WATCH", "w") + transaction("INCR", "w")) * 800 + encode("INCR", "counter"))
-    script, began = Conn(port), time.time()
-    script.sock.sendall(encode("INCR", "counter"))
-    time.sleep(0.04)
-    script.sock.shutdown(socket.SHUT_WR)
+    began, script = time.time(), half_close(encode("INCR", "counter"))
     failed += errors_in(script, 1)
     say("the script waited %.2f s" % (time.time() - began))
     failed += errors_in(slow, 3201)

@@ -22,6 +22,26 @@ pub struct Identity {
     client: Rc<Client>,
 }
 
+/// Has a node check a password.
+pub async fn role_of(
+    cluster: &Cluster,
+    origin: Origin,
+    user: &[u8],
+    password: &[u8],
+) -> Result<Role, Error> {
+    let check = [
+        Command::keyless("AUTH").arg(user).arg(password),
+        Command::keyless("CLIENT").arg("ROLE"),
+    ];
+    let route = (Caller::default(), Lane::Logins);
+    let replies = any_node::ask(cluster, origin, route, &check, any_node::Cost::Small);
+    let replies = unless_error(replies.await?)?;
+    let name = frames::replies(&replies).nth(1).and_then(frames::string);
+    (Role::ALL.into_iter())
+        .find(|role| Some(role.name().as_bytes()) == name)
+        .ok_or_else(unexpected)
+}
+
 impl Identity {
     pub fn new(cluster: &Cluster, client: &Rc<Client>) -> Identity {
         client.name.take();
@@ -158,18 +178,7 @@ impl Identity {
         user: &[u8],
         password: &[u8],
     ) -> Result<(), Error> {
-        let check = [
-            Command::keyless("AUTH").arg(user).arg(password),
-            Command::keyless("CLIENT").arg("ROLE"),
-        ];
-        let route = (Caller::default(), Lane::Logins);
-        let replies = any_node::ask(cluster, origin, route, &check, any_node::Cost::Small);
-        let replies = unless_error(replies.await?)?;
-        let name = frames::replies(&replies).nth(1).and_then(frames::string);
-        let role = Role::ALL
-            .into_iter()
-            .find(|role| Some(role.name().as_bytes()) == name);
-        self.role = Some(role.ok_or_else(unexpected)?);
+        self.role = Some(role_of(cluster, origin, user, password).await?);
         let (user, password) = (
             String::from_utf8_lossy(user).into_owned(),
             password.to_vec(),

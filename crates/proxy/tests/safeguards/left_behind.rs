@@ -1,9 +1,10 @@
 //! The input that a client has left by hanging up, and that the proxy has not yet taken.
 
 use crate::giving_up::{await_clients, half_close, with_tls};
-use crate::rig::{Connection, Request, Rig};
+use crate::rig::{Connection, Request, Rig, with_users};
 use scatterback_proxy::Config;
 use socket2::SockRef;
+use std::cell::RefCell;
 use std::io::{Read, Write};
 use std::net::Shutdown;
 use std::sync::Arc;
@@ -200,17 +201,20 @@ fn a_client_does_not_give_up_by_waiting_for_a_loaders_input() {
     let is_served = |_| {
         let is_over = Arc::new(AtomicBool::new(false));
         let (rig, loader) = with_slow_loader(is_over.clone());
-        // They are more than a crowd, and wait for longer than one may.
+        // They are more than a crowd, and wait for longer than one may. Each is a loader itself, whose
+        // input ends long after its window has filled.
         let mut clients = Vec::from_iter((0..8).map(|_| {
             let mut client = rig.connect();
-            client.ask("SET k new", 0);
-            sleep(MOMENT / 2);
-            client.0.shutdown(Shutdown::Write).unwrap();
+            client.ask(&format!("SET k new;{}", ["PING"; 600].join(";")), 0);
             client
         }));
+        sleep(MOMENT * 4);
+        for client in &clients {
+            half_close(Connection(client.0.try_clone().unwrap()), "PING");
+        }
         sleep(MOMENT * 10);
         is_over.store(true, SeqCst);
-        if !clients.iter_mut().all(|it| it.read(1) == "+OK") {
+        if !clients.iter_mut().all(|it| it.read(1).starts_with("+OK")) {
             return false;
         }
         assert_order(&rig, "old", "new");
@@ -218,6 +222,27 @@ fn a_client_does_not_give_up_by_waiting_for_a_loaders_input() {
         true
     };
     assert!((0..5).any(is_served));
+}
+
+#[test]
+#[should_panic(expected = "its write was given up")]
+fn known_bug_a_client_that_shuts_down_its_sending_side_behind_a_loader_gets_errors() {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let (rig, _loader) = with_slow_loader(is_over.clone());
+    let mut client = await_wait(&rig, "SET k new");
+    client.0.shutdown(Shutdown::Write).unwrap();
+    sleep(MOMENT);
+    rig.connect().ask("PING", 1);
+    is_over.store(true, SeqCst);
+    assert_eq!(client.read(1), "+OK", "its write was given up");
+}
+
+/// A client that has sent these commands, and that the proxy has since kept waiting for a moment.
+fn await_wait(rig: &Rig, commands: &str) -> Connection {
+    let mut client = rig.connect();
+    client.ask(&format!("PING;{commands}"), 1);
+    sleep(MOMENT);
+    client
 }
 
 #[test]
@@ -387,18 +412,134 @@ fn a_full_window_goes_on_after_a_long_wait_for_a_departed_client() {
 }
 
 #[test]
-#[should_panic(expected = "abandoned has come after new")]
-fn known_bug_a_client_that_times_out_behind_a_loader_cannot_go_on_at_another_proxy() {
+fn a_client_that_times_out_behind_a_loader_can_go_on_at_another_proxy() {
     let is_over = Arc::new(AtomicBool::new(false));
     let (rig, _loader) = with_slow_loader(is_over.clone());
     let other = rig.other_proxy();
-    // On a busy machine, the loader may stand still for so long that some have given up.
-    for _ in 0..5 {
-        let mut client = rig.connect();
-        client.ask("SET k abandoned", 0);
-        sleep(MOMENT);
+    let deep = ["SET k abandoned"; 600].join(";");
+    for commands in [
+        "SET k abandoned",
+        "MULTI;SET k abandoned;EXEC",
+        "EVAL abandoned 0",
+        "SET k abandoned;WATCH k",
+        &deep,
+    ] {
+        let client = await_wait(&rig, commands);
+        // An unread reply would turn the close into a reset.
+        client.0.shutdown(Shutdown::Write).unwrap();
+        std::io::copy(&mut &client.0, &mut std::io::sink()).unwrap();
     }
     assert_eq!(other.connect().ask("SET k new", 1), "+OK");
     is_over.store(true, SeqCst);
-    assert_order(&rig, "abandoned", "new");
+    assert!(await_clients(&rig, 0, 60));
+    assert!(rig.seen("abandoned").is_empty(), "an older value is back");
+}
+
+#[test]
+#[should_panic(expected = "abandoned has come after new")]
+fn known_bug_a_deep_pipeline_that_times_out_behind_a_loader_cannot_go_on_at_another_proxy() {
+    // On a busy machine, the loader may stand still for so long that the client has given up.
+    for _ in 0..10 {
+        let is_over = Arc::new(AtomicBool::new(false));
+        let (rig, _loader) = with_slow_loader(is_over.clone());
+        let other = rig.other_proxy();
+        let client = await_wait(&rig, &["SET k abandoned"; 600].join(";"));
+        sleep(MOMENT * 2);
+        drop(half_close(client, "SET k abandoned"));
+        assert_eq!(other.connect().ask("SET k new", 1), "+OK");
+        is_over.store(true, SeqCst);
+        assert!(await_clients(&rig, 0, 60));
+        if !rig.seen("abandoned").is_empty() {
+            assert_order(&rig, "abandoned", "new");
+        }
+    }
+}
+
+#[test]
+fn a_departed_client_that_waits_out_an_outage_does_not_hold_up_all_writes() {
+    for left in [
+        "GET slow;EVAL old 0",
+        "EVAL old 0 slow",
+        "GET slow;FLUSHALL",
+    ] {
+        let (rig, is_over) = with_outage(|it| it.timeout *= 10);
+        let mut departed = half_close(rig.connect(), left);
+        rig.await_request("slow", 0);
+        assert_eq!(rig.connect().ask("SET k new", 1), "+OK");
+        is_over.store(true, SeqCst);
+        let mut replies = String::new();
+        departed.0.read_to_string(&mut replies).unwrap();
+        assert!(replies.contains("hung up"), "{replies}");
+        assert!(await_clients(&rig, 0, 60));
+        let is_retry = |it: &Request| it.command.contains("slow");
+        assert!(rig.seen("old").iter().all(is_retry) && rig.seen("FLUSH").is_empty());
+    }
+}
+
+#[test]
+fn a_departed_client_that_holds_up_nobody_rides_out_an_outage_with_its_script() {
+    let (rig, is_over) = with_outage(|_| {});
+    let mut departed = half_close(rig.connect(), "GET slow;EVAL old 0");
+    rig.await_request("slow", 0);
+    sleep(MOMENT * 15);
+    is_over.store(true, SeqCst);
+    assert_eq!(departed.read(2), "+OK +OK");
+}
+
+/// Each user's password is its role. The node refuses reads of `slow` until the flag is set.
+fn with_roles() -> (Rig, Arc<AtomicBool>) {
+    let (is_over, script) = outage();
+    thread_local!(static ROLE: RefCell<String> = RefCell::default());
+    let adjust = |it: &mut Config| {
+        with_users(it);
+        it.timeout *= 10;
+    };
+    let rig = Rig::with(1, adjust, move |it| match it.command.rsplit_once(' ') {
+        Some(("AUTH user", "wrong")) => Some("-WRONGPASS no".into()),
+        Some(("AUTH user", role)) => {
+            ROLE.set(role.into());
+            None
+        }
+        Some(("CLIENT", "ROLE")) => Some(ROLE.with_borrow(|role| format!("+{role}"))),
+        _ => script(it),
+    });
+    (rig, is_over)
+}
+
+#[test]
+fn a_departed_client_that_may_not_write_holds_up_no_write() {
+    for login in [
+        "PING",
+        "HELLO",
+        "RESET",
+        "AUTH user wrong",
+        "AUTH user read-only",
+    ] {
+        let (rig, _) = with_roles();
+        let left = format!("AUTH user read-only;CLIENT REPLY OFF;WATCH slow;{login};FLUSHALL");
+        let _departed = half_close(rig.connect(), &left);
+        rig.await_request("slow", 0);
+        let replies = rig.connect().ask("AUTH user read-write;SET k new", 2);
+        assert_eq!(replies, "+OK +OK", "{login}");
+    }
+}
+
+#[test]
+fn no_write_overtakes_one_that_a_departed_client_has_left_behind_a_login() {
+    for left in [
+        "AUTH user read-write;CLIENT REPLY OFF;WATCH slow",
+        "AUTH user read-only;CLIENT REPLY OFF;WATCH slow;AUTH user wrong;AUTH user admin",
+        "AUTH user read-only;CLIENT REPLY OFF;WATCH slow;HELLO 2 AUTH user read-write",
+    ] {
+        let (rig, is_over) = with_roles();
+        let departed = half_close(rig.connect(), &format!("{left};SET k old"));
+        rig.await_request("slow", 0);
+        let mut client = rig.connect();
+        client.ask("AUTH user read-write;SET k new", 1);
+        sleep(MOMENT * 3);
+        is_over.store(true, SeqCst);
+        client.read(1);
+        drop((client, departed));
+        assert_order(&rig, "old", "new");
+    }
 }
