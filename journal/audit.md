@@ -13,7 +13,7 @@ Some runs before it broke P5 beside a slow disk, and P81, since a departed clien
 
 ## The audit in this repository
 
-[testing/audit](../testing/audit/README.md) has the program and its [81 promises](../testing/audit/PROMISES.md). It checks 79 of them, in 67 scenarios. Up to 954f715, it checked 76 of 80, in 58.
+[testing/audit](../testing/audit/README.md) has the program and its [82 promises](../testing/audit/PROMISES.md). It checks 80 of them, in 70 scenarios. Up to 954f715, it checked 76 of 80, in 58.
 [Some scenarios had to change](changed-fault-tests.md) with the fixes. Every whole run is listed here. The machine had 32 cores. In all but [the run at 6737967](#the-run-at-6737967) it was overloaded with other work, so the audit ran at a
 raised priority. Before 6737967, two timed scenarios ran at once, beside untimed ones. No history in these runs was illegal, apart from the losses that a scenario accepts on purpose.
 

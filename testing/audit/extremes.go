@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -160,4 +161,88 @@ func (s *scene) wrongFirstClock() {
 			s.sleep(3000, 3000)
 		}
 	})
+}
+
+// awkwardRequests sends the proxy requests that it once ran twice, refused or answered wrongly. Their keys are outside the record.
+func (s *scene) awkwardRequests() {
+	proxy, size := s.proxies[0].clientAddr, 1<<20
+	for ask(proxy, patience, "RPUSH", "{other1}largest", padded("x", size)).isError("ERR") && size > 1<<20-100 {
+		size--
+	}
+	largest := padded("x", size)
+	s.say("the largest element has %d bytes", size)
+	for round := range 3 {
+		key := func(name string) string { return fmt.Sprint(tags[s.busySlot()], "other-", name, round) }
+		for i, text := range []string{"ERR seq, acked and sent-ms must be whole numbers", "ERR within ONCE, a script must declare a key", "ERR this request was given up before it had run"} {
+			counter := key(fmt.Sprint("counter", i, "-"))
+			r := ask(proxy, patience, "EVAL", "redis.call('INCR', ARGV[1]) return redis.error_reply(ARGV[2])", "0", counter, text)
+			runs := ask(proxy, patience, "GET", counter)
+			s.expect(runs.text == "1", "P36", "a script that returned %q got %q, and its counter is %q", text, r.text, runs.text)
+		}
+
+		queue, value := key("queue"), key("value")
+		for _, request := range [][]string{{"RPUSH", queue, largest}, {"RPUSH", queue, largest}, {"SET", value, largest}} {
+			if r := ask(proxy, patience, request...); r.isError() {
+				s.abort("%v got %s", request, r.text)
+			}
+		}
+		m := s.ownerOf(slotOf(queue[1:strings.Index(queue, "}")]))
+		s.crash(m)
+		for _, request := range [][]string{{"LPOP", queue}, {"BLPOP", queue, "1"}, {"GETDEL", value}} {
+			got := ask(proxy, patience, request...).words(nil)
+			s.expect(slices.Contains(got, largest), "P20 P27", "%v of the largest value that can be written got %s", request, summary(got))
+		}
+		s.revive(m)
+
+		script, channel := fmt.Sprint("return ", round), key("channel")
+		sha := ask(proxy, patience, "SCRIPT", "LOAD", script).text
+		subscriber, err := dial(proxy, time.Second)
+		s.must(err)
+		subscriber.call(patience, "SUBSCRIBE", channel)
+		for range 8 {
+			for _, request := range [][]string{{"SCRIPT", "EXISTS", sha}, {"PUBSUB", "NUMSUB", channel}} {
+				cn, err := dial(proxy, time.Second)
+				s.must(err)
+				for _, queued := range [][]string{{"MULTI"}, {"INCR", key("any")}, request} {
+					cn.call(patience, queued...)
+				}
+				r, _ := cn.call(patience, "EXEC")
+				cn.Close()
+				got := r.words(nil)
+				s.expect(r.isError("EXECABORT") || got[len(got)-1] == "1", "P26", "%v in a transaction was neither refused nor answered with 1: %v", request, got)
+			}
+		}
+		subscriber.Close()
+	}
+}
+
+// damageStore flips a bit in the epoch of the first assignment. Keys may be unavailable until the intact file is back, but not wrong.
+func (s *scene) damageStore() {
+	path := s.data + "/store.db"
+	s.stopCleanly()
+	s.sh("sqlite3 %s 'PRAGMA wal_checkpoint(TRUNCATE)'", path)
+	intact, err := os.ReadFile(path)
+	s.must(err)
+	damaged, flipped := slices.Clone(intact), 0
+	for at := range len(intact) - 6 { // in CBOR: seven fields, an id, an epoch, and a range of slots from 0
+		if intact[at] == 0x87 && intact[at+1] == intact[at+2] && string(intact[at+3:at+6]) == "\x82\x00\x19" {
+			damaged[at+2] ^= 8
+			flipped++
+		}
+	}
+	if flipped == 0 {
+		s.abort("the assignment was not found in the store")
+	}
+	s.fault("flip a bit in the store", s.coordinators...)
+	s.must(os.WriteFile(path, damaged, 0o600))
+	s.start(s.servers()...)
+	s.within(8*time.Second, func() bool { return s.status().Served == slotCount })
+	if s.status().Served == 0 { // an operator puts the intact file back, which is safe only if the damaged one was not used
+		s.crash(s.coordinators...)
+		os.Remove(path + "-wal")
+		os.Remove(path + "-shm")
+		s.must(os.WriteFile(path, intact, 0o600))
+		s.start(s.coordinators...)
+	}
+	s.settle()
 }

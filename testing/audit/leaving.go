@@ -136,6 +136,80 @@ func (s *scene) leaveAndRewrite() {
 	}
 }
 
+// closeAtOnce has clients send "old" and close without waiting, and then write "new" over another connection to the same process.
+func (s *scene) closeAtOnce() {
+	proxy, keys := s.proxies[0].clientAddr, map[string]string{}
+	newKey := func(m *proc, what string) string {
+		key := fmt.Sprint(s.tagOf(m), "other-hasty", len(keys))
+		keys[key] = what
+		return key
+	}
+	connect := func(addr string) *conn {
+		cn, err := dial(addr, time.Second)
+		s.must(err)
+		cn.call(patience, "PING")
+		return cn
+	}
+	// leave returns whether the close has reached the other end's kernel. Replies are off, since one would bring a reset, which ends the input.
+	leave := func(cn *conn, requests [][]string) bool {
+		defer cn.Close()
+		for _, request := range append([][]string{{"CLIENT", "REPLY", "OFF"}}, requests...) {
+			cn.send(request...)
+		}
+		cn.out.Flush()
+		cn.Conn.(*net.TCPConn).CloseWrite()
+		for end := now() + 60*time.Millisecond; cn.unsent() > 0 && now() < end; {
+			time.Sleep(100 * time.Microsecond)
+		}
+		return cn.unsent() == 0
+	}
+	for i := range 40 {
+		what := []string{"a watched SET", "600 GETs and a SET", "a script without keys", "a PUBLISH and a SET"}[i%4]
+		key, next := newKey(s.master(), what+" at the proxy"), connect(proxy)
+		set := []string{"SET", key, "old"}
+		requests := slices.Concat(slices.Repeat([][]string{{"MULTI"}, {"INCR", key + "n"}, {"EXEC"}}, 20), [][][]string{
+			{{"WATCH", key + "w"}, {"MULTI"}, set, {"EXEC"}},
+			append(slices.Repeat([][]string{{"GET", key + "n"}}, 600), set),
+			{{"EVAL", "return redis.call('SET', ARGV[1], 'old')", "0", key}},
+			{{"PUBLISH", "nobody", "x"}, set},
+		}[i%4])
+		arrived := leave(connect(proxy), requests)
+		if r, _ := next.call(patience, "SET", key, "new"); !arrived || r.text != "OK" {
+			delete(keys, key)
+		}
+		next.Close()
+	}
+	atProxy := len(keys)
+	for range 8 {
+		m := s.master()
+		key, first, next := newKey(m, "a pipeline at a paused node"), connect(m.clientAddr), connect(m.clientAddr)
+		s.pause(m)
+		first.out.WriteString("CLIENT REPLY OFF\r\n" + strings.Repeat("PING\r\n", 4000)) // more than one turn's requests, in few bytes
+		arrived := leave(first, [][]string{{"SET", key, "old"}})
+		next.send("SET", key, "new")
+		next.out.Flush()
+		s.resume(m)
+		if r, _ := next.read(); !arrived || r.text != "OK" {
+			delete(keys, key)
+		}
+		next.Close()
+		s.settle()
+	}
+	if s.say("%d of 40 newer values were acknowledged at the proxy, and %d of 8 at a node", atProxy, len(keys)-atProxy); atProxy == 0 || atProxy == len(keys) {
+		s.abort("too few clients could leave and write again")
+	}
+	s.sleep(2000, 2000)
+	replaced := map[string]int{}
+	for key, what := range keys {
+		if r := ask(proxy, patience, "GET", key); r.isError() {
+			s.abort("%s could not be read: %s", key, r.text)
+		} else if r.text != "new" {
+			replaced[what]++
+		}
+	}
+	s.expect(len(replaced) == 0, "P82", "of %d newer values that were acknowledged, these numbers were replaced: %v", len(keys), replaced)
+}
+
 // killMovingProxies kills a proxy again and again while workers move elements between lists of different slots.
 // A snapshot is taken while that proxy is dead. Each element must end in exactly one list, and so it must after a restore.
 func (s *scene) killMovingProxies() {
