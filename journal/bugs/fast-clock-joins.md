@@ -80,6 +80,7 @@ The test is `a_node_that_joins_after_a_hidden_pause_is_told_only_the_right_time`
 - In a cluster of more than nine machines, a node could draw only old ones, and then followed a jump of its clock. That happened with 3 of 18 upgraded, and could with 19 of 27. The panel is now drawn from the upgraded machines.
 - A kept correction went wrong as the clock was slewed, unless most machines were upgraded. Three are now enough.
 
+With its code taken out, eight of the scripts of f19709d3 fail, as they should. `silent_clocks_leave_no_node_waiting_under_a_coordinator_of_8b5a952` passes, since it guards only the new wait.
 Two new scripts broke nothing: a crash and a restart of all nodes while all clocks differ are recovered within 2 s, and a coordinator that has just taken over gives a wrong clock no slots.
 Of 200 mixed seeds that were altered to have a stray clock, 199 passed. In seed 167 all processes restarted with random builds while one clock was 16 hours slow, and `ONCE` was refused with an error. That fits the limits above, but we did not trace it further.
 By reading only, we found no node that waits for good, and nothing that harms a process of `be3a1d5`. At level 4 the only change is that a node answers each coordinator that asks, and not only the last.
