@@ -37,7 +37,14 @@ The review's seven scripts that accept a loss pass unchanged, and both tests fai
 The tests are in `accept_loss.rs`, and follow the flag from the command line to the request. The cost is that an operator must first upgrade the coordinators, or give the flag.
 On real processes, it refused a coordinator of `8b5a952` and went on with the flag, where the program of `be3a1d5` was not stopped.
 
-**A new owner leaves a gap.** An older program can still send the command to that coordinator. So below level 4, an owner whose manifest lacks the number skips 2^32 numbers, which is more than a master can leave unsaved.
+**A new owner leaves a gap.** An older program can still send the command to that coordinator. So below level 4, every new owner of a dead log's slots skips 2^32 numbers, which is more than a master can leave unsaved.
 Its writes then outrank a second end for every later owner, of any release. The test is `accept_loss_under_a_coordinator_of_8b5a952_undoes_no_write_of_a_new_node`. Each such recovery uses up that many of 2^56 numbers, and no gap is left above 2^55.
 
 What is left needs the old coordinator and an older program or the flag. The first owner must also be of an older release, and then only old code decides. Or the dead master's unsaved writes must have been its first after it had taken over a log with higher numbers, which no gap is sure to pass.
+
+**The gap was attacked,** and one attack succeeded. At first an owner left no gap if its manifest had the number. But a coordinator of this build can record the first end, and one of `8b5a952` then give it up, and a second end needs a change of coordinator anyway.
+On eleven real nodes at level 3, with the unsaved writes in a later head, the new owner's `SET` was undone in that order of coordinators. It was also undone with nodes of `be3a1d5`, and stayed with new nodes under two old coordinators.
+The gap is now left whoever recorded the end, and the `SET` stayed. The test has both orders, and its mutant now also keeps the number out of the manifest. So every recovery below level 4 uses up 2^32 numbers, of which there are enough for eight million in a row.
+By reading, no release keeps a number or a difference of two in fewer than 56 bits. After 16,384 such recoveries in a row the numbers pass into the next era, which can only make the check after an accepted loss withhold more keys.
+
+**The refusal was attacked again** with three real coordinators. The command refused an active one of `8b5a952` although it reached newer standbys first, and worked with one of `be3a1d5` behind old standbys.

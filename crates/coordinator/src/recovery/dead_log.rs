@@ -591,7 +591,8 @@ impl Recovery {
             segments.retain(|segment| segment.length > 0);
             self.report.segments = segments.len();
             self.report.log_bytes = segments.iter().map(|it| u64::from(it.length)).sum();
-            let seq_max = view.state.logs[&self.log].seq_max;
+            let seq_max = (view.state.logs[&self.log].seq_max)
+                .filter(|_| !Mutant::EndWithoutHighestNumber.is_on());
             self.locator = Some(Locator::new(segments, end.is_guess, seq_max));
         }
         let is_early = turn.now < self.declared + turn.config.timing.failure_timeout;

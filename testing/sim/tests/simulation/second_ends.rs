@@ -164,31 +164,36 @@ fn known_bug_accept_loss_under_a_coordinator_of_8b5a952_undoes_a_later_write() {
     });
 }
 
-/// The same with nodes of this build.
+/// The same with nodes of this build. The first end may have been recorded by a coordinator of this
+/// build, whose number the old one ignores.
 #[test]
 fn accept_loss_under_a_coordinator_of_8b5a952_undoes_no_write_of_a_new_node() {
     let setup = |seed| Setup {
         mixed_builds: true,
         ..setup(seed)
     };
-    play_with(setup, |world| {
-        world.builds = Builds::New;
-        for id in world.nodes() {
-            world.kill(id);
-            world.start(id);
-            world.operator().demand_recovery(false);
-        }
-        Mutant::activate(Some(Mutant::EndWithoutHighestNumber));
-        let (subject, end) = die_with_an_emptier_head(world);
-        expect_at_owner(world, "SET @key new", "OK");
-        give_up(world, subject.log, end);
-        kill_owner(world);
-        world.heal_network();
-        world.run_for(SECOND * 5);
-        Mutant::activate(None);
-        expect_at_owner(world, "GET @key", "new");
-        expect_at_owner(world, "GET @earlier", "kept");
-    });
+    let old = Some(Mutant::EndWithoutHighestNumber);
+    for first_coordinator in [old, None] {
+        play_with(setup, |world| {
+            world.builds = Builds::New;
+            for id in world.nodes() {
+                world.kill(id);
+                world.start(id);
+                world.operator().demand_recovery(false);
+            }
+            Mutant::activate(first_coordinator);
+            let (subject, end) = die_with_an_emptier_head(world);
+            expect_at_owner(world, "SET @key new", "OK");
+            Mutant::activate(old);
+            give_up(world, subject.log, end);
+            kill_owner(world);
+            world.heal_network();
+            world.run_for(SECOND * 5);
+            Mutant::activate(None);
+            expect_at_owner(world, "GET @key", "new");
+            expect_at_owner(world, "GET @earlier", "kept");
+        });
+    }
 }
 
 /// An owner of release `8b5a952` would replay the entries with higher numbers.
