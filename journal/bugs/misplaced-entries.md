@@ -13,8 +13,8 @@
 **The cost.** After a power cut, replicas of different lengths cost one more read of the head. There are two new messages, which release `8b5a952` drops.
 
 **Before the feature level is raised.** At first the messages were sent only at level 4, so a cluster that was upgraded but could still be rolled back kept the bug. Now a backup is asked whenever its build and the coordinator's support
-that level ([compatibility.md](../../docs/compatibility.md#feature-levels)). From a backup of `8b5a952`, the coordinator fetches the bytes as a copying backup would, 256 KiB at a time, and works out the checksum itself (`prefixes.rs`).
-That costs the network up to one head for each shorter replica. The tests are in the simulator's `upgrades.rs`, and `a_misplaced_record_is_outvoted_on_a_backup_of_8b5a952` was an expected failure.
+that level ([compatibility.md](../../docs/compatibility.md#feature-levels)). From a backup of `8b5a952`, the coordinator fetches the bytes that follow the shorter replica, and sees whether they extend its checksum to the longer one's (`prefixes.rs`).
+That costs the network the unsaved tail once for each shorter replica. The tests are in the simulator's `upgrades.rs`, and `a_misplaced_record_is_outvoted_on_a_backup_of_8b5a952` was an expected failure.
 With real nodes of `8b5a952`, `disk/misplaced_entries` gives the saved value under this coordinator, and the one before under that of `be3a1d5`.
 
 **What is left.** A coordinator of `8b5a952` takes the longest replica unchecked (`known_bug_a_misplaced_record_wins_under_a_coordinator_of_8b5a952`), and one of `be3a1d5` does so if that replica's backup runs `8b5a952`.
@@ -28,3 +28,8 @@ We did not try that. It would not help a backup of `8b5a952`, and a cluster whos
 
 **Attacked below feature level 4** (89914279). By reading, we found no question that a recovery could wait on after a rollback: an old backup is never asked, and its answers die with its incarnation.
 The [runs with the real `8b5a952`](fast-clock-joins.md) crashed all processes of mixed clusters many times, and each cluster healed. They cut no power and misplaced no record.
+
+**The fetch was attacked,** and could keep keys unavailable for good. At first it read the whole prefix, and repeated its request every 100 ms. Once the answers to all recoveries took longer than that, the repeats filled the coordinator's link.
+Twelve real nodes of `8b5a952` with heads of 6 MB were killed together. With 1 Gbit/s to the coordinator, 108 MB were sent and the keys were served after 2.3 s. With 100 Mbit/s, 1 GB was sent, and half of the logs had no end after 80 s.
+Now only the tail is read, and each repeat doubles the pause, up to 1.6 s. The same run sent 51 kB, and took 1.2 s. With tails of several chunks it took 2 s, and 12 s at 10 Mbit/s. The two unit tests in `prefixes.rs` cover this.
+The recoveries also ended when two backups were killed, upgraded or paused in the middle of the fetches, when the coordinator was restarted, and with TLS. The coordinator never used more than 15 MiB. `disk/misplaced_entries` still gives the saved value.

@@ -263,7 +263,7 @@ impl Recovery {
     }
 
     pub fn fetched(&mut self, from: Addr, fetch: Fetch, bytes: &[u8], turn: &mut Turn) {
-        for (question, matches) in self.prefix_reads.fetched(from, fetch, bytes, turn.out) {
+        for (question, matches) in self.prefix_reads.fetched(from, fetch, bytes, turn) {
             self.prefix_checked(question.incarnation, question.prefix, matches);
         }
     }
@@ -552,7 +552,7 @@ impl Recovery {
         let (log, pause) = (self.log, turn.config.timing.retry());
         let questions = proof::prefix_questions(&self.replica_map, record);
         if !questions.is_empty() && self.ask_for_prefixes.fire(turn.now, pause) {
-            self.prefix_reads.ask(log, &questions, turn.out);
+            self.prefix_reads.ask(log, &questions, turn);
         }
     }
 
