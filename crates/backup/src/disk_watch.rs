@@ -97,7 +97,9 @@ impl DiskWatch {
         if let Some(job) = job.filter(|job| job.syncs > 0 && !has_error) {
             self.sync_time = (now - job.began) / job.syncs;
             self.ticks_since_sync = 0;
-            let ticks = if self.has_failed { 0 } else { job.ticks };
+            // A tick can fall into the quickest job.
+            let is_slow = now - job.began >= timing.disk_watch() && !self.has_failed;
+            let ticks = if is_slow { job.ticks } else { 0 };
             self.slow_ticks = match self.sync_time <= timing.slow_sync() {
                 true => ticks,
                 false => ticks.max(self.slow_ticks.saturating_sub(1)),
@@ -284,6 +286,17 @@ mod tests {
             _ => None,
         };
         assert_eq!(run(&mut new(), 0..60_000, 0, one_bad_file), [false]);
+    }
+
+    #[test]
+    fn a_quick_job_across_a_tick_earns_a_hung_disk_no_time() {
+        let (mut watch, timing, lane) = (DiskWatch::default(), Timing::default(), DiskLane::Head);
+        let ops = vec![DiskOp::Sync(head(1).file_name())];
+        let results = vec![Ok(DiskValue::Done)];
+        watch.started(at(0), &DiskJob { lane, ops });
+        watch.poll(at(0), timing, &catalog_of(&[]));
+        watch.finished(at(1), &DiskDone { lane, results }, timing);
+        assert_eq!(run(&mut watch, 10..8000, 60_000, |_| None), [false, true]);
     }
 
     #[test]
