@@ -20,7 +20,7 @@ several times, and may serve no reads until they return.
 
 **Before the feature level is raised.** At first the field was set only at level 4. It is now set whenever the coordinator and all live nodes support that level, and [a rollback takes it off](../../docs/compatibility.md#feature-levels).
 The tests are in the simulator's `upgrades.rs`, and `a_failed_disk_counts_again_under_a_coordinator_of_8b5a952`. On four real nodes at level 3, a hung disk was marked, and writes resumed when it returned under a coordinator of `8b5a952`.
-A node of `be3a1d5` does not drop the mark under such a coordinator, and shuns that disk until either node restarts.
+A node of `be3a1d5` would not drop the mark under such a coordinator, so below level 4 none is set beside one.
 Beside a process of `8b5a952` the bug remains (`known_bug_beside_a_process_of_8b5a952_a_hung_disk_counts_as_a_copy`). Its backups report no failure, its coordinators pass none on, and its masters heed none.
 The new masters beside an old one could heed the mark, but an old node drops it from the maps that it passes on, and `drain` would take the disk for empty while old masters still count it.
 
@@ -28,3 +28,9 @@ The new masters beside an old one could heed the mark, but an old node drops it 
 and a disk that fails with no coordinator up. These held, and are now in `failed_disks.rs`. So did 600 further seeds that are not kept, in which up to all disks of 4 to 8 nodes hung, or failed their reads, writes, syncs or everything, for 4 to 30 s.
 No master was declared dead in them, and the loss of two servers afterwards cost nothing. One attack succeeded: [a disk that cannot read](unreadable-disk-returns.md).
 Another was found by reading: [a disk that fails only some of its operations](flaky-disk-counts.md). And, by reading only, a disk that returns tells masters what it has only one log at a time, so they may copy more than they need to.
+
+**The early mark was attacked** on four real nodes at level 3. A coordinator of `8b5a952` loaded the store with the mark in it, and new nodes wrote again when the disk returned.
+Nodes of `be3a1d5` kept the mark and refused writes, even once a new coordinator was back, since the old one had dropped the mark from the store. So a node now says in its heartbeat that it drops marks
+(`below_feature_level_4_no_disk_is_marked_beside_a_node_of_be3a1d5`). Having each new coordinator repeat all members was tried, and sends every node the whole map.
+
+One seed of `a_hung_disk_stops_counting_as_a_copy_before_the_level_is_raised` found a hang only after 9.7 s. A quick job into which a tick had fallen made the disk count as slow. A job must now last a whole tick for that (`a_quick_job_across_a_tick_earns_a_hung_disk_no_time`).

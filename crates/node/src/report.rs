@@ -56,6 +56,7 @@ impl Sources<'_> {
         Health {
             is_disk_low: self.backup.disk.is_disk_low,
             is_disk_failed: self.backup.disk.is_disk_failed,
+            drops_disk_marks: true,
             requests_per_second: self.traffic.total_rate(),
             hottest: self.traffic.hottest(),
             wall_ms: self.expiry.wall_ms(),

@@ -55,6 +55,10 @@ pub struct Health {
     /// Its disk hangs, or keeps returning errors.
     #[cbor(n(19), default)]
     pub is_disk_failed: bool,
+    /// It drops the map's marks of failed disks under a coordinator of `8b5a952`, which a node of
+    /// `be3a1d5` does not.
+    #[cbor(n(25), default)]
+    pub drops_disk_marks: bool,
     #[n(9)]
     pub requests_per_second: u64,
     /// Its busiest slot, and that slot's requests a second.

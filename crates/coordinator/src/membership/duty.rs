@@ -45,10 +45,14 @@ pub fn drain(name: &str, cancel: bool, store: &mut Store) -> Result<(), String> 
 }
 
 /// Notes in the map which disks are nearly full or have failed, so that masters place no replicas
-/// on them. A node of release `8b5a952` would drop the mark of a failure from maps that it passes on.
+/// on them. A node of release `8b5a952` would drop the mark of a failure from maps that it passes on,
+/// and one of `be3a1d5` would keep it for good if a coordinator of `8b5a952` took over.
 pub fn note_disks(detector: &Detector, store: &mut Store, turn: &Turn) {
+    let (map, level) = (&store.draft().map, FeatureLevel::SAFEGUARDS);
+    let drops_marks = |it: &Member| detector.health(it.id).is_none_or(|it| it.drops_disk_marks);
     let may_note_failures = turn.config.supports_safeguards()
-        && (store.draft().map).all_up_support(FeatureLevel::SAFEGUARDS);
+        && map.all_up_support(level)
+        && (map.feature_level >= level || map.up().all(drops_marks));
     let changed = store.draft().map.up().filter_map(|member| {
         store.committed().map.alive(member.id, member.log)?;
         let health = detector.health(member.id)?;
@@ -80,7 +84,33 @@ pub fn repeat_failed_disks(store: &mut Store) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::store::Change;
     use crate::testing;
+    use scatterback_protocol::NodeId;
+    use scatterback_protocol::health::Health;
+    use scatterback_protocol::map::MapChange;
+
+    /// The first node's disk has failed.
+    #[test]
+    fn below_feature_level_4_no_disk_is_marked_beside_a_node_of_be3a1d5() {
+        let mut state = testing::store(4).committed().clone();
+        state.map.feature_level = FeatureLevel::RACKS;
+        let (mut store, mut driver) = (Store::new(state), testing::Driver::new());
+        let mut is_marked = |store: &mut Store, has_old_node: bool| {
+            let detector = driver.detector(store, |node| Health {
+                is_disk_failed: node == NodeId(1),
+                drops_disk_marks: !has_old_node || node != NodeId(4),
+                ..testing::healthy(node)
+            });
+            note_disks(&detector, store, &driver.turn());
+            store.draft().map.members[&NodeId(1)].is_disk_failed
+        };
+        assert!(is_marked(&mut store, false));
+        assert!(!is_marked(&mut store, true));
+        let raise = MapChange::FeatureLevel(FeatureLevel::SAFEGUARDS);
+        store.propose(Change::Map(raise));
+        assert!(is_marked(&mut store, true));
+    }
 
     #[test]
     fn a_drain_must_leave_four_machines_unless_its_node_is_down() {
