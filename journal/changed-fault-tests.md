@@ -521,3 +521,7 @@ That happened in one of 60 seeds both before and after [nodes began to skip work
 It now waits for a request between two nodes. Its faults, seeds and checks are the same.
 
 Not yet reviewed.
+**Reviewed: the scripts were wrong, and the change is sound.** In the traces of two missed seeds, the master changed its head as it should, and the script stopped before it had done its damage. With the mutant `SkipPrefixCheck`, the changed script of `ends.rs` gives a wrong answer in each of 40 seeds.
+
+That set-up still missed in about one seed of 250, as when the script's own overwrite started a merge. `subject_with_room` now fills the buffer with new keys, so that there is too little garbage to merge. The script of `ends.rs` then missed in none of 1,500 seeds, and the mutant still fails it in each of 40.
+This second change is not yet reviewed.

@@ -32,4 +32,4 @@ The [runs with the real `8b5a952`](fast-clock-joins.md) crashed all processes of
 **The fetch was attacked,** and could keep keys unavailable for good. At first it read the whole prefix, and repeated its request every 100 ms. Once the answers to all recoveries took longer than that, the repeats filled the coordinator's link.
 Twelve real nodes of `8b5a952` with heads of 6 MB were killed together. With 1 Gbit/s to the coordinator, 108 MB were sent and the keys were served after 2.3 s. With 100 Mbit/s, 1 GB was sent, and half of the logs had no end after 80 s.
 Now only the tail is read, and each repeat doubles the pause, up to 1.6 s. The same run sent 51 kB, and took 1.2 s. With tails of several chunks it took 2 s, and 12 s at 10 Mbit/s. The two unit tests in `prefixes.rs` cover this.
-The recoveries also ended when two backups were killed, upgraded or paused in the middle of the fetches, when the coordinator was restarted, and with TLS. The coordinator never used more than 15 MiB. `disk/misplaced_entries` still gives the saved value.
+The recoveries also ended when two backups were killed, upgraded or paused in the middle of the fetches, and when the coordinator was restarted. The coordinator never used more than 15 MiB. `disk/misplaced_entries` still gives the saved value.

@@ -251,27 +251,24 @@ pub fn misplace_a_record_and_stop_everything(world: &mut World) -> Id {
     faulty
 }
 
-/// Its head will take the next few small writes. The first write after a merge opens a head too, in
-/// the middle of a buffer, so merges are given time and a write of their own.
+/// Its head will take the next few small writes. A merge opens a head too, in the middle of a buffer,
+/// so the master is first given so many live bytes that those writes leave nothing worth merging.
 pub fn subject_with_room(world: &mut World) -> Subject {
-    let Subject { key, log, .. } = world.subject();
-    let end_merges = |world: &mut World| {
-        for _ in 0..2 {
-            world.run_for(SECOND / 10);
-            world.set(key);
-        }
+    let subject = world.subject();
+    let mut fillers = (0..).map(|it| format!("SET @filler{it} {}", "x".repeat(500)));
+    let mut fill = |world: &mut World| {
+        let command = fillers.next().expect("they never end");
+        let request = world.workload.text(subject.key, &command);
+        assert_eq!(show(world.try_at(subject.master, request).as_ref()), "OK");
     };
-    let mut has_overflowed = false;
-    while !has_overflowed {
-        end_merges(world);
-        let head = head_of(world, log);
-        let request = world.workload.write(key, &mut world.rng);
-        let client = world.begin(&[request]);
-        world.finish(client, SECOND * 20);
-        has_overflowed = head_of(world, log) != head;
+    (0..32).for_each(|_| fill(world));
+    world.run_for(SECOND);
+    fill(world);
+    let head = head_of(world, subject.log);
+    while head_of(world, subject.log) == head {
+        fill(world);
     }
-    end_merges(world);
-    world.subject_of(key)
+    world.subject_of(subject.key)
 }
 
 #[test]
