@@ -93,7 +93,13 @@ The simulator's test first destroyed the segment before the upgrade, and failed 
 
 **A tombstone that survives alone.** It had no ties, so its key stayed deleted while the others were served with their older values. A tombstone now lists its partners, and the check withholds each that is there and older.
 The test is `a_tombstone_that_outlasts_its_transaction_has_the_keys_withheld_that_went_back`, whose first case was an expected failure. The list is the tombstone's value, which `be3a1d5` ignores. On real processes, its nodes recovered a log with such tombstones.
-The cost is up to 128 bytes in each tombstone of a request that writes several keys, and a read of such a key waits for the check. The list is left out if it is longer, or if memory is short, so that deleting always frees room.
+The cost is up to 128 bytes in each tombstone of a request that writes several keys, and a read of such a key waits for the check. The list is left out if it is longer, or if memory is short, so that a delete is never refused for its sake.
+
+That was attacked on five real nodes of 16 MiB, which were filled with 800,000 small keys. Half were then deleted, eight at a time, also just after a crash. No delete was refused, and the next crash was recovered.
+But such a tombstone is about four times its key's entry, and a node's live bytes rose from 47% to 87% until the cleaner dropped them. The check for room left out tombstones, so during a takeover the lists could take the room that its replay needed.
+They no longer do (`the_lists_of_tombstones_take_no_room_that_a_takeover_needs`, which fails without that).
+After the deletes, every process was rolled back to `be3a1d5`, which then took more writes, drained a node and recovered another. The count of keys was right, and none of a sample of the deleted ones came back.
+We ran no check after a loss on that release. It reads a tombstone's value only to compare it with `torn`, a value that it writes itself, and no list can be that short.
 
 **What remains.**
 - *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value, and the transaction's entries are lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.

@@ -127,6 +127,8 @@ pub(crate) fn tie<'a>(
         for write in (writes.iter_mut()).filter(|it| it.kind == Kind::Tombstone && is_visible(it)) {
             if let Ties::Listed(list) = list(write.key, &partners, &[], arena, &mut work)
                 && log.has_room_for_record(slot, bytes + list.len())
+                // That leaves out tombstones, which a takeover counts as staying.
+                && log.has_room_beside_replays(bytes + list.len())
             {
                 (write.value, bytes) = (list, bytes + list.len());
             }

@@ -3,7 +3,7 @@
 use crate::rig::{Rig, encode};
 use fastrand::Rng;
 use scatterback_keyspace::check::{Checked, Harm, LossCheck};
-use scatterback_log::{Kind, Ties};
+use scatterback_log::{Kind, ReplayNeeds, SlotState, Ties};
 use scatterback_protocol::{FeatureLevel, Seq, Slot, SlotRange};
 use std::ops::Range;
 
@@ -757,6 +757,28 @@ fn a_tombstone_that_outlasts_its_transaction_has_the_keys_withheld_that_went_bac
         rig.ask(&format!("SET {{t}}gold 0;SET {{t}}voucher 1;{commands}"));
         assert_eq!(lose_copies(&mut rig, |_| false), [""; 0], "{commands}");
     }
+}
+
+/// While a log takes over any slot, it counts all its tombstones as staying. These would be four times their keys.
+#[test]
+fn the_lists_of_tombstones_take_no_room_that_a_takeover_needs() {
+    let (mut rig, mut rng) = (rig_with_ties(), Rng::with_seed(1));
+    let keys = Vec::from_iter((0..4000).map(|_| format!("{{t}}{:012x}", rng.u64(..1 << 48))));
+    for key in &keys {
+        assert_eq!(rig.ask(&format!("SET {key} 1")), "+OK");
+    }
+    let (log, first, last) = (&mut rig.host.log, Slot::of(b"x"), Slot::of(b"x"));
+    log.set_state(SlotRange { first, last }, SlotState::Replaying);
+    let room_bytes = log.usage().capacity_bytes - log.usage().live_bytes;
+    log.set_replay_needs(ReplayNeeds {
+        reserved_bytes: room_bytes as usize - 100_000,
+        directory_bytes: 0,
+    });
+    assert!(log.has_room_for_all_replays());
+    for keys in keys.chunks(8) {
+        assert_eq!(rig.ask(&format!("DEL {}", keys.join(" "))), ":8");
+    }
+    assert!(rig.host.log.has_room_for_all_replays());
 }
 
 /// Neither key has an entry that could be withheld.
