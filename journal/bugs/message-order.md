@@ -38,6 +38,8 @@ The tests are the proxy's `no_script_is_answered_while_a_dead_nodes_last_message
 
 That costs a fifth item in the answer, which older proxies ignore. While a living node is out of the proxy's reach, each script that the dead node had waits 864 ms longer, even beyond `--timeout`. A message from a node whose lease ended over 600 ms ago closes its subscribers if another node has published in that slot since.
 A node of `be3a1d5` does not go by its lease, so the bound does not hold if it is paused and wakes after its death. Nor does it tell the time, for which the proxy then takes the default.
+`known_bug_the_last_message_of_a_dead_node_of_be3a1d5_comes_late_after_a_pause` shows the first, with a mutant in place of that release. Its message looks just like one that a living node awaits, so a receiver that has not heard of the death cannot drop it.
+In an attack, real proxies of `be3a1d5` and `8b5a952` followed the new answer through a drain, a clean stop and a crash. In both releases only the proxy sends `NEXTMAP`, and the Rust client does not.
 
 **What remains.** Below feature level 4, nodes confirm nothing, since those of release `8b5a952` cannot. Such a node neither waits before it answers nor tells when its message has arrived, so no proxy can know when the next may go.
 Refusing messages for the whole upgrade would be worse. `known_bug_below_feature_level_4_a_message_through_another_node_overtakes` shows it.

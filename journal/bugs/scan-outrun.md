@@ -60,3 +60,6 @@ On seven real nodes, a client scanned each master through kills, pauses and a cl
 A fourth attack tried the wait of the first step on five real nodes: with the coordinator just killed, long dead or of `8b5a952`, during a takeover, and with the store down. `SCAN`, `KEYS`, `DBSIZE`, `FLUSHALL` and `snapshot` all worked, also in pipelines and through redis-py's cluster client.
 No step waited for over 0.6 s. Transactions and scripts refuse `SCAN` at once. 3,000 connections that began together got no error, and a `GET` beside them took at most 200 ms. A waiting `FLUSHALL` whose client had closed deleted nothing.
 One cost showed: a client that shuts down its sending side behind a step that waits for 500 ms gets `-TRYAGAIN` for its writes. We did not try a read-only user.
+
+A fifth attack looked for errors without an end in the fifth and sixth parts, on six real nodes, under a new coordinator and one of `8b5a952`. A node was drained while another was paused, and one stopped cleanly while another was paused and then killed.
+A client that asked each master for its keys, and began again after an error, had all 18,000 each time. That took up to 4 s, but once 15 s under the old coordinator, while the machine was so busy that more nodes were declared dead. By reading, the errors last for as long as such a move is stuck, or under the old coordinator a recovery that a node has joined during.

@@ -53,6 +53,8 @@ listed_enum! {
         MessageBeforeSaved,
         /// A batch of messages that arrives twice is delivered twice.
         DeliverRepeats,
+        /// A node claims to wait for a message's delivery long after its lease, as in release `be3a1d5`.
+        AwaitsBeyondLease,
         /// A channel's new home takes the subscribers that it has heard of for all that there are.
         NewHomeKnowsAll,
         /// `ONCE` runs a request again although it has a receipt.

@@ -7,6 +7,7 @@ use super::publication::{Publication, channel_id};
 use crate::view::STEP_WORK;
 use bytes::Bytes;
 use scatterback_probes::Mark;
+use scatterback_probes::Mutant;
 use scatterback_protocol::map::Member;
 use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_protocol::{Addr, FeatureLevel, LogId, NodeId, Time};
@@ -323,7 +324,10 @@ impl Unsent {
     fn send(self, receiver: &Receiver, peers: &mut Peers) {
         let clock = receiver.clock;
         // Without a lease this node may be dead, and a proxy may have answered in its place.
-        let until = self.until.min(peers.lease_until + peers.timing.delivery());
+        let until = match Mutant::AwaitsBeyondLease.is_on() {
+            true => self.until,
+            false => self.until.min(peers.lease_until + peers.timing.delivery()),
+        };
         let awaited_until = clock.map_or((self.to.0, 0), |it| (it.of, it.at(until).0));
         let last_dead = |it: &Member| (it.id, LogId(it.log.0.saturating_sub(it.up.into())));
         let message = PubSubMessage::Deliver {

@@ -2,7 +2,8 @@
 
 use crate::exits::watched;
 use crate::races::setup;
-use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, play_with, try_play};
+use scatterback_probes::Mutant;
 use scatterback_protocol::Slot;
 use scatterback_protocol::message::{Message, ToBackup, ToNode};
 use scatterback_protocol::pubsub::PubSubMessage;
@@ -305,36 +306,50 @@ fn nor_does_it_once_the_first_proxy_has_waited_out_the_last_delivery() {
 }
 
 /// It is paused between asking the channel's home and sending, and nobody concerned hears of its death.
+pub fn dead_node_sends_after_a_pause(world: &mut World) {
+    world.run_for(world.setup.timing.resubscription());
+    let [home, subscriber, other] = cast(world);
+    let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+    let [first, second] = [other, home].map(|it| subscribe(world, it, ORDERED));
+    publish(world, first, "news 0");
+    let wait = last_delivery(world, home);
+    world.obstruct(Fate::Lost, SECOND * 5, move |it| {
+        [home, subscriber, other].contains(&it.to)
+            && matches!(it.message, Message::Node(ToNode::Map { .. }))
+    });
+    world.obstruct(Fate::Lost, SECOND * 5, move |it| {
+        it.to == other && !matches!(it.message, Message::PubSub(_))
+    });
+    world.say(first, "PUBLISH news 1");
+    let is_question =
+        |it: &Packet| matches!(it.message, Message::PubSub(PubSubMessage::Ask { .. }));
+    assert!(world.run_until_sent(SECOND, is_question).is_some());
+    world.pause(other, Step::Receive, SECOND * 3);
+    assert!(
+        world.run_until(SECOND * 2, |world| world.observer.map.up().count()
+            < world.setup.nodes)
+    );
+    world.run_for(wait);
+    publish(world, second, "news 2");
+    world.run_for(SECOND * 3);
+    expect_messages(world, listener, [0, 2]);
+}
+
 #[test]
 fn nor_if_the_dead_node_sends_its_last_message_only_after_a_pause() {
-    play_with(setup, |world| {
-        world.run_for(world.setup.timing.resubscription());
-        let [home, subscriber, other] = cast(world);
-        let listener = subscribe(world, subscriber, "SUBSCRIBE news");
-        let [first, second] = [other, home].map(|it| subscribe(world, it, ORDERED));
-        publish(world, first, "news 0");
-        let wait = last_delivery(world, home);
-        world.obstruct(Fate::Lost, SECOND * 5, move |it| {
-            [home, subscriber, other].contains(&it.to)
-                && matches!(it.message, Message::Node(ToNode::Map { .. }))
-        });
-        world.obstruct(Fate::Lost, SECOND * 5, move |it| {
-            it.to == other && !matches!(it.message, Message::PubSub(_))
-        });
-        world.say(first, "PUBLISH news 1");
-        let is_question =
-            |it: &Packet| matches!(it.message, Message::PubSub(PubSubMessage::Ask { .. }));
-        assert!(world.run_until_sent(SECOND, is_question).is_some());
-        world.pause(other, Step::Receive, SECOND * 3);
-        assert!(
-            world.run_until(SECOND * 2, |world| world.observer.map.up().count()
-                < world.setup.nodes)
-        );
-        world.run_for(wait);
-        publish(world, second, "news 2");
-        world.run_for(SECOND * 3);
-        expect_messages(world, listener, [0, 2]);
-    });
+    play_with(setup, dead_node_sends_after_a_pause);
+}
+
+/// The mutant sends what that release does.
+#[test]
+#[should_panic(expected = "a subscriber heard [\"0\", \"2\", \"1\"]")]
+fn known_bug_the_last_message_of_a_dead_node_of_be3a1d5_comes_late_after_a_pause() {
+    Mutant::activate(Some(Mutant::AwaitsBeyondLease));
+    let result = try_play(setup, dead_node_sends_after_a_pause);
+    Mutant::activate(None);
+    if let Err((_, failure)) = result {
+        panic!("{failure}");
+    }
 }
 
 #[test]
