@@ -474,6 +474,11 @@ Reviewed by someone who did not write it: it only adds waits that can fail. Some
 - The new `a_loader_that_has_filled_a_paused_nodes_socket_loses_no_write` first sent 15,000 writes, and failed in half of its runs. With segments of 64 KiB they back up the log, and a client that has hung up is then [refused](bugs/half-closed-client.md).
   That happened in 20 of 25 trials, and in 23 on `be3a1d5`. It now sends as many bytes in 1,000 writes.
 - The expected failure of a dead node's last message published the next one at once. It now first waits for as long as the node tells a proxy to, and a test of the proxy shows that it does.
+
+Reviewed by reading, by someone who did not write them: all are sound. Those that demanded a refusal now demand what the refusal was for, and `a_silence_counts_from_the_last_reply` finds the same limit.
+The loader's test was wrong, since it forbade a refusal that is documented, and that the last release gives as often. It still fills the socket, and the port's `a_loader_whose_close_shows_while_a_reset_is_awaited_waits_and_loses_nothing` has more writes than a node runs unsaved.
+The expected failures about a scan's new owner, a scan under an old coordinator and a surviving tombstone became ordinary tests with the same scenarios.
+
 ## A newer write that now waits
 
 `known_bug_a_write_that_the_proxy_has_not_taken_replaces_one_through_the_same_proxy` let the node answer the older client's read only after the newer write had been acknowledged, and then demanded that the older write never ran. [The fix](bugs/untaken-write.md) makes the newer write wait for the older, so that script could not end.

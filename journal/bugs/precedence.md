@@ -30,4 +30,21 @@ On a very busy machine, 16 loaders each half-closed behind 20,000 `INCR`s. Anoth
   The test is `known_bug_a_write_overtakes_a_closed_clients_input_that_takes_over_a_second`.
 - *A hidden close after a wait of under 100 ms.* Any client with unread input may have closed just now, and only a reply's round trip shows that it has not. To cover that, each write at the node would have to wait for a round trip to every such client, and so for the slowest one's network.
   The test is `known_bug_a_write_runs_late_if_a_close_stays_on_the_clients_machine_for_under_100_ms`.
-- *Seen only in the code.* A node that is paused between its poll and its reads can read a newer write before it learns of the close, if that write's connection was readable already. Two clients that both hang up during one pause go in the order of their sockets' first events, which need not be that of their closes.
+- *A connection that is not yet accepted.* The kernel does not tell when it was closed, so it goes behind the accepted ones that hung up during the same pause. The other order would harm the commoner client, which gives up a connection and makes a new one.
+  The test is `known_bug_at_a_node_a_client_that_half_closes_overtakes_a_connection_that_is_not_yet_accepted`.
+- *A hidden close, and a pause between the node's poll and its reads.* The driver then sees the pause one turn late, which is as if the wait had been short. We found this only by reading.
+
+**Attacked.** Four faults were found and fixed. Each has a test that fails without its fix.
+
+- *A pause between the poll and the reads.* The node read a newer write before it learnt of the close. With pauses at random instants, the older value came back in 60 of 1,500 tries (82 on `be3a1d5`), and now in none.
+  The driver now asks for hang-ups after its reads too (`a_close_between_the_poll_and_a_read_is_told_with_what_came_after_it`).
+- *Two hang-ups in one pause* went in the order of their sockets' first events, and the older value came back in 5 of 5 tries. They now go in the order of the closes (`clients_that_hang_up_during_one_pause_write_in_the_order_of_their_closes`).
+- *A wait of over a second.* New input gave all of a connection's waiting requests a later rank, so that a proxy's connection waited for one hang-up after another. Each request now keeps the rank of its arrival
+  (`nor_does_a_write_wait_for_a_later_hang_up_because_more_has_come_behind_it`). In [`master/hang_up_chain`](../../testing/reproductions/master/hang_up_chain.py), the median and longest waits were 338 and 1,364 ms, and are now 71 and 1,051 ms. On `be3a1d5` they were 12 and 409 ms. The machine was very busy.
+- *A user that may only read* could make all writes wait, a second at a time. It now gives way to any write (`a_client_that_may_only_read_holds_up_no_write`). If its remaining input then logs in as another user, those writes are refused.
+
+The first two cost one more system call in each turn that reads from a client, and two for each connection. We did not measure that.
+A user that may write can still keep all writes waiting, each for up to a second after the node has read it. A node reads only 64 kB ahead, so a busy connection can fall further behind.
+
+Eighteen loaders of 1 to 200,000 writes half-closed behind another client's slow scripts, and all were served in full. No node was declared dead. The times of a pipeline of 500,000 writes varied too much to show a difference from `be3a1d5`.
+By reading, a claim on all slots always lapses, one on a single slot ends with its request, and no claim delays a lease or a replay.

@@ -46,10 +46,10 @@ pub struct Connection {
     has_input_ended: bool,
     /// The client has left replies unread, so its close would come at once, as a reset.
     is_socket_full: bool,
-    /// All that has been read came before the claim with this number. None after new input.
-    input_rank: Option<u64>,
     /// The front request's, once it has been run.
     rank: Option<u64>,
+    /// It hung up as a user that may only read, and later writes have gone ahead of it.
+    has_given_way: bool,
 }
 
 /// What commands remember about their connection.
@@ -168,15 +168,14 @@ impl Connection {
         let step = self.try_front(context);
         // Others wait only for a client that can still write, and that does not wait itself.
         let is_stuck = matches!(step, Step::AwaitsMap | Step::Blocked(_)) || !self.has_room();
-        if is_stuck || self.session.quitting || self.session.is_late {
+        self.has_given_way |= self.session.has_hung_up
+            && self.session.role == Some(Role::ReadOnly)
+            && context.shared.precedence.has_waiters();
+        self.session.is_late |= self.has_given_way && self.session.role != Some(Role::ReadOnly);
+        if is_stuck || self.session.quitting || self.session.is_late || self.has_given_way {
             (context.shared.precedence).release(self.session.origin.client);
         }
         step
-    }
-
-    pub fn receive(&mut self, bytes: &[u8]) {
-        self.input.push(bytes);
-        self.input_rank = None;
     }
 
     fn has_room(&self) -> bool {
@@ -523,7 +522,7 @@ impl Connection {
             }
         }
         let precedence = &context.shared.precedence;
-        let input_rank = *self.input_rank.get_or_insert(precedence.next_rank());
+        let input_rank = self.input.rank(precedence.next_rank());
         let own_claim = precedence.number_of(self.session.origin.client);
         let rank = self
             .rank

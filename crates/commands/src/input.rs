@@ -40,6 +40,8 @@ pub struct Input {
     /// Few connections ever need it.
     dry_runs: Option<Box<DryRuns>>,
     arrivals: Option<Box<Arrivals>>,
+    /// The stream had reached this offset before the claim with that number was made.
+    ranked: (usize, u64),
 }
 
 /// The stream had reached each offset by that time.
@@ -49,6 +51,8 @@ struct Arrivals {
     held: VecDeque<(usize, Time)>,
     /// For [`Input::arrived`], which must never name too early a time.
     exact: VecDeque<(usize, Time)>,
+    /// The earlier values of [`Input::ranked`] that still cover a request.
+    ranks: VecDeque<(usize, u64)>,
     stall: Stall,
 }
 
@@ -246,6 +250,24 @@ impl Input {
             stamps.pop_front();
         }
         stamps[0].1
+    }
+
+    /// The front request's rank (see [`crate::precedence`]). Input that is new since the last call gets
+    /// `next_rank`.
+    #[inline]
+    pub fn rank(&mut self, next_rank: u64) -> u64 {
+        let (front_end, end) = (self.offset + self.parser.extent(), self.offset + self.len());
+        if self.ranked.0 < end {
+            let earlier = std::mem::replace(&mut self.ranked, (end, next_rank));
+            if earlier.0 >= front_end && earlier.1 != next_rank {
+                (self.arrivals.get_or_insert_default().ranks).push_back(earlier);
+            }
+        }
+        let earlier = self.arrivals.as_mut().and_then(|arrivals| {
+            while arrivals.ranks.pop_front_if(|it| it.0 < front_end).is_some() {}
+            arrivals.ranks.front().copied()
+        });
+        earlier.unwrap_or(self.ranked).1
     }
 
     /// The next [`Self::waiting`] takes all input as new.

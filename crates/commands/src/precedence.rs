@@ -87,6 +87,10 @@ impl Precedence {
         self.waiting.insert(client, (slot, rank));
     }
 
+    pub fn has_waiters(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     /// Ends the claims that have lapsed, and returns when to be called again.
     pub fn advance(&mut self, now: Time) -> Time {
         self.elapsed += (now - std::mem::replace(&mut self.advanced_at, now)).min(GAP_MAX);

@@ -6,7 +6,7 @@ use crate::patience::{LARGE_READ_BYTES, NEGLECT_MIN, Patience};
 use crate::readiness::Readiness;
 use crate::send_thread::SendThread;
 use crate::stream::Stream;
-use crate::sys::has_hung_up;
+use crate::sys::{HangUps, has_hung_up};
 use crate::tls::Acceptor;
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -14,7 +14,7 @@ use scatterback_protocol::Time;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use slab::Slab;
 use std::collections::VecDeque;
-use std::io::{ErrorKind, IoSlice, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
 
@@ -32,6 +32,8 @@ const FIRST_REPLY_BYTES_MAX: usize = 8 << 10;
 
 /// Clients may not use up the files that peers and the disk need.
 const FILES_RESERVED: usize = 4096;
+/// Stands for the listener among the keys of [`Clients::hang_ups`].
+const LISTENER: u64 = u64::MAX;
 
 pub struct Clients {
     pub listener: Listener,
@@ -41,8 +43,10 @@ pub struct Clients {
     sockets_max: usize,
     to_read: VecDeque<usize>,
     to_write: VecDeque<usize>,
-    /// The port is told of these before it gets any input that came later.
-    hung_up: Vec<usize>,
+    /// The port is told of these in their order, and before it runs any input that came later.
+    hang_ups: HangUps,
+    /// An event or a new connection suggests that those have one to report.
+    expects_hang_up: bool,
     /// When the last turn that read began.
     received_at: Time,
 }
@@ -60,8 +64,14 @@ struct Socket {
 }
 
 impl Clients {
-    pub fn new(listener: Listener, send_thread: Rc<SendThread>, files_max: usize) -> Clients {
-        Clients {
+    pub fn new(
+        listener: Listener,
+        send_thread: Rc<SendThread>,
+        files_max: usize,
+    ) -> io::Result<Clients> {
+        let hang_ups = HangUps::new()?;
+        hang_ups.add_listener(listener.as_raw_fd(), LISTENER)?;
+        Ok(Clients {
             listener,
             tls: None,
             send_thread,
@@ -69,9 +79,10 @@ impl Clients {
             sockets_max: files_max - FILES_RESERVED.min(files_max / 2),
             to_read: VecDeque::new(),
             to_write: VecDeque::new(),
-            hung_up: Vec::new(),
+            hang_ups,
+            expects_hang_up: false,
             received_at: Time(0),
-        }
+        })
     }
 
     pub fn notice(&mut self, key: usize, event: &Event) {
@@ -80,9 +91,7 @@ impl Clients {
         };
         let (was_full, was_ending) = (socket.readiness.full, socket.readiness.ending);
         socket.readiness.notice(event);
-        if socket.readiness.ending && !was_ending {
-            self.hung_up.push(key);
-        }
+        self.expects_hang_up |= socket.readiness.ending && !was_ending;
         if socket.readiness.readable {
             socket.unread_since.get_or_insert(self.received_at);
         }
@@ -97,11 +106,9 @@ impl Clients {
         for stream in self.listener.accept(now) {
             self.admit(stream, now, port);
         }
-        for key in self.hung_up.drain(..) {
-            if let Some(socket) = self.sockets.get(key).filter(|it| it.readiness.ending) {
-                let waited = socket.patience.waited(socket.stream.socket.as_raw_fd());
-                port.hang_up(ClientId(key), waited);
-            }
+        // A large read would hide how long its client has waited.
+        if self.expects_hang_up {
+            self.tell_hang_ups(now, port);
         }
         let mut bytes = 0;
         for _ in 0..self.to_read.len().min(READS_PER_TURN_MAX) {
@@ -110,7 +117,35 @@ impl Clients {
             };
             bytes += self.read(key, now, &mut scratch[..READ_BYTES_MAX], port);
         }
+        // What was just read may have come after a close that came after this turn's events.
+        if bytes > 0 {
+            self.tell_hang_ups(now, port);
+        }
         self.received_at = now;
+    }
+
+    fn tell_hang_ups(&mut self, now: Time, port: &mut dyn ClientPort) {
+        let mut keys = Vec::new();
+        self.hang_ups.take(|key| keys.push(key));
+        if keys.contains(&LISTENER) {
+            self.listener.notice();
+            for stream in self.listener.accept(now) {
+                self.admit(stream, now, port);
+            }
+            self.hang_ups.take(|key| keys.push(key));
+        }
+        self.expects_hang_up = false;
+        for key in keys.into_iter().map(|it| it as usize) {
+            // The key may be that of an earlier socket, which the send thread has yet to let go of.
+            if let Some(socket) = self.sockets.get_mut(key)
+                && has_hung_up(socket.stream.socket.as_raw_fd())
+            {
+                (socket.readiness.ending, socket.readiness.readable) = (true, true);
+                let waited = socket.patience.waited(socket.stream.socket.as_raw_fd());
+                port.hang_up(ClientId(key), waited);
+                self.plan_read(key);
+            }
+        }
     }
 
     /// Sends a few short replies, ahead of the turn's other sends. Long ones are passed over, since
@@ -172,15 +207,13 @@ impl Clients {
         if let Ok(stream) = self
             .send_thread
             .register(stream, Source::Client(key).into())
+            && self.hang_ups.add(stream.as_raw_fd(), key as u64).is_ok()
         {
             // Its first event comes only with the next turn, after others' later requests have run.
-            let is_neglected = now >= self.received_at + NEGLECT_MIN;
-            let ending = has_hung_up(stream.as_raw_fd());
-            self.hung_up.extend(ending.then_some(key));
+            self.expects_hang_up = true;
             let readiness = Readiness {
-                readable: ending || is_neglected,
-                ending,
-                full: false,
+                readable: now >= self.received_at + NEGLECT_MIN,
+                ..Readiness::default()
             };
             self.sockets.insert(Socket {
                 stream: Stream::new(stream, session.map(Into::into)),
@@ -300,5 +333,92 @@ impl Clients {
     fn close(&mut self, key: usize, port: &mut dyn ClientPort) {
         self.sockets.remove(key);
         port.close(ClientId(key));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use mio::{Events, Poll};
+    use scatterback_protocol::Addr;
+    use std::net::Shutdown;
+    use std::time::Duration;
+
+    #[derive(Default)]
+    struct Record {
+        input: Vec<u8>,
+        hang_ups: usize,
+    }
+
+    impl ClientPort for Record {
+        fn receive(&mut self, _: ClientId, bytes: &[u8]) {
+            self.input.extend(bytes);
+        }
+        fn hang_up(&mut self, _: ClientId, _: Duration) {
+            self.hang_ups += 1;
+        }
+        fn wants_input(&self, _: ClientId) -> bool {
+            true
+        }
+        fn next_ready(&mut self) -> Option<ClientId> {
+            None
+        }
+        fn output(&self, _: ClientId) -> &[u8] {
+            &[]
+        }
+        fn advance(&mut self, _: ClientId, _: usize) -> bool {
+            false
+        }
+        fn is_finished(&self, _: ClientId) -> bool {
+            false
+        }
+        fn open(&mut self, _: ClientId) {}
+        fn set_address(&mut self, _: ClientId, _: Addr) {}
+        fn note_neglect(&mut self, _: ClientId) {}
+        fn note_socket_full(&mut self, _: ClientId) {}
+        fn end_input(&mut self, _: ClientId) {}
+        fn close(&mut self, _: ClientId) {}
+    }
+
+    /// With a time to linger, dropping the socket waits until the other end has acknowledged the close.
+    fn hang_up(socket: std::net::TcpStream) {
+        let linger = Some(Duration::from_secs(60));
+        socket2::SockRef::from(&socket).set_linger(linger).unwrap();
+        socket.shutdown(Shutdown::Write).unwrap();
+    }
+
+    #[test]
+    fn a_close_between_the_poll_and_a_read_is_told_with_what_came_after_it() {
+        for is_accepted in [true, false] {
+            let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(8));
+            let (any, token) = (([127, 0, 0, 1], 0).into(), Source::ClientListener.into());
+            let listener = Listener::bind(any, poll.registry(), token).unwrap();
+            let addr = listener.addr();
+            let send_thread = SendThread::new(poll.registry().try_clone().unwrap());
+            let mut clients = Clients::new(listener, send_thread, 100).unwrap();
+            let (mut port, mut scratch) = (Record::default(), vec![0; READ_BYTES_MAX]);
+            let connect = || std::net::TcpStream::connect(addr).unwrap();
+            let (mut new, old) = (connect(), is_accepted.then(connect));
+            while clients.sockets.len() < 1 + usize::from(is_accepted) {
+                clients.listener.notice();
+                clients.receive(Time(0), &mut scratch, &mut port);
+            }
+            new.write_all(b"PING").unwrap();
+            while clients.to_read.is_empty() {
+                poll.poll(&mut events, None).unwrap();
+                let is_of_new = |it: &&Event| it.token() == Source::Client(0).into();
+                (events.iter().filter(is_of_new)).for_each(|it| clients.notice(0, it));
+            }
+
+            let old = old.unwrap_or_else(connect);
+            hang_up(old);
+            new.write_all(b"SET").unwrap();
+            while port.input != b"PINGSET" {
+                clients.sockets[0].readiness.readable = true;
+                clients.plan_read(0);
+                clients.receive(Time(0), &mut scratch, &mut port);
+            }
+            assert_eq!(port.hang_ups, 1, "{is_accepted}");
+        }
     }
 }

@@ -163,7 +163,7 @@ impl<M: Machine> Driver<M> {
     pub fn with_clients(mut self, listen: Addr, port: PortOf<M>) -> Result<Self, Error> {
         let listener = Listener::bind(listen, self.poll.registry(), Source::ClientListener.into())?;
         self.clients = Some((
-            Clients::new(listener, self.send_thread.clone(), sys::raise_file_limit()),
+            Clients::new(listener, self.send_thread.clone(), sys::raise_file_limit())?,
             port,
         ));
         Ok(self)

@@ -6,6 +6,7 @@ use mio::{Interest, Registry, Token};
 use scatterback_protocol::{Addr, Time};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 
 /// A thousand nodes may call at once. The kernel lowers this to `net.core.somaxconn`.
@@ -20,6 +21,12 @@ pub struct Listener {
     socket: TcpListener,
     /// When there may be a connection to accept.
     due: Time,
+}
+
+impl AsRawFd for Listener {
+    fn as_raw_fd(&self) -> RawFd {
+        self.socket.as_raw_fd()
+    }
 }
 
 impl Listener {
@@ -40,6 +47,11 @@ impl Listener {
             socket,
             due: Time::NEVER,
         })
+    }
+
+    #[cfg(test)]
+    pub fn addr(&self) -> Addr {
+        self.socket.local_addr().unwrap()
     }
 
     pub fn notice(&mut self) {

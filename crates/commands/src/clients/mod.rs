@@ -670,7 +670,7 @@ impl ClientPort for Clients {
             .get(client)
             .is_some_and(|connection| !connection.session.quitting)
         {
-            self.update(client, |connection| connection.receive(bytes));
+            self.update(client, |connection| connection.input.push(bytes));
             // A blocked request that ran now could pass those that are ahead of it in line.
             if !self.shared.waiters.has(client) || self.scheduler.held_until(client).is_some() {
                 self.schedule(client);

@@ -1,7 +1,7 @@
 //! Later writes do not overtake those of a client that may have gone, and that client loses none.
 
 use crate::rig::Rig;
-use scatterback_commands::Writes;
+use scatterback_commands::{Config, PasswordHash, Role, User, Writes};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use std::time::Duration;
 
@@ -148,4 +148,54 @@ fn a_deep_pipeline_that_is_held_delays_no_write_to_another_slot() {
     rig.clients.serve(rig.clock, &mut rig.host);
     rig.save_one_record();
     assert_eq!(rig.read(0), "+OK");
+}
+
+/// A proxy's connection gets more input all the time. Client 3 hangs up between its two last writes.
+#[test]
+fn nor_does_a_write_wait_for_a_later_hang_up_because_more_has_come_behind_it() {
+    let mut rig = Rig::new();
+    hang_up_behind(&mut rig, 1, "PING\r\n");
+    assert_eq!(rig.ask("INCR n;INCR n"), "");
+    hang_up_behind(&mut rig, 3, "PING\r\n");
+    assert_eq!(rig.ask("INCR n"), "");
+    rig.clients.close(ClientId(1));
+    rig.serve();
+    rig.save();
+    assert_eq!(rig.read(0), ":1 :2");
+    rig.clients.close(ClientId(3));
+    assert_eq!(rig.ask("GET n"), ":3 $1 3");
+}
+
+fn rig_with_a_reader() -> Rig {
+    let users = [("reader", Role::ReadOnly), ("writer", Role::ReadWrite)];
+    let users = users.map(|(name, role)| User {
+        name: name.into(),
+        role,
+        password: PasswordHash::of(b"secret"),
+    });
+    let mut rig = Rig::with(Config {
+        users: users.into(),
+        ..Config::default()
+    });
+    assert_eq!(rig.ask("AUTH writer secret"), "+OK");
+    hang_up_behind(&mut rig, 1, "AUTH reader secret\r\n");
+    rig.serve();
+    rig
+}
+
+#[test]
+fn a_client_that_may_only_read_holds_up_no_write() {
+    let mut rig = rig_with_a_reader();
+    rig.send(0, "SET k new");
+    rig.send(1, "PING");
+    rig.save();
+    assert_eq!(rig.read(0), "+OK");
+    // Having given way, it cannot replace that value as another user.
+    rig.send(1, "AUTH writer secret;SET k old");
+    assert!(rig.read(1).starts_with("+OK +PONG +OK -TRYAGAIN"));
+
+    let mut rig = rig_with_a_reader();
+    rig.send(1, "AUTH writer secret;SET k old");
+    rig.save();
+    assert_eq!(rig.read(1), "+OK +OK +OK");
 }

@@ -37,7 +37,7 @@ fn a_client_that_shuts_down_its_sending_side_gets_all_its_replies() {
     socket.write_all(&b"INCR {x}n\r\n".repeat(1000)).unwrap();
     socket.shutdown(Shutdown::Write).unwrap();
     let expected: String = (1..=1000).map(|count| format!(":{count}\r\n")).collect();
-    assert!(io::read_to_string(socket).unwrap() == expected);
+    assert_eq!(io::read_to_string(socket).unwrap(), expected);
 }
 
 #[test]
@@ -308,4 +308,41 @@ fn a_newer_value_stays_if_a_paused_node_finds_the_farewell_of_tls_with_the_close
     });
     next.read_exact(&mut [0; 5]).unwrap();
     assert_eq!(value_once_alone(&mut next, "k"), "new");
+}
+
+/// The client of `old` writes and hangs up, and then does the same over `new`. Returns the value that stays.
+fn value_after_two_hang_ups(is_old_accepted: bool) -> String {
+    let (fixture, owner, mut new) = start();
+    let addr = new.peer_addr().unwrap();
+    let connect = || TcpStream::connect(addr).unwrap();
+    let mut old = is_old_accepted.then(connect);
+    old.iter_mut().for_each(ping);
+    ping(&mut new);
+    while_paused(&fixture.cluster, &owner, || {
+        // This makes `new` the first socket with an event.
+        new.write_all(b"PING\r\n").unwrap();
+        let old = old.get_or_insert_with(connect);
+        for (socket, request) in [(old, "SET {x}k old\r\n"), (&mut new, "SET {x}k new\r\n")] {
+            // The close leaves with the request, however busy this machine is.
+            SockRef::from(&*socket).set_tcp_cork(true).unwrap();
+            socket.write_all(request.as_bytes()).unwrap();
+            socket.shutdown(Shutdown::Write).unwrap();
+            wait_for_a_reply();
+        }
+    });
+    assert_eq!(io::read_to_string(new).unwrap(), "+PONG\r\n+OK\r\n");
+    assert_eq!(io::read_to_string(old.unwrap()).unwrap(), "+OK\r\n");
+    fixture.ask(&owner, cmd("GET").arg("{x}k")).unwrap()
+}
+
+#[test]
+fn clients_that_hang_up_during_one_pause_write_in_the_order_of_their_closes() {
+    assert_eq!(value_after_two_hang_ups(true), "new");
+}
+
+#[test]
+#[should_panic(expected = "a closed client's write has replaced a later one")]
+fn known_bug_at_a_node_a_client_that_half_closes_overtakes_a_connection_that_is_not_yet_accepted() {
+    let is_kept = value_after_two_hang_ups(false) == "new";
+    assert!(is_kept, "a closed client's write has replaced a later one");
 }
