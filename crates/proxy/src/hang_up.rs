@@ -26,7 +26,10 @@ pub async fn give_up_once_gone<T>(pipeline: &Pipeline, socket: RawFd, is_tcp: bo
         if has_gone(socket) || is_tcp && is_suspected.is_set() {
             pipeline.is_client_gone.set();
         }
-        let may_be_gone = pipeline.is_client_gone.is_set() || pipeline.has_left_late.get();
+        // The close of a loader can seem to have lagged a little.
+        let is_loader_in_line = pipeline.output.is_excused() && !pipeline.output.has_room();
+        let may_be_gone =
+            pipeline.is_client_gone.is_set() || pipeline.has_left_late.get() && !is_loader_in_line;
         if may_be_gone && (is_suspected.is_set() || is_held_up(&pipeline.output))
             || spreads_outage(pipeline)
         {
