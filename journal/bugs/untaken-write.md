@@ -51,7 +51,7 @@ The wait is now excused only for a client that the proxy was not reading, and wh
 *Cost:* a script that half-closes 20 ms or more after its request, while that waits for a loader with the same key, gets an error, and its write does not run. It sends the same packets as the client that timed out, so only one of the two can be served.
 The test is `known_bug_a_client_that_shuts_down_its_sending_side_behind_a_loader_gets_errors`. To send the write at the close would not do, since it would race with the one through the other proxy.
 The first version, 1d71ac6a, stopped one or two of 16 loaders of the same keys in 11 of 28 rounds, after about 300 ms. Each had half-closed at once, but its close probably seemed to the kernel to lag by over 10 ms.
-A client with a full window now keeps its excuse in that case, and none was stopped in 24 rounds. Only `proxy/untaken_write` shows this, and not in every run, since it depends on the kernel's timing.
+A client with a full window now keeps its excuse in that case, and one was stopped in 55 rounds, which we did not trace. None was in 25 rounds before 1d71ac6a, and be3a1d5 gave these loaders 1,534 errors in one round. Only `proxy/untaken_write` shows this, and not in every run, since it depends on the kernel's timing.
 
 **A read-only user could hold up all writes.** Any `HELLO`, `RESET` or `AUTH` in its input made the rest count as a writer's. Behind 2,000 slow reads and a script without keys, another key waited 4 to 5 s. Now it waits 0.03 s.
 Only a login counts now, and 20 ms after the close a node checks the logins, up to 16 different ones. Unless one is a writer's, the rest is not waited for (`a_departed_client_that_may_not_write_holds_up_no_write`, `no_write_overtakes_one_that_a_departed_client_has_left_behind_a_login`).
