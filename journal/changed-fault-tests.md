@@ -530,3 +530,13 @@ Not yet reviewed.
 
 That set-up still missed in about one seed of 250, as when the script's own overwrite started a merge. `subject_with_room` now fills the buffer with new keys, so that there is too little garbage to merge. The script of `ends.rs` then missed in none of 1,500 seeds, and the mutant still fails it in each of 40.
 This second change is not yet reviewed.
+## The expected failure about nodes that wake after the store has lost their move
+
+Not yet reviewed.
+
+It is now `nodes_that_wake_just_after_the_store_has_lost_their_move_lose_no_writes`, with the same faults and times. As an expected failure it had ended at its first seed, which hid two faults of the script in later ones.
+
+- In seed 2 the first range that moves has no cold key. The script now looks in the other moving ranges too, and then takes a string key.
+- In seed 3 another node hears of the commit, so the store is rightly refused. Such a seed now ends there, and the test fails if more than four of the twelve do.
+
+The test still loses a write when [the fix](bugs/counter-reached-again.md) is taken out.

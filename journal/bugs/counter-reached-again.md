@@ -13,11 +13,40 @@ The master then saved a write and died. The recovery took the earlier head for t
 
 **The cost.** The backups of an idle master sync their identity files once after each new assignment or abandoned head. No message has changed.
 
-**What is still open.** The one or two nodes that know of the lost commit may be paused, or cut off from all others, from that commit until a coordinator has taken over, and return before it has declared them dead.
-They then go on with a map or a min open segment that the store does not have, and writes that rely on it are lost at their next crash (`known_bug_nodes_that_wake_just_after_the_store_has_lost_their_move_lose_writes`).
+## Nodes that are silent at the takeover
 
-- Declaring the silent nodes dead at the takeover would only shorten that time, and would cost a recovery for each node that misses one question.
-- A counter that jumps at such a takeover would tell the two histories apart. It needs a new feature level, since earlier releases take a node's higher counter for proof of an old store.
-- A prototype had the coordinator ping nodes after each commit, and act on it only when three machines had answered with its counter, or all that stay up. It needs no new format, and the store of the expected failure was then refused.
-  But it costs a round trip for each commit, and four other tests of the simulator failed. In one, a proven exit took too long to recover, and in a random seed no slot was served. The tests in which a coordinator must act while it reaches only one node
-  were left out, and would have to be replaced. Nor did it cover a new coordinator's first write. It is still the most promising fix.
+**How it showed.** Both sides of a move were paused from its commit until a coordinator had taken over from a store that had lost it. They woke before they were declared dead, and the new owner acknowledged a write that no recovery looked for.
+
+**The fix.** A coordinator that has lost sight of the store first has all other nodes fence the silent ones, and declares those dead in the write by which it takes over ([the rule](../../docs/rules.md#store-never-goes-back)).
+The deaths alone would come too late, since backups hear of them only after the counter has been reached again. The fence alone would be forgotten by nodes that restart. `Ping` and `Pong` have a new field each, which earlier releases skip.
+
+**The tests.** Each failed with the named part taken out.
+
+| test | part |
+|---|---|
+| `nodes_that_wake_just_after_the_store_has_lost_their_move_lose_no_writes` | the deaths |
+| `a_lost_move_is_not_acted_on_before_the_news_of_the_takeover_arrives` | the backups' fence |
+| `a_lost_move_is_not_passed_on_to_a_node_that_has_answered` | the refusal of a fenced node's map |
+| `a_fence_that_no_takeover_has_followed_is_lifted` | the lifting |
+| `a_node_that_does_not_confirm_a_fence_is_fenced_too` | the deaths |
+
+No test shows the need to fence the skipped ids, which is for a node that was admitted in a lost commit.
+
+**The cost.** It falls only on a takeover by a coordinator that has lost sight of the store, and only if some witness is silent.
+
+- The takeover needs one more round trip to all nodes. If a silent node is up, it comes 350 ms after the first answer, and not 150 ms.
+- A node that only this coordinator cannot reach is declared dead, although other nodes hear it.
+- If the coordinator fails between the fence and its write, a fenced master that returns serves nothing until some coordinator is active.
+
+**What else was tried.** A prototype had the coordinator act on each commit only when three machines had answered with its counter. It cost a round trip for each commit, and four other tests of the simulator failed, because a coordinator must be able to act while it reaches only one node.
+
+## What is still open
+
+- **Late news.** A node may answer the new coordinator, and only then read the last one's message about the lost commit. Nobody is silent, so nobody is fenced, and the node takes that map for the new coordinator's, which has the same version
+  (`known_bug_news_of_a_lost_move_that_arrives_during_the_next_takeover_loses_writes`). A late ping could likewise lift a fence. By reading, a real sender's kernel gives up on a message after about 1.5 s at the default failure timeout,
+  so the message would have to wait in the socket of a paused node, which then reads a newer connection first.
+- **Earlier releases** neither ask for a fence nor keep one. There is also none if an operator has vouched for the store, or `confirm-disks` is `off`.
+- **A lost takeover.** The fence covers the next 1,000 ids of logs. A node that was admitted after a takeover which skipped ids, and was itself lost, has a higher one.
+
+**What to try next.** Give `Map`, `Ping`, `MinOpenSegmentRaised` and `Manifest` the counter of their coordinator's takeover, in a field that earlier releases skip. A coordinator that has lost sight of the store would make its write, and act only when all but two machines
+have promised to ignore lower values, and have shown that they knew of no later commit. The promise must follow the write, or a standby that never takes over would shut out the active coordinator.

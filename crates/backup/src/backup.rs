@@ -21,11 +21,12 @@ use crate::{Config, Identity};
 use scatterback_format::replica::{BLOCKS_BYTES, Block, IDENTITY_FILE, Key, Unread};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, Durability, FileName};
+use scatterback_protocol::fence::FencedLogs;
 use scatterback_protocol::halves::{BackupOrder, BackupStatus, DiskStats};
 use scatterback_protocol::level::FeatureLevel;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
-use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport};
+use scatterback_protocol::message::{Append, CopyOrder, CopyOutcome, CopyReport, Open};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster};
 use scatterback_protocol::segment::{NoteChange, ReplicaState, SEGMENT_BYTES_MAX};
 use scatterback_protocol::takeover::{Read, ReadPart};
@@ -45,6 +46,7 @@ pub struct Backup {
     startup: Startup,
     catalog: Catalog,
     seals: Seals,
+    fenced: FencedLogs,
     heads: Heads,
     journal: Journal,
     spares: Spares,
@@ -75,6 +77,7 @@ impl Backup {
             startup: Startup::new(config.durability, timing.disk_retry()),
             catalog: Catalog::default(),
             seals: Seals::default(),
+            fenced: FencedLogs::default(),
             heads: Heads::new(&config),
             journal: Journal::new(config.journal_bytes, config.seed),
             spares: Spares::new(config.seed),
@@ -110,6 +113,7 @@ impl Backup {
             cluster: self.identity().cluster,
             counter: self.identity().counter,
             counter_doubt: self.identity.doubt(),
+            fence_version: self.fenced.version,
             is_draining: self.membership.is_some_and(Membership::is_draining),
             has_stopped: self.is_stopping && self.is_synced() && !self.identity.awaits_last_save(),
             disk: DiskStats {
@@ -138,6 +142,7 @@ impl Backup {
                 incarnation,
             } => self.identity.admit(cluster, incarnation),
             BackupOrder::RememberCounter(counter) => self.identity.remember_counter(counter),
+            BackupOrder::Fence(logs) => self.fenced = logs,
             BackupOrder::GiveWayToReplay => self.copies.give_way_to_replay(now),
             BackupOrder::SetDiskRate(rate) => self.scheduler.set_rate(now, rate),
             BackupOrder::Stop => self.stop(now),
@@ -158,6 +163,12 @@ impl Backup {
     pub fn handle(&mut self, now: Time, from: Addr, message: ToBackup, out: &mut Outbox) {
         let Some(me) = self.membership else { return };
         match message {
+            // A fence may be lifted, so its master is not told (rule: store-never-goes-back).
+            ToBackup::Open(Open { log, .. })
+            | ToBackup::Append(Append { log, .. })
+            | ToBackup::Close { log, .. }
+            | ToBackup::Free { log, .. }
+                if self.fenced.contains(log) && !self.seals.is_sealed(log) => {}
             ToBackup::Open(open) => {
                 let (heads, mut cx) = self.heads(now);
                 heads.open(from, open, me, &mut cx, out);

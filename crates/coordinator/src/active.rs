@@ -48,6 +48,7 @@ impl Active {
         let mut event_log = EventLog::new(*store.draft().history.clone());
         let what = "Became the active coordinator";
         event_log.note(what, Severity::Routine, &turn.config.name, turn.wall_ms);
+        event_log.observe(store.committed(), store.current_write(), turn.wall_ms);
         let mut active = Active {
             store,
             store_idle_at: turn.now,

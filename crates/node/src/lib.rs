@@ -21,6 +21,7 @@
 mod clock_panel;
 mod cluster_time;
 mod expiry;
+mod fences;
 #[cfg(test)]
 mod fixtures;
 mod gossip;

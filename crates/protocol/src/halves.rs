@@ -10,6 +10,7 @@
 //!   has heard from the serving half, the backup half knows too.
 //! - To the serving half, the other thread is part of the network: a message may be late.
 
+use crate::fence::FencedLogs;
 use crate::machine::Input;
 use crate::map::MapChange;
 use crate::message::{CounterDoubt, Message};
@@ -37,6 +38,8 @@ pub enum BackupOrder {
         incarnation: LogId,
     },
     RememberCounter(u64),
+    /// Ignore the masters of these logs, and no others.
+    Fence(FencedLogs),
     GiveWayToReplay,
     SetDiskRate(u64),
     /// Confirm nothing more, and sync all that was confirmed.
@@ -52,6 +55,8 @@ pub struct BackupStatus {
     /// The highest counter of the store that this disk has heard of.
     pub counter: u64,
     pub counter_doubt: Option<CounterDoubt>,
+    /// The version of the last [`BackupOrder::Fence`] that it has obeyed.
+    pub fence_version: u64,
     pub is_draining: bool,
     /// It has carried out [`BackupOrder::Stop`].
     pub has_stopped: bool,

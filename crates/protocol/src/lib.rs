@@ -11,6 +11,7 @@ pub mod clocks;
 pub mod copies;
 pub mod disk;
 pub mod exit;
+pub mod fence;
 pub mod halves;
 pub mod health;
 pub mod history;

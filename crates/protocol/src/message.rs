@@ -10,6 +10,7 @@ use crate::admin::{AdminReply, AdminRequest};
 use crate::clocks::ClockReading;
 use crate::disk::DiskClass;
 use crate::exit::{ExitSecret, Watch};
+use crate::fence::Fence;
 use crate::health::Health;
 use crate::map::Profile;
 use crate::pubsub::PubSubMessage;
@@ -95,6 +96,9 @@ pub enum ToNode {
         /// Its build knows [`ToNode::TellTime`]. That of release `8b5a952` does not.
         #[cbor(n(7), default)]
         can_tell_time: bool,
+        /// From a standby that is about to take over without having heard every node.
+        #[n(8)]
+        fence: Option<Box<Fence>>,
     },
     /// The coordinator cannot reach this peer, and wants this node to probe it.
     #[n(2)]
@@ -406,6 +410,10 @@ pub enum ToCoordinator {
         figures: Bytes,
         #[n(4)]
         doubt: Option<CounterDoubt>,
+        /// The id of the ping's fence, if that was in force when `counter` was read, and otherwise 0.
+        /// Releases up to `be3a1d5` know no fences, and do not say.
+        #[n(5)]
+        fence: Option<u64>,
     },
     #[n(35)]
     Clock(#[n(0)] ClockReading),

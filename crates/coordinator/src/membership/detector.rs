@@ -460,6 +460,7 @@ impl Detector {
             grown_bytes_max: limit.map(|it| (contact.log, it.grown_bytes_max)),
             walked_since: self.walked_since(map_version + 1, turn),
             can_tell_time: turn.config.supports_safeguards(),
+            fence: None,
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);
@@ -500,6 +501,7 @@ fn ping_the_dead(state: &State, turn: &mut Turn) {
             grown_bytes_max: None,
             walked_since: None,
             can_tell_time: turn.config.supports_safeguards(),
+            fence: None,
         };
         turn.out.send(dead.profile.peer_addr, ping);
     }

@@ -127,7 +127,7 @@ impl EventLog {
     }
 
     /// Takes note of changes that are about to be written, and that `before` does not have yet.
-    fn observe(&mut self, before: &State, changes: &[Change], wall_ms: u64) {
+    pub fn observe(&mut self, before: &State, changes: &[Change], wall_ms: u64) {
         for change in changes {
             match change {
                 Change::Map(MapChange::FeatureLevel(level)) if before.map.is_formed() => {

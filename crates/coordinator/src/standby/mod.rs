@@ -2,12 +2,15 @@
 //!
 //! That write makes every later write of the old one fail, so taking over wrongly costs only time.
 
+mod fencing;
 mod store_check;
 
+use crate::membership::Membership;
 use crate::store::{Change, State, Store};
 use crate::{Ticks, Turn};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, StoreBehind, StoreStatus};
+use scatterback_protocol::fence::Fence;
 use scatterback_protocol::map::{Leader, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
@@ -214,7 +217,8 @@ impl Standby {
                 was_answered: true,
                 ..
             } if may_trust => {
-                let store = claim(std::mem::take(&mut **state), has_followed, turn);
+                let silent = self.store_check.fenced_and_silent(state);
+                let store = claim(std::mem::take(&mut **state), has_followed, &silent, turn);
                 self.step = Step::Claiming(Box::new(store));
             }
             Step::AskingNodes { state, .. } if is_tick => ping_a_sample(state, self.leader, turn),
@@ -224,7 +228,7 @@ impl Standby {
     }
 
     /// Whether the nodes' answers so far allow it to take over.
-    fn check_store(&mut self, turn: &Turn) -> bool {
+    fn check_store(&mut self, turn: &mut Turn) -> bool {
         let Step::AskingNodes { state, .. } = &self.step else {
             if matches!(self.step, Step::Watching { .. }) || self.behind.is_some() {
                 self.lacking = Lacking::default();
@@ -252,7 +256,7 @@ impl Standby {
             );
         }
         self.lacking = lacking;
-        self.lacking.is_empty()
+        self.lacking.is_empty() && (has_followed || self.store_check.fence_the_silent(state, turn))
     }
 
     /// Whether the store has had no time to restart without some member since this coordinator last
@@ -329,7 +333,7 @@ impl Standby {
                 let members = state.map.members.values();
                 members
                     .filter(|member| !self.store_check.has_heard(member.profile.peer_addr))
-                    .for_each(|member| ping(member, &state, turn));
+                    .for_each(|member| ping(member, &state, None, turn));
             }
             self.step = Step::AskingNodes {
                 was_answered: !state.map.is_formed(),
@@ -345,7 +349,7 @@ fn ping_a_sample(state: &State, leader: Option<Addr>, turn: &mut Turn) {
         .rng
         .choose_multiple(state.map.members.values(), NODES_SAMPLED)
     {
-        ping(member, state, turn);
+        ping(member, state, None, turn);
     }
     leader
         .filter(|&leader| leader != turn.config.addr)
@@ -353,7 +357,7 @@ fn ping_a_sample(state: &State, leader: Option<Addr>, turn: &mut Turn) {
         .for_each(|leader| turn.out.send(leader, ToCoordinator::Watching));
 }
 
-fn ping(member: &Member, state: &State, turn: &mut Turn) {
+fn ping(member: &Member, state: &State, fence: Option<&Fence>, turn: &mut Turn) {
     let ping = ToNode::Ping {
         node: member.id,
         counter: state.counter,
@@ -362,12 +366,15 @@ fn ping(member: &Member, state: &State, turn: &mut Turn) {
         grown_bytes_max: None,
         walked_since: None,
         can_tell_time: turn.config.supports_safeguards(),
+        fence: fence.cloned().map(Box::new),
         can_record: false,
     };
     turn.out.send(member.profile.peer_addr, ping);
 }
 
-fn claim(state: State, has_followed: bool, turn: &mut Turn) -> Store {
+/// The `silent` logs' masters may know of commits that the store has lost, and nothing could tell
+/// those from the next ones. So they die with this write (rule: store-never-goes-back).
+fn claim(state: State, has_followed: bool, silent: &[LogId], turn: &mut Turn) -> Store {
     let mut store = Store::new(state);
     if store.draft().cluster == ClusterId::UNKNOWN {
         store.propose(Change::Found {
@@ -384,6 +391,9 @@ fn claim(state: State, has_followed: bool, turn: &mut Turn) -> Store {
     })));
     if !has_followed && store.draft().map.is_formed() {
         skip_ids(&mut store, turn);
+    }
+    for &log in silent {
+        Membership::default().declare_dead(log, &mut store);
     }
     store.write(turn.out);
     store
@@ -443,7 +453,7 @@ mod tests {
             standby.handle(addr, leading, &mut driver.turn());
             driver.now = driver.now + waited;
             standby.loaded(state, true, &mut driver.turn());
-            assert_eq!(standby.check_store(&driver.turn()), takes_over);
+            assert_eq!(standby.check_store(&mut driver.turn()), takes_over);
         }
     }
 }

@@ -5,12 +5,13 @@
 //! has lost writes. That must be found out before taking over, because the new coordinator's own
 //! writes would soon raise the counter past the gap.
 
+use super::fencing::Fencing;
 use crate::membership::witnesses;
 use crate::store::State;
-use crate::{Config, ConfirmDisks, Ticks};
+use crate::{Config, ConfirmDisks, Ticks, Turn};
 use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{CounterDoubt, ToCoordinator};
-use scatterback_protocol::{Addr, Timing};
+use scatterback_protocol::{Addr, LogId, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -31,6 +32,12 @@ pub struct StoreCheck {
     joining: BTreeMap<String, BTreeMap<u64, CounterDoubt>>,
     /// An operator has vouched for the store.
     is_confirmed: bool,
+    /// Those that may be working as backups, each with the last fence that it has confirmed, or 0.
+    /// It is None if the node's release knows no fences.
+    fences: BTreeMap<Addr, Option<u64>>,
+    /// Those that were asked for a fence in vain, and have answered no ping since.
+    mute: BTreeSet<Addr>,
+    fencing: Option<Fencing>,
 }
 
 /// The names of the nodes that keep a standby from taking over.
@@ -56,8 +63,16 @@ impl StoreCheck {
     pub fn note(&mut self, from: Addr, message: &ToCoordinator) {
         match message {
             ToCoordinator::Pong {
-                incarnation, doubt, ..
+                incarnation,
+                doubt,
+                fence,
+                ..
             } => {
+                self.mute.remove(&from);
+                let known = self.fences.entry(from).or_default();
+                if *fence != Some(0) || known.is_none() {
+                    *known = *fence;
+                }
                 self.running.extend(incarnation.as_ref().map(|_| from));
                 match doubt {
                     Some(doubt) => self.doubts.insert(from, *doubt),
@@ -68,8 +83,13 @@ impl StoreCheck {
                 profile,
                 nonce,
                 doubt,
+                replaces,
                 ..
             } => {
+                // A node goes on as a backup between two incarnations.
+                if replaces.is_some() && doubt.is_none() {
+                    self.fences.entry(from).or_insert(Some(0));
+                }
                 let doubts = self.joining.entry(profile.name.clone()).or_default();
                 doubts.extend(doubt.as_ref().map(|doubt| (*nonce, **doubt)));
             }
@@ -119,6 +139,9 @@ impl StoreCheck {
     /// Whether this node has forgotten no counter that it heard of. None if it is silent. The store
     /// has its request to join with this nonce, so the process that sent that has forgotten nothing.
     fn is_sure(&self, name: &str, member: Option<&Member>, nonce: u64) -> Option<bool> {
+        if member.is_some_and(|it| self.mute.contains(&it.profile.peer_addr)) {
+            return None;
+        }
         let is_void =
             |doubt: &CounterDoubt| member.is_some_and(|it| doubt.stopped_as == Some(it.log));
         if let Some(doubts) = self.joining.get(name) {
@@ -128,6 +151,54 @@ impl StoreCheck {
         }
         let addr = member?.profile.peer_addr;
         (self.has_heard(addr)).then(|| self.doubts.get(&addr).is_none_or(is_void))
+    }
+
+    /// Has all nodes that answer fence those that do not. Returns whether that is done
+    /// (rule: store-never-goes-back).
+    pub fn fence_the_silent(&mut self, state: &State, turn: &mut Turn) -> bool {
+        if self.is_confirmed || turn.config.confirm_disks == ConfirmDisks::Never {
+            self.fencing = None;
+            return true;
+        }
+        self.fencing.take_if(|it| !it.is_for(state));
+        if self.fencing.is_none() {
+            let is_witness = |it: &&Member| it.up || state.witnesses.contains_key(&it.profile.name);
+            let members = state.map.members.values().filter(is_witness);
+            let silent = Vec::from_iter(members.filter(|it| self.is_silent(it)));
+            let mut newcomers = state.witnesses.iter().filter(|it| it.1.newcomer.is_some());
+            if silent.is_empty() && newcomers.all(|it| self.joining.contains_key(it.0)) {
+                return true;
+            }
+            self.fencing = Some(Fencing::new(&silent, state, turn));
+        }
+        let fencing = self.fencing.as_mut().expect("it has just been set");
+        let is_awaited = |it: &&Member| {
+            let addr = it.profile.peer_addr;
+            let confirmed = self.fences.get(&addr).copied().flatten();
+            confirmed.is_some_and(|id| id != fencing.id()) && !self.mute.contains(&addr)
+        };
+        let awaited = Vec::from_iter(state.map.members.values().filter(is_awaited));
+        if !awaited.is_empty() && !fencing.ask(&awaited, state, turn) {
+            // They have fallen silent since they answered, so the next fence is for them too.
+            (self.mute).extend(awaited.iter().map(|it| it.profile.peer_addr));
+            self.fencing = None;
+        }
+        // No node is declared dead after less silence than usual.
+        let waited = self.first_answer.map_or(0, |first| turn.ticks - first);
+        awaited.is_empty()
+            && (waited >= turn.config.ticks_in(|timing| timing.failure_timeout)
+                || self.fenced_and_silent(state).is_empty())
+    }
+
+    /// The live logs that have been fenced, and whose nodes have still not answered.
+    pub fn fenced_and_silent(&self, state: &State) -> Vec<LogId> {
+        let is_fenced = |log| self.fencing.as_ref().is_some_and(|it| it.names(log));
+        let silent = state.map.up().filter(|it| self.is_silent(it));
+        (silent.map(|it| it.log).filter(|&log| is_fenced(log))).collect()
+    }
+
+    fn is_silent(&self, member: &Member) -> bool {
+        (self.is_sure(&member.profile.name, Some(member), member.nonce)).is_none()
     }
 
     pub fn has_heard(&self, node: Addr) -> bool {

@@ -114,6 +114,11 @@ impl Store {
         }
     }
 
+    /// The changes in the write that is under way.
+    pub fn current_write(&self) -> &[Change] {
+        self.writing.as_deref().unwrap_or_default()
+    }
+
     pub fn is_writing(&self) -> bool {
         self.writing.is_some()
     }

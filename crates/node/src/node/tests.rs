@@ -52,6 +52,7 @@ fn a_failed_disk_counts_again_under_a_coordinator_of_8b5a952() {
             grown_bytes_max: None,
             walked_since: None,
             can_tell_time,
+            fence: None,
         };
         node.receive_own(Time(0), addr(9), ping, &mut Outbox::default());
         assert_eq!(node.map.get().members[&NodeId(2)].is_disk_failed, stays);

@@ -400,6 +400,7 @@ impl<'a> Cluster<'a> {
                     from,
                     ToCoordinator::Pong {
                         doubt: None,
+                        fence: None,
                         node,
                         counter,
                         incarnation,

@@ -9,10 +9,12 @@ use crate::stage::{FOREVER, SECOND, Stage, play_with};
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToMaster, ToNode, decode};
 use scatterback_sim::clients::KeyKind;
+use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::world::process::Step;
 use scatterback_sim::world::store::Store;
 use scatterback_sim::{Promise, World};
+use std::cell::Cell;
 
 /// The node is cut off as it joins, opens head after head on three backups, and dies. Its next log
 /// must not be taken to end with one of those.
@@ -102,9 +104,135 @@ fn a_min_open_segment_that_only_its_master_was_told_is_not_lost_unnoticed() {
 
 /// Both sides of a move are paused from when they hear of it until a coordinator has taken over.
 #[test]
+fn nodes_that_wake_just_after_the_store_has_lost_their_move_lose_no_writes() {
+    lose_a_move(Move::sides, |world, lost| {
+        world.run_for(SECOND / 100);
+        lost.sides().into_iter().for_each(|node| world.resume(node));
+    });
+}
+
+/// The nodes hear nothing more of the coordinator, so no log is sealed and no map is replaced.
+#[test]
+fn a_lost_move_is_not_acted_on_before_the_news_of_the_takeover_arrives() {
+    lose_a_move(Move::sides, wake_without_coordinators);
+}
+
+#[test]
+fn a_lost_move_is_not_passed_on_to_a_node_that_has_answered() {
+    lose_a_move(|lost| vec![lost.giver], wake_without_coordinators);
+}
+
+fn wake_without_coordinators(world: &mut World, lost: &Move) {
+    let coordinators = world.coordinators();
+    world.obstruct(Fate::Lost, SECOND * 2, move |it| {
+        coordinators.contains(&it.from) != coordinators.contains(&it.to)
+    });
+    lost.sides().into_iter().for_each(|node| world.resume(node));
+}
+
+/// The nodes answer the new coordinator, and only then get the last one's message.
+#[test]
 #[should_panic(expected = "a write under the lost move is gone")]
-fn known_bug_nodes_that_wake_just_after_the_store_has_lost_their_move_lose_writes() {
+fn known_bug_news_of_a_lost_move_that_arrives_during_the_next_takeover_loses_writes() {
+    lose_a_move(
+        |_| Vec::new(),
+        |world, lost| {
+            let coordinators = world.coordinators();
+            lost.sides()
+                .into_iter()
+                .for_each(|node| lost.tell(world, node));
+            world.obstruct(Fate::Held, SECOND / 100, move |it| {
+                coordinators.contains(&it.from)
+            });
+        },
+    );
+}
+
+/// The `sleepers` are paused and told of a move, which the store then loses. After a coordinator's
+/// takeover and `then`, a moved key is written, and both sides of the move crash.
+fn lose_a_move(sleepers: fn(&Move) -> Vec<Id>, then: fn(&mut World, &Move)) {
+    let refusals = Cell::new(0);
     play_with(with_one_master, |world| {
+        let (lost, old) = Move::begin(world);
+        for node in sleepers(&lost) {
+            world.pause(node, Step::Receive, FOREVER);
+            lost.tell(world, node);
+        }
+        let present = lose_commits(world, old);
+        // Now and then a ping has told another node of the commit.
+        if !takes_over(world, present) {
+            return refusals.set(refusals.get() + 1);
+        }
+        then(world, &lost);
+        lost.write_and_crash(world);
+    });
+    assert!(refusals.get() <= 4, "the loss is too often noticed");
+}
+
+/// The master misses one standby's question, but answers the standby that takes over.
+#[test]
+fn a_fence_that_no_takeover_has_followed_is_lifted() {
+    play_with(by_default, |world| {
+        let subject = world.subject();
+        kill_coordinators(world);
+        let coordinators = world.coordinators();
+        world.obstruct(Fate::Lost, FOREVER, move |it| match it.message {
+            Message::Coordinator(ToCoordinator::Pong { fence, .. }) if fence > Some(0) => true,
+            _ => it.from == subject.master && coordinators.contains(&it.to),
+        });
+        world.coordinators().for_each(|id| world.start(id));
+        world.await_sent(is_fence);
+        world.run_for(SECOND / 20);
+        kill_coordinators(world);
+        world.run_for(SECOND / 20);
+        world.end_faults();
+        world.run_for(SECOND * 3);
+        let request = world.new_value(subject.key);
+        assert_eq!(show(world.try_at(subject.master, request).as_ref()), "OK");
+        assert_eq!(world.observer.log_of(subject.master), Some(subject.log));
+    });
+}
+
+/// It answers the question, and then no more. It may hear of a lost commit from the first.
+#[test]
+fn a_node_that_does_not_confirm_a_fence_is_fenced_too() {
+    play_with(by_default, |world| {
+        let subject = world.subject();
+        let silent = [subject.master, subject.backups[0]];
+        kill_coordinators(world);
+        let coordinators = world.coordinators();
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            it.from == silent[0] && coordinators.contains(&it.to)
+        });
+        let counter = world.store.counter;
+        world.coordinators().for_each(|id| world.start(id));
+        world.await_sent(is_fence);
+        world.obstruct(Fate::Lost, FOREVER, move |it| it.from == silent[1]);
+        let logs = silent.map(|node| world.observer.log_of(node).expect("it is alive"));
+        assert!(world.run_until(SECOND * 5, |world| world.store.counter > counter));
+        world.run_for(SECOND / 50);
+        assert!(logs.iter().all(|log| world.observer.deaths.contains(log)));
+    });
+}
+
+fn is_fence(packet: &Packet) -> bool {
+    matches!(
+        packet.message,
+        Message::Node(ToNode::Ping { fence: Some(_), .. })
+    )
+}
+
+/// A move that the store has recorded, and of which no node has heard.
+struct Move {
+    giver: Id,
+    heir: Id,
+    key: usize,
+    news: Packet,
+}
+
+impl Move {
+    /// Kills the coordinators. Also returns the store as it was before the move.
+    fn begin(world: &mut World) -> (Move, Store) {
         let subject = world.subject();
         world.run_for(SECOND * 2);
         let giver = subject.master;
@@ -122,7 +250,7 @@ fn known_bug_nodes_that_wake_just_after_the_store_has_lost_their_move_lose_write
         let mut last = old.clone();
         world.obstruct(Fate::Lost, FOREVER, is_move);
         let deadline = world.now + SECOND * 5;
-        let mut news = loop {
+        let news = loop {
             assert!(world.now < deadline, "no move begins");
             let sent = world.run_until_sent(SECOND / 50_000, is_move);
             if world.store.counter != last.counter {
@@ -132,27 +260,44 @@ fn known_bug_nodes_that_wake_just_after_the_store_has_lost_their_move_lose_write
                 break packet;
             }
         };
-        let moving = world
-            .observer
-            .map
-            .assignments()
-            .find(|it| !it.sources.is_empty());
-        let slots = moving.expect("a move has begun").slots;
-        let key = world.keys(|key| key.kind == KeyKind::Cold && slots.contains(key.slot))[0];
-        let heir = world.observer.owner(slots.first).expect("it is alive");
+        let moving = (world.observer.map.assignments()).filter(|it| !it.sources.is_empty());
+        let moving = Vec::from_iter(moving.map(|it| it.slots));
+        let mut keys = [KeyKind::Cold, KeyKind::String]
+            .into_iter()
+            .flat_map(|kind| {
+                let world = &*world;
+                (moving.iter())
+                    .flat_map(move |it| world.keys(|key| key.kind == kind && it.contains(key.slot)))
+            });
+        let key = keys.next().expect("a key is being moved");
+        let slot = world.workload.keys[key].slot;
+        let heir = world.observer.owner(slot).expect("it is alive");
         kill_coordinators(world);
         world.heal_network();
-        for node in [giver, heir] {
-            world.pause(node, Step::Receive, FOREVER);
-            news.to = node;
-            world.transmit(Box::new(news.clone()));
-        }
-        let present = lose_commits(world, old);
-        assert!(takes_over(world, present));
-        world.run_for(SECOND / 100);
-        [giver, heir]
-            .into_iter()
-            .for_each(|node| world.resume(node));
+        (
+            Move {
+                giver,
+                heir,
+                key,
+                news,
+            },
+            old,
+        )
+    }
+
+    fn tell(&self, world: &mut World, to: Id) {
+        world.transmit(Box::new(Packet {
+            to,
+            ..self.news.clone()
+        }));
+    }
+
+    fn sides(&self) -> Vec<Id> {
+        vec![self.giver, self.heir]
+    }
+
+    fn write_and_crash(&self, world: &mut World) {
+        let (giver, heir, key) = (self.giver, self.heir, self.key);
         world.run_for(SECOND / 5);
         world.forfeit(key);
         let request = world.new_value(key);
@@ -164,7 +309,7 @@ fn known_bug_nodes_that_wake_just_after_the_store_has_lost_their_move_lose_write
         if is_saved && world.finish(reader, SECOND * 20) != written {
             Promise::RightAnswers.fail("a write under the lost move is gone");
         }
-    });
+    }
 }
 
 /// All coordinators stop, and the store is down for long enough to come back as `old`. Returns the

@@ -1,0 +1,33 @@
+//! What keeps silent nodes from acting on commits that the store may have lost
+//! (rule: store-never-goes-back).
+
+use crate::{Addr, LogId};
+use minicbor::{Decode, Encode};
+
+/// A standby that is about to take over asks the nodes to work with none of these masters.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Fence {
+    /// A node's answer repeats this. It is never 0.
+    #[n(0)]
+    pub id: u64,
+    /// The last known log and the address of each node that has not answered.
+    #[n(1)]
+    pub silent: Vec<(LogId, Addr)>,
+    /// The first and the last id of the logs that may have begun in lost commits.
+    #[n(2)]
+    pub unknown: (LogId, LogId),
+}
+
+/// The logs that a backup does not serve, as ranges of ids.
+#[derive(Clone, Debug, Default)]
+pub struct FencedLogs {
+    /// Rises with each change.
+    pub version: u64,
+    pub ranges: Vec<(LogId, LogId)>,
+}
+
+impl FencedLogs {
+    pub fn contains(&self, log: LogId) -> bool {
+        (self.ranges.iter()).any(|&(first, last)| (first..=last).contains(&log))
+    }
+}
