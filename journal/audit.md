@@ -8,7 +8,7 @@ the second version, no acknowledged write was lost and no read was stale, but th
 the memory that is kept free for recoveries, that hard disks caused long stalls, and that an expired value could be seen
 in one case. Those are fixed. Later runs found that a crash under bulk loaders could take over 2 s, and that a published
 message could overtake another. Those are fixed too. That audit kept all its 52 promises at be3bba2, but a review then found about a hundred bugs, and a stricter audit
-found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no illegal history. Its last whole run, on release `be3a1d5`, kept 78 promises and broke P5, which is a known issue.
+found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no illegal history. Its last whole run, at e7282f20, kept 78 promises and broke P5, which is a known issue.
 Some runs before it broke P5 beside a slow disk, and P81, since a departed client's write can still replace an acknowledged one.**
 
 ## The audit in this repository
@@ -29,6 +29,7 @@ raised priority. Before 6737967, two timed scenarios ran at once, beside untimed
 | [decfd94](#the-interrupted-run-at-decfd94), interrupted | 8401 | 2 | high | not known | not known | P5, in `straggler` |
 | [24f71d60](#the-run-at-24f71d60) | 8501 | 1 | 77 to 220 | 26,018,433 | 461 | P5; P75, through the audit's fault |
 | [be3a1d5](#the-run-at-be3a1d5) | 8601 | 2 | 128 to 297; 35 to 140 in the timed scenarios | 24,371,196 | 469 | P5 |
+| [e7282f20](#the-run-at-e7282f20) | 8701 | 1 | 94 to 688; 55 to 121 in the timed scenarios | 26,107,956 | 463 | P5 |
 
 | finding | cause |
 |---|---|
@@ -175,6 +176,37 @@ No scenario was in error, and 1,575 forgeries were caught. The longest timed wai
 
 Of the review's 98 scripts, 93 behaved. `loss/paused_clock` failed, which is [a known issue](bugs/paused-clock.md). The other four are those [with faults of their own](#the-run-at-954f715), and their corrected copies behaved.
 So did all 12 scripts in [testing/reproductions](../testing/reproductions), and 12 of the earlier review's. Its `restart_many_segments` had behaved one commit earlier, on a quiet machine. Nothing was repeated.
+
+### The run at e7282f20
+
+Someone who wrote none of the fixes ran the 67 scenarios of that commit once, on the release build. **78 promises were kept, P5 was broken, and none was undecided.** P12 and P80 are not checked.
+No scenario was in error, and 1,573 forgeries were caught. The longest timed waits within their limits were 1.00 s for a dead master's keys, and 0.66 s for others. P5 broke twice in `no-coordinator`, which is [the known issue](bugs/limit-backup-fails-without-coordinator.md).
+
+The review's 98 scripts ran once, beside the untimed scenarios. 91 behaved. `loss/paused_clock` failed, which is [a known issue](bugs/paused-clock.md). Four are those [with faults of their own](#the-run-at-954f715), and their corrected copies behaved.
+The originals of `proxy/long_pop` and `proxy/future_watermark` end with "the clock did not move", because they ask for `TIME` only once. It followed a jump within 0.07 s, in six jumps on this build and six on `be3a1d5`. The copies wait for 2 s.
+
+The other two could not set up their fault, at a load of about 170. All further runs of them are listed here. They ran beside the timed scenarios, at a load of about 100.
+
+| script | first run | further runs |
+|---|---|---|
+| `master/short_heads_pile_up` | It made 1,185 writes in its 55 s, and needs 1,200. | Side by side, this build made 495 and `be3a1d5` 494, so neither got a verdict. Given 200 s, this build made all 2,500 and behaved. |
+| `commands/needless_refusals` | During the recovery, its `ZADD` still got `-TRYAGAIN` after 30 s. The nodes' logs were not kept. | Side by side, this build behaved, and `be3a1d5` ended like the first run. |
+
+`needless_refusals` did the same [at 24f71d60](#the-run-at-24f71d60), and load is not the whole cause. In the two further runs, living nodes were declared dead during that recovery: one on this build, and four on `be3a1d5`.
+Their threads waited for a core for about half of each stall, but they also ran for up to 67 and 125 ms in one turn, and one node of `be3a1d5` had 62 turns of over 100 ms. We did not find what that work is.
+
+### Three more scenarios
+
+Each broke its promises on `be3a1d5`, and broke nothing in one run on e7282f20 (seed 8702). P82 is a new promise.
+
+| scenario | what it adds | on `be3a1d5` |
+|---|---|---|
+| `hasty-clients` | Clients that close at once, [at a proxy](bugs/untaken-write.md) or [at a paused node](bugs/precedence.md), and write a newer value (P82) | All 40 newer values at the proxy were replaced. **The part at a node has never failed**, in three forms, so it does not show that bug. |
+| `awkward-requests` | [Scripts whose errors read like refusals](bugs/script-error-text.md), [pops of the largest elements](bugs/largest-pop.md), and [`SCRIPT` and `PUBSUB` in a transaction](bugs/one-node-in-transaction.md) | Two scripts ran twice, the pops were refused, and the transactions gave wrong answers. |
+| `damaged-store` | [A flipped bit in the embedded store](bugs/embedded-store-bit.md) | 1,914 groups of keys had illegal histories. Saved keys answered nil. |
+
+While writing `awkward-requests`, we saw that both builds take list elements of at most 1,048,571 bytes, although the error and docs/commands.md name 1,048,576 for a value.
+No scenario was added for `counter-reached-again`, `island-hides-new-owners`, `last-journal-record`, `log-id-reused`, `second-end-unchecked`, `transaction-count` or `watch-keeps-login`.
 
 ## The audit of the second version
 
