@@ -84,3 +84,13 @@ With its code taken out, eight of the scripts of f19709d3 fail, as they should. 
 Two new scripts broke nothing: a crash and a restart of all nodes while all clocks differ are recovered within 2 s, and a coordinator that has just taken over gives a wrong clock no slots.
 Of 200 mixed seeds that were altered to have a stray clock, 199 passed. In seed 167 all processes restarted with random builds while one clock was 16 hours slow, and `ONCE` was refused with an error. That fits the limits above, but we did not trace it further.
 By reading only, we found no node that waits for good, and nothing that harms a process of `be3a1d5`. At level 4 the only change is that a node answers each coordinator that asks, and not only the last.
+
+**Attacked again** (c2bcbde8). We found four faults, and each now has a test that fails without its fix.
+
+- If the machines with wrong clocks had most of the nodes, the outage that had just ended began again in each tick, and their slots waited for as long as the clocks were wrong. A node that may not have its slots no longer counts as lost.
+- If only two machines were back after an outage, slots waited 4.8 s for a third clock, although it could not have outvoted two that agree. They now wait only if the two disagree or there is just one, and then no longer than the outage lasts.
+- Beside an old node, `status` said that keys expire by the other machines' time, which was false. It now says that they may not, and that a recovery may wait for the clock.
+- A node whose clock was right but whose correction had gone wrong got no slots, and `status` did not name it.
+
+`it_does_not_matter_which_machines_of_a_large_cluster_are_old` fails with the earlier way of drawing the panel, as it should.
+By reading only, we found nothing in the rule for slewed clocks, and no change for a cluster of this build and `be3a1d5`. We did not run a full cluster whose recovery waits for a clock.

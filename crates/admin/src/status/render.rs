@@ -3,8 +3,9 @@
 use super::store::render_store;
 use super::summary::{Forecast, Outlier, Summary};
 use bytesize::ByteSize;
+use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::admin::{Figures, IncompleteLog, NodeStatus, RecoveryReport, Status};
-use scatterback_protocol::clocks::{ClockStatus, WrongClock};
+use scatterback_protocol::clocks::WrongClock;
 use scatterback_protocol::latency::Histogram;
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::slot::SLOT_COUNT;
@@ -206,7 +207,7 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
             "Racks",
             racks.map(|lines| lines.join(&format!("\n{:13}", ""))),
         ),
-        ("Clocks", clocks_line(&status.clocks)),
+        ("Clocks", clocks_line(status)),
         ("Recovery", forecast),
         ("Traffic", Some(traffic)),
         ("Latency", latency_line(summary)),
@@ -240,7 +241,8 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
 }
 
 /// None while all wall clocks agree.
-fn clocks_line(clocks: &ClockStatus) -> Option<String> {
+fn clocks_line(status: &Status) -> Option<String> {
+    let clocks = &status.clocks;
     let describe = |WrongClock { name, ahead_ms }: &WrongClock| {
         let side = if *ahead_ms > 0 { "ahead" } else { "behind" };
         format!(
@@ -249,7 +251,16 @@ fn clocks_line(clocks: &ClockStatus) -> Option<String> {
         )
     };
     let wrong: Vec<String> = clocks.wrong.iter().map(describe).collect();
+    let is_old = |it: &NodeStatus| {
+        it.member.up && !(it.member.profile.feature_levels).contains(FeatureLevel::SAFEGUARDS)
+    };
+    let beside_old = format!(
+        "old nodes remain, so a node may expire its keys by that time\n{:13}\
+         Such a node gets no slots, so a recovery that needs its memory WAITS until it is mended",
+        ""
+    );
     let judge = match clocks.lacks_majority {
+        _ if status.nodes.iter().any(is_old) => &beside_old,
         true => "NO MAJORITY agrees, so the cluster keeps the time that it had",
         false => "keys expire by the other machines' time",
     };
@@ -490,7 +501,7 @@ fn first_of(items: &[impl Display], count: usize) -> String {
 mod tests {
     use super::*;
     use crate::status::summary::tests::{health, made_up};
-    use scatterback_protocol::{LogId, SegmentId, Slot, SlotRange};
+    use scatterback_protocol::{FeatureLevels, LogId, SegmentId, Slot, SlotRange};
 
     #[test]
     fn a_failed_disk_is_named_and_its_node_can_be_drained_once_all_is_copied() {
@@ -504,6 +515,22 @@ mod tests {
         assert!(status.is_drained_but_for_failed_disk(&status.nodes[2]));
         health(&mut status, 0).segments_short = 1;
         assert!(!status.is_drained_but_for_failed_disk(&status.nodes[2]));
+    }
+
+    #[test]
+    fn beside_an_old_node_a_wrong_clock_is_not_called_harmless() {
+        let mut status = made_up(6);
+        status.clocks.wrong.push(WrongClock {
+            name: "node-2".into(),
+            ahead_ms: 7_200_000,
+        });
+        let harmless = "WRONG on node-2 (7200 s ahead); keys expire by the other machines' time";
+        assert!(render(&status, false).contains(harmless));
+
+        status.nodes[2].member.profile.feature_levels = FeatureLevels::up_to(FeatureLevel::RACKS);
+        let text = render(&status, false);
+        assert!(text.contains("WRONG on node-2") && !text.contains(harmless));
+        assert!(text.contains("gets no slots, so a recovery that needs its memory WAITS"));
     }
 
     #[test]

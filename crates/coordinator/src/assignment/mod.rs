@@ -125,7 +125,7 @@ impl Assigner {
         // An outage is over once every slot has an owner that answers, or a node that has returned
         // and may not have it. The next nodes to die must not be waited for.
         let draft = store.draft();
-        let is_barred = |log| inputs.detector.may_use_wrong_clock(draft.logs[log].node);
+        let is_barred = |log: &LogId| inputs.detector.may_use_wrong_clock(draft.logs[log].node);
         let answers = |member: &Member| inputs.detector.is_responsive(member.id);
         (self.outage).end_if(|_| {
             is_tick && self.orphaned.keys().all(is_barred) && draft.map.up().all(answers)
@@ -136,7 +136,8 @@ impl Assigner {
         if self.orphaned.len() > ORPHANED_LOGS_PER_TURN_MAX && !is_tick {
             return;
         }
-        let dead_logs = self.orphaned.keys().copied();
+        // Those that may not have their slots would otherwise begin the outage again in each tick.
+        let dead_logs = self.orphaned.keys().filter(|log| !is_barred(log)).copied();
         let is_outage = (self.outage).review(dead_logs, store.draft(), inputs.detector, turn);
         let orphans = self.ready_orphans(is_tick, is_outage, store, inputs, turn);
         if orphans.is_empty() {

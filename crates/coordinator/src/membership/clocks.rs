@@ -282,7 +282,7 @@ impl Ballot {
 pub struct Reported {
     /// The offset on which most machines agree.
     pub usual: Option<i64>,
-    /// Too few machines have reported to outvote one.
+    /// Too few machines have reported to outvote one. Two that agree are enough.
     pub are_too_few: bool,
 }
 
@@ -295,9 +295,10 @@ pub fn reported(map: &ClusterMap, detector: &Detector, turn: &Turn) -> Reported 
         .filter_map(|it| Some((&it.profile.machine, detector.clock_offset(it.id)?)));
     let mut walls = Vec::from_iter(BTreeMap::from_iter(reports).into_values());
     walls.sort_unstable();
+    let usual = majority(&walls, walls.len());
     Reported {
-        usual: majority(&walls, walls.len()),
-        are_too_few: walls.len() < 3,
+        usual,
+        are_too_few: usual.is_none() && walls.len() < 3,
     }
 }
 

@@ -156,10 +156,13 @@ impl Detector {
         self.clocks.are_too_few
     }
 
-    /// None unless the node's clock is outvoted while no time is told.
+    /// None unless the node's clock, or else the time that it goes by, is outvoted while no time is
+    /// told.
     pub fn clock_ahead_ms(&self, node: NodeId) -> Option<i64> {
         let (usual, own) = (self.clocks.usual?, self.clock_offset(node)?);
-        (!agree(own, usual)).then(|| own.saturating_sub(usual))
+        let used = own.saturating_sub(self.health(node)?.clock_ahead_ms);
+        let wrong = [own, used].into_iter().find(|&it| !agree(it, usual))?;
+        Some(wrong.saturating_sub(usual))
     }
 
     pub fn clock_offset(&self, node: NodeId) -> Option<i64> {

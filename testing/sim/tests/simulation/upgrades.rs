@@ -501,6 +501,79 @@ fn a_wrong_clock_that_returns_first_from_an_outage_is_given_no_slots() {
     an_old_node_returns_from_an_outage_with_a_fast_clock(true);
 }
 
+/// Two machines of five have fast clocks, and four nodes of the seven.
+#[test]
+fn after_an_outage_no_slots_wait_although_most_nodes_may_not_have_theirs() {
+    let setup = |seed| Setup {
+        machines: 5,
+        ..Setup::plain(seed, 7)
+    };
+    play_before_the_level_is_raised(setup, |world| {
+        let machine = |world: &World, id: Id| world.processes[id].machine;
+        let is_fast = |world: &World, id| {
+            [0, 1]
+                .map(|it| machine(world, it))
+                .contains(&machine(world, id))
+        };
+        let (fast, right): (Vec<_>, Vec<_>) = world.nodes().partition(|&id| is_fast(world, id));
+        assert!(fast.len() > right.len());
+        world.nodes().for_each(|id| world.kill(id));
+        clocks::stray(world, 0, 2 * clocks::HOUR_MS);
+        clocks::stray(world, 1, 4 * clocks::HOUR_MS);
+        world.run_for(SECOND);
+        roll_back(world, right);
+        world.run_for(SECOND / 2);
+        roll_back(world, fast);
+        world.run_for(SECOND * 2);
+        let map = &world.observer.map;
+        let all_have_owners = map.assignments().all(|it| map.owner(it).is_some());
+        assert!(all_have_owners, "slots still wait");
+        [0, 1]
+            .into_iter()
+            .for_each(|id| clocks::stray(world, id, 0));
+    });
+}
+
+/// A third could not outvote them.
+#[test]
+fn after_an_outage_two_clocks_that_agree_wait_for_no_third() {
+    play_before_the_level_is_raised(five_nodes, |world| {
+        world.nodes().for_each(|id| world.kill(id));
+        world.run_for(SECOND);
+        let earlier = world.observer.log_of(1);
+        roll_back(world, [0]);
+        assert!(world.run_until(SECOND * 3, |world| world.observer.map.up().count() == 1));
+        roll_back(world, [1]);
+        let began = world.now;
+        let has_its_slots =
+            |world: &World| world.observer.log_of(1) != earlier && has_slots(world, 1);
+        assert!(world.run_until(SECOND * 20, |world| has_its_slots(world)));
+        let took = world.now - began;
+        assert!(took < SECOND * 2, "they have waited {took:?}");
+    });
+}
+
+/// Its clock is right again, but it still adds 10 s to that, and so is given no slots.
+#[test]
+fn status_names_a_node_whose_correction_has_gone_wrong() {
+    play_before_the_level_is_raised(five_nodes, |world| {
+        let master = clocks::expiring_subject(world).master;
+        clocks::stray(world, master, -10_000);
+        world.run_for(SECOND * 2);
+        leave_new(world, 0);
+        for error_ms in (-10_000..=0).step_by(250) {
+            clocks::stray(world, master, error_ms);
+            world.run_for(SECOND / 4);
+        }
+        world.run_for(SECOND);
+        clocks::expect_one_wrong_clock(world, 10_000);
+        restart(world, master, Builds::New);
+        world.run_for(SECOND * 2);
+        let status = world.operator().status().expect("one is active");
+        assert_eq!(status.clocks.wrong, []);
+    });
+}
+
 fn has_slots(world: &World, node: Id) -> bool {
     let log = world.observer.log_of(node);
     (world.observer.map.assignments()).any(|it| Some(it.log) == log)
