@@ -71,7 +71,7 @@ pub enum Decision {
     Record(End),
     /// An operator has given up the recorded end, whose replicas are all lost. Another is to be
     /// found.
-    ForgetEnd,
+    ForgetEnd(SegmentId),
 }
 
 impl Recovery {
@@ -347,12 +347,12 @@ impl Recovery {
         if may_record && (std::mem::take(&mut self.has_news) || is_tick || has_work) {
             to_record = match &record.end {
                 // An operator who has accepted an unproven end has not seen which segments it
-                // lacks. And a log that has a highest number has had another end, whose loss
-                // may have been accepted under another coordinator.
+                // lacks. And the loss of an earlier end may have been accepted under another
+                // coordinator.
                 None => self
                     .find_end(record, view, turn)
                     .map(|end| End {
-                        is_guess: self.consent.take().is_some() || record.seq_max.is_some(),
+                        is_guess: self.consent.take().is_some() || record.has_lost_an_end(),
                         ..end
                     })
                     .map(Decision::Record),
@@ -578,7 +578,7 @@ impl Recovery {
                     }
                     // Its master was fenced before that end was recorded.
                     (consent.end, consent.master_is_off) = (true, true);
-                    return Some(Decision::ForgetEnd);
+                    return Some(Decision::ForgetEnd(head.id));
                 }
                 segments.extend(
                     &self

@@ -64,6 +64,9 @@ pub struct LogRecord {
     /// end, since new owners may have numbered writes just above it.
     #[n(7)]
     pub seq_max: Option<Seq>,
+    /// The head of a recorded end that an operator has given up.
+    #[n(8)]
+    pub lost_end: Option<SegmentId>,
 }
 
 /// What is known of the process that writes a log.
@@ -186,7 +189,14 @@ impl LogRecord {
             process,
             has_successor: false,
             seq_max: None,
+            lost_end: None,
         }
+    }
+
+    /// Whether a log that has no end has had one. Release `be3a1d5` leaves only the highest number
+    /// to show that, and an end that `8b5a952` recorded has none.
+    pub fn has_lost_an_end(&self) -> bool {
+        self.lost_end.is_some() || self.seq_max.is_some()
     }
 
     /// A log without one has never saved or served anything. It needs no recovery, and cannot be a

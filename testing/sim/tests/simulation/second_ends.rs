@@ -229,35 +229,45 @@ fn below_feature_level_4_the_loss_of_a_recorded_end_waits_for_the_upgrade() {
     });
 }
 
-/// The first end has a transaction that was never saved, and the second lacks it. The coordinator
-/// that was told of the loss stops when it has forgotten the first end.
 #[test]
 fn a_second_end_is_checked_for_torn_transactions_whichever_coordinator_finds_it() {
     for is_replaced in [false, true] {
-        play_with(setup, |world| {
-            let (subject, end) = die_with_a_transaction_in_the_last_head(world);
-            expect_at_owner(world, "INCR @credit", "2");
-            lose_end(world, subject.log, end);
-            let lost = incomplete(world).expect("its end is lost");
-            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true)));
-            world.operator().tell(request);
-            world.await_sent(|it| {
-                matches!(it.message, Message::Backup(ToBackup::ReadDigest { .. }))
-            });
-            if is_replaced {
-                world.kill(world.active_coordinator());
-            }
-            world.run_for(SECOND * 3);
-            kill_owner(world);
-            world.heal_network();
-            world.run_for(SECOND * 5);
-            let owner = world.observer.owner(world.workload.keys[0].slot).unwrap();
-            let found =
-                ["GET @credit", "GET @debit"].map(|it| show(ask(world, owner, it).as_ref()));
-            if found != ["-TORN", "nil"] {
-                Promise::RightAnswers.fail(format!("the two halves are {found:?}"));
-            }
-        });
+        play_with(setup, |world| tear_a_transaction(world, None, is_replaced));
+    }
+}
+
+/// The mutant stands for a coordinator of that release. The same check finds torn collections.
+#[test]
+fn a_second_end_is_checked_although_8b5a952_recorded_the_first() {
+    let mutant = Some(Mutant::EndWithoutHighestNumber);
+    play_with(setup, |world| tear_a_transaction(world, mutant, true));
+}
+
+/// The first end is recorded under the `mutant`. It has a transaction that was never saved, and the
+/// second lacks it. The coordinator that was told of the loss may stop when it has forgotten the
+/// first end.
+fn tear_a_transaction(world: &mut World, mutant: Option<Mutant>, is_replaced: bool) {
+    Mutant::activate(mutant);
+    let (subject, end) = die_with_a_transaction_in_the_last_head(world);
+    Mutant::activate(None);
+    expect_at_owner(world, "INCR @credit", "2");
+    lose_end(world, subject.log, end);
+    let lost = incomplete(world).expect("its end is lost");
+    let mut consent = lost.consent(true);
+    consent.later_writes = mutant.is_some();
+    (world.operator()).tell(AdminRequest::AcceptLoss(lost.log, Some(consent)));
+    world.await_sent(|it| matches!(it.message, Message::Backup(ToBackup::ReadDigest { .. })));
+    if is_replaced {
+        world.kill(world.active_coordinator());
+    }
+    world.run_for(SECOND * 3);
+    kill_owner(world);
+    world.heal_network();
+    world.run_for(SECOND * 5);
+    let owner = world.observer.owner(world.workload.keys[0].slot).unwrap();
+    let found = ["GET @credit", "GET @debit"].map(|it| show(ask(world, owner, it).as_ref()));
+    if found != ["-TORN", "nil"] {
+        Promise::RightAnswers.fail(format!("the two halves are {found:?}"));
     }
 }
 
