@@ -23,6 +23,8 @@ pub use store_check::RESTART_MIN;
 const NODES_SAMPLED: usize = 8;
 /// Far more ids than the commits can have given out of which fewer than three machines have heard.
 const IDS_SKIPPED: u32 = 1000;
+/// Coordinators that keep restarting must not use up the ids of assignments, which have 32 bits.
+const SKIPPED_ASSIGNMENT_MAX: AssignmentId = AssignmentId(1 << 30);
 
 pub struct Standby {
     step: Step,
@@ -404,10 +406,13 @@ fn claim(state: State, has_followed: bool, silent: &[LogId], turn: &mut Turn) ->
 /// its id (rule: store-never-goes-back). The distance is random, since this write may be lost too.
 fn skip_ids(store: &mut Store, turn: &mut Turn) {
     let (state, skipped) = (store.draft(), IDS_SKIPPED + turn.rng.u32(..IDS_SKIPPED));
+    let after_gap = AssignmentId(state.last_assignment.0.saturating_add(skipped));
     store.propose(Change::Found {
         cluster: state.cluster,
         last_log: LogId(state.last_log.0 + u64::from(skipped)),
-        last_assignment: AssignmentId(state.last_assignment.0 + skipped),
+        last_assignment: after_gap
+            .min(SKIPPED_ASSIGNMENT_MAX)
+            .max(state.last_assignment),
     });
 }
 
@@ -436,6 +441,18 @@ mod tests {
                 standby.poll(true, 0, &mut driver.turn());
             }
             assert_eq!(!driver.out.store.is_empty(), takes_over);
+        }
+    }
+
+    #[test]
+    fn coordinators_that_keep_restarting_do_not_use_up_the_ids_of_assignments() {
+        for (last, skips) in [(4, true), (1 << 31, false), (u32::MAX - 1, false)] {
+            let mut state = testing::store(4).committed().clone();
+            state.last_assignment = AssignmentId(last);
+            let mut store = Store::new(state);
+            skip_ids(&mut store, &mut Driver::new().turn());
+            assert_eq!(store.draft().last_assignment.0 != last, skips);
+            assert!(store.draft().last_log.0 > IDS_SKIPPED.into());
         }
     }
 
