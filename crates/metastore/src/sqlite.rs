@@ -77,6 +77,9 @@ fn open(path: &Path) -> Result<Connection, Box<dyn Error>> {
 /// SQLite does not notice damage within a row, so each record has a checksum. Those are in a table
 /// of their own, which releases up to `be3a1d5` neither read nor write.
 fn load(connection: &Connection) -> Result<StoreReply, Box<dyn Error>> {
+    // This is read first, since another coordinator may append meanwhile.
+    let last_summed = "SELECT ifnull(max(counter), 0) FROM checksums";
+    let last_summed: i64 = connection.query_row(last_summed, [], |row| row.get(0))?;
     let mut statement = connection.prepare(
         "SELECT counter, record, checksum FROM records LEFT JOIN checksums USING (counter) ORDER BY counter",
     )?;
@@ -92,6 +95,9 @@ fn load(connection: &Connection) -> Result<StoreReply, Box<dyn Error>> {
             return Err(format!("record number {counter} is damaged").into());
         }
         records.push(record.into());
+    }
+    if counter < last_summed.cast_unsigned() {
+        return Err(format!("the record after number {counter} is missing").into());
     }
     Ok(StoreReply::Loaded { counter, records })
 }
@@ -149,6 +155,22 @@ mod tests {
             std::fs::write(&path, file).unwrap();
             let reply = Sqlite::new(path).answer(StoreRequest::Load);
             let is_refused = matches!(&reply, StoreReply::Failed(why) if why.contains("damaged"));
+            assert!(is_refused, "{reply:?}");
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_that_hides_the_last_records_is_noticed() {
+        // The low byte of the number of rows, in the second page of the file.
+        const ROW_COUNT_AT: usize = 4096 + 4;
+        for bit in [1, 2] {
+            let (_dir, Sqlite { path, connection }) = store_with(&[b"a", b"b", b"c"]);
+            drop(connection);
+            let mut file = std::fs::read(&path).unwrap();
+            file[ROW_COUNT_AT] ^= bit;
+            std::fs::write(&path, file).unwrap();
+            let reply = Sqlite::new(path).answer(StoreRequest::Load);
+            let is_refused = matches!(&reply, StoreReply::Failed(why) if why.contains("missing"));
             assert!(is_refused, "{reply:?}");
         }
     }
