@@ -97,7 +97,7 @@ The copy of `loss/paused_clock` has the same checks, but it is **no replacement*
 | test | change | why |
 |---|---|---|
 | The script that hunts the mutant `LateWatermark` | It is now a second script, which gives each disk its old journal and not an empty one. The first script is unchanged, and still runs. | An empty journal is now noticed by itself, so the first script no longer depends on the watermarks. |
-| `a_flipped_bit_costs_only_the_record_that_it_is_in`, now `a_flipped_bit_costs_no_record` | It demands more records, and [lately the last one too](bugs/last-journal-record.md). That step is not yet reviewed. | A record with one flipped bit is mended. |
+| `a_flipped_bit_costs_only_the_record_that_it_is_in`, now `a_flipped_bit_costs_no_record` | It demands more records, and [lately the last one too](bugs/last-journal-record.md). Reviewed: the old test demanded that a damaged last record be lost, which was the bug. The new one flips the same bits, demands every record, and fails without the fix. Another test now shows that a torn record is left out. | A record with one flipped bit is mended. |
 | `no_file_is_read_until_the_journal_has_been_read_and_made_anew` | The journal must still be read before any file, but is made anew after them. | Until the heads are synced and marked, the old journal is the evidence that they are whole. |
 | `only_small_writes_to_open_files_on_a_prompt_disk_are_quick` | It is replaced by a test that no write is made on the driver's thread. | That path was the limit `hung-disk`. |
 | The simulator's random seeds | They have one more fault and one more story. A disk's record of harm is cut back when its trouble is ended early, and is no longer cut back by a flipped bit. | The record excuses logs, and should say what happened. |
@@ -525,7 +525,8 @@ That happened in one of 60 seeds both before and after [nodes began to skip work
 
 It now waits for a request between two nodes. Its faults, seeds and checks are the same.
 
-Not yet reviewed.
+**Reviewed: the script was wrong, and the new one is as strict.** In seed 10 the old one took a request to a coordinator, and so looked for that coordinator's keys. Of 60 seeds of both scripts with this set-up, only that one waits for another request, and all pass.
+A move that sent no request between nodes would fail the script, and the mutant `DuplicateRunsAgain` still does.
 **Reviewed: the scripts were wrong, and the change is sound.** In the traces of two missed seeds, the master changed its head as it should, and the script stopped before it had done its damage. With the mutant `SkipPrefixCheck`, the changed script of `ends.rs` gives a wrong answer in each of 40 seeds.
 
 That set-up still missed in about one seed of 250, as when the script's own overwrite started a merge. `subject_with_room` now fills the buffer with new keys, so that there is too little garbage to merge. The script of `ends.rs` then missed in none of 1,500 seeds, and the mutant still fails it in each of 40.

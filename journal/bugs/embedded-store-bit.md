@@ -12,3 +12,8 @@
 
 **The cost.** Each write changes one more page of the file, in the same sync. Earlier releases ignore the table. Their records have no checksum, until a snapshot replaces them within 64 writes.
 The embedded store has no second copy, so such a cluster stays without a coordinator.
+
+**Attacked.** The first test fails without the fix. On real processes, coordinators of `be3a1d5` and of `8b5a952` each took over, wrote a snapshot, and gave way to a new one, which loaded the store. No release rewrites a row, so an old checksum never meets another record.
+
+**A second bug.** We flipped each bit of the headers and rows of both tables' pages in a store of three records. Two of those 1,360 flips lowered the number of rows, and the store was loaded without its last records, as if it had gone back.
+A store is now refused if it has a checksum for a later record (`a_flipped_bit_that_hides_the_last_records_is_noticed`). Damage to a checksum, or to its number, can also make a store with sound records be refused.

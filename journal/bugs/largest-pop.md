@@ -11,3 +11,6 @@
 **The test.** `the_largest_element_under_the_longest_key_can_be_popped`, in `scatterback-commands`. On real processes, such receipts also went to nodes of `8b5a952` and of `be3a1d5` by crashes and moves, and those answered repeats from them.
 
 **The cost.** The largest entry of a log grows by about 300 bytes. The format is the same. Nodes of earlier releases still refuse such a pop, with no effect.
+
+**Attacked.** The test fails without the fix. On six real nodes with segments of 32 KiB and full memory, 90 of the largest values and elements were popped within `ONCE`, under keys of 10 bytes to 8 kB.
+Two nodes were then killed, and all were rolled back one by one, to `be3a1d5` and in another run to `8b5a952`. Every repeat got its first reply, and the old nodes took the client's next request.

@@ -16,3 +16,9 @@ The distance is random, because that write may be lost too.
 A coordinator of an earlier release skips nothing.
 
 **What else was considered.** Having the backups hear of the admission with the first open would leave the case in which only one of them gets it, and is then silent too.
+
+**Attacked.** The test fails without the fix. On real processes, with old and new nodes, standbys of `be3a1d5` and of `8b5a952` took over from a coordinator that had skipped ids, and went on from its numbers while nodes were killed. No key was lost.
+By reading, nothing iterates or indexes by these ids. The rounds of announcements use only 24 bits of a log's id, which still tell incarnations apart.
+
+**A second bug.** The ids of assignments have 32 bits, so about three million such takeovers would have used them up, and every coordinator would then have stopped at its claim. That is a month of one restart a second.
+They are now skipped only up to 2^30 (`coordinators_that_keep_restarting_do_not_use_up_the_ids_of_assignments`). The ids of logs are always skipped.

@@ -17,3 +17,6 @@ A later attempt deletes what the marker names. Random names alone would leave an
 
 **A second bug.** After ten runs that a full cluster had stopped, and one that succeeded, seven staging keys were left to take memory for a day. A run replaced the marker before it deleted what the marker had named, and could end in between.
 It now deletes first, which costs two more requests only where a marker is found. The test is `a_restore_that_is_interrupted_forgets_no_staging_key_of_an_earlier_one`.
+
+**That was attacked.** The test failed without the fix. With it, it passed 8 runs on two busy cores, and over 25 more in which its processes were paused at random for up to 0.6 s. Nodes of both earlier releases take `SET` with `NX` and `GET`.
+By reading, no order of two runs cuts a key short. But if a run is killed at a key that an overlapping run has just finished, only a run with `--replace` deletes its marker and staging key before they expire.

@@ -11,4 +11,7 @@ The next coordinator proved an earlier end, which lacked the transaction. The ne
 
 **The test.** `a_second_end_is_checked_for_torn_transactions_whichever_coordinator_finds_it` fails without the fix.
 
-**The cost.** None. An end that release `8b5a952` recorded has no such number, and is given up only with [`--later-writes-too`](second-end-outranks.md).
+**The cost.** None.
+
+**Attacked.** The test fails without the fix. But an end that release `8b5a952` recorded has no such number, so after [`--later-writes-too`](second-end-outranks.md) and a change of coordinator, the keys and collections still went unchecked.
+The log's record now also names the end that was given up. `a_second_end_is_checked_although_8b5a952_recorded_the_first` fails without that. The field is new, and earlier releases ignore it, so their coordinators keep the bug.

@@ -31,7 +31,7 @@ And a turn in which only the backup has something to do no longer runs the maste
 
 **Tests.** `an_ordinary_turn_does_not_search_all_members` and `a_turn_of_the_backup_alone_does_not_run_the_master_and_the_client_port`. Each fails without its fix.
 
-**Cost.** None.
+**Cost.** A master does some timed work, such as its reports and its repeats, in whichever turn comes next, and takes a turn at least once in `retry`, which is 100 ms by default. Its backup's turns no longer bring that forward, so such work may now be as late as on a quiet node.
 
 **What else was tried.** Starved coordinators take over from each other, so we let the nodes of a crowded machine yield more, at a niceness of 15 and not 5. No coordinator was then held up or replaced in seven runs with 300 nodes.
 But in the four most starved of those, keys were back only after 1.7 to 3.3 s, against 0.8 to 2.2 s. So we dropped that.
@@ -41,3 +41,6 @@ A write with `RWF_NOWAIT` would be safe on the driver's thread, but ext4 refuses
 `known_bug_a_crowded_machine_switches_threads_on_every_backup_for_each_write` counts its wake-ups, and no longer fails with the experiment above. No test shows the freeze itself, which depends on the machine.
 Three smaller shares are about 1 to 2% each: the two calls of `stat` for each disk job, the probes of disks, and the reading of the thread's processor time in each turn.
 A master that is cut off also [probes 32 new nodes](few-backups-keeps-slots.md) every 200 ms, which could add to an overload. Two runs in which we counted the connections during the recovery did not show that.
+
+**The second fix was attacked.** Its test fails without it. In 150 seeds of the simulator, we ran the master and the client port in the 1.6 million turns that leave them out, and noted what they did.
+About one turn in a hundred sent a message, and 80 ran a request. None of that would have waited for longer than `retry`, which is the cost above. We read all that a driver can do to the client port, and found no lost wake-up. `note_neglect` sets no flag, but always follows `receive`, which does.
