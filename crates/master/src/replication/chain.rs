@@ -275,6 +275,10 @@ impl Chain {
             self.hedging.note_trip(trip, turn.now);
         }
         if !is_present {
+            // It cannot be told to close that head while the present one is not open.
+            if is_progress && self.fence.has_ended_last(id) {
+                placement.note_caught_up(from, turn.now);
+            }
             return;
         }
         if let Some(backup) = head.backup_at(from) {

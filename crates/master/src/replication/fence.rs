@@ -64,6 +64,10 @@ impl Fence {
         self.ended.iter().any(|head| head.id() == id)
     }
 
+    pub fn has_ended_last(&self, id: SegmentId) -> bool {
+        self.ended.back().is_some_and(|head| head.id() == id)
+    }
+
     pub fn closes_awaited(&self) -> usize {
         self.ended.iter().map(Head::closes_awaited).sum()
     }

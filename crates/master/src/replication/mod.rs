@@ -222,7 +222,7 @@ impl Replication {
                     .acked(from, segment, answer, &mut self.placement, turn);
             }
             ToMaster::Closed { log, segment } if log == mine => {
-                self.placement.note_closed(from, turn.now);
+                self.placement.note_caught_up(from, turn.now);
                 self.chain.closed(from, segment, turn.now)
             }
             ToMaster::Refused { log, segment } if log == mine => {

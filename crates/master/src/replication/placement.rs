@@ -34,7 +34,8 @@ pub struct Placement {
     too_full: Penalties<LogId>,
     /// Backups that have lately failed this master.
     failed: Penalties<BackupId>,
-    /// Those of them that have since closed a head, so that they are in reach and their disks work.
+    /// Those of them that have since closed a head, or confirmed more of the one just left. So they
+    /// are in reach and their disks work.
     caught_up: BTreeSet<BackupId>,
     /// Machines that have lately been slow, and are chosen only if there is no other.
     slow: Penalties<String>,
@@ -227,7 +228,7 @@ impl Placement {
             .note_failure(backup.node, now, self.timing.avoid_slow());
     }
 
-    pub fn note_closed(&mut self, from: Addr, now: Time) {
+    pub fn note_caught_up(&mut self, from: Addr, now: Time) {
         let avoided = self.failed.avoided(now);
         self.caught_up.extend(avoided.filter(|it| it.addr == from));
     }

@@ -404,9 +404,26 @@ fn known_bug_a_master_waits_over_1_s_for_a_straggler_if_its_only_spare_has_just_
     });
 }
 
-/// The straggler recovers just after it was left. It is no spare for 1.6 s, but not for 6.4 s.
+/// The straggler recovers just after it was left.
 #[test]
 fn a_master_returns_to_a_straggler_if_the_disk_of_its_only_spare_has_hung() {
+    write_beside_a_hung_spare(MS * 700, MS * 1500);
+}
+
+/// It has left the straggler after 400 ms, and gives the spare twice as long.
+#[test]
+#[should_panic(expected = "a write at a living master took")]
+fn known_bug_a_master_waits_over_1_s_if_it_leaves_a_straggler_for_a_spare_that_has_hung() {
+    write_beside_a_hung_spare(MS * 700, SECOND);
+}
+
+/// By then the last quick trip is long past, and the straggler counts as a slow machine.
+#[test]
+fn a_master_returns_to_a_straggler_that_recovers_late() {
+    write_beside_a_hung_spare(MS * 2200, MS * 2500);
+}
+
+fn write_beside_a_hung_spare(straggler_hangs: Duration, limit: Duration) {
     play(6, |world| {
         world.run_for(SECOND * 10);
         let Subject {
@@ -419,11 +436,11 @@ fn a_master_returns_to_a_straggler_if_the_disk_of_its_only_spare_has_hung() {
         world.run_for(MS * 200);
         let backups = world.subject_of(key).backups;
         world.trouble_disk(spare, DiskTrouble::Hung, SECOND * 8);
-        world.trouble_disk(backups[0], DiskTrouble::Hung, MS * 700);
+        world.trouble_disk(backups[0], DiskTrouble::Hung, straggler_hangs);
         world.kill(backups[1]);
         let write = world.new_value(key);
         let took = time_of(world, write);
-        assert!(took < MS * 2500, "a write at a living master took {took:?}");
+        assert!(took < limit, "a write at a living master took {took:?}");
     });
 }
 
