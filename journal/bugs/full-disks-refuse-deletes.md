@@ -30,6 +30,9 @@ Nine did when masters left a disk at once and kept copies off it too, and three 
 Had enough disks ended so, writes would have stayed refused although everything was deleted. Now 32 segments are enough once they have lasted for 3.2 s, and 312 seeds of the unchanged scenario pass.
 `writes_resume_on_disks_that_get_back_the_room_that_they_had` fails without that. The cost is that a disk near the limit can change the map twice in 3.2 s, where it took 8 segments of change before.
 
+That change was attacked with disks that hover at the limit, in 24 simulated runs of 40 s with six nodes. Their room went between 31 and 33 segments every 1 or 4 s, or one key was overwritten with 33, 36 or 39 to start with.
+No read was refused, no node was declared dead, and no disk fell below 30 segments. A disk changed its state up to about 9 times in a run, instead of once. With 36 segments, 59% of the writes were refused instead of 93%. Nothing was found.
+
 **The second fix was attacked** in the simulator. Its first test fails without it. In 60 runs the active coordinator, all coordinators or the store failed around the change of head. Reads worked afterwards in all of them, and so did deletes where a coordinator could take over.
 Deletes were also taken with six nodes in two or three racks, and with eight in four.
 

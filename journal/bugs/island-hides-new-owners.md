@@ -22,5 +22,8 @@ So if two or more do while no coordinator can help, the clients of keys that are
 
 When two nodes lost power together with the active coordinator, as many clients were sent to them as without the fix.
 
+**The log id 0 was attacked** with seven real nodes of `be3a1d5`, and then of `8b5a952`. While the coordinator was down, two were restarted with the new program, and `strace` showed them sending that answer dozens of times.
+No old node stopped, and all 100 keys were right and writable once the coordinator was back. Both releases only look the id up among those that they await. So their masters still send clients to such nodes, as they did before.
+
 **What is left.** If no coordinator can help on either side of a partition, each side sends the other its clients, in a circle. That now holds for all keys of a master without a lease, where it held for about a fifth (`known_bug_a_partition_without_a_coordinator_redirects_in_a_circle`).
 A master sees the same as when the cluster goes on beyond the partition. We kept the fix, since these keys are unavailable anyway, while those of the first bug were being served.

@@ -30,7 +30,8 @@ Disks that had been slow for 5 s gave the same figures as before, at 70, 100 and
 **What is left.**
 
 - A master cannot tell a passing delay from disks that have all turned slow. It still waits 1 s (`known_bug_a_passing_delay_makes_a_busy_master_wait_over_1_s_for_a_straggler`, `known_bug_a_passing_delay_makes_an_idle_master_wait_over_1_s_for_a_straggler`). Backups could report how long their syncs have lately taken. We have not tried that.
-- A backup that has failed a master, or been left by it, is no spare for 1.6 s unless it closes one of its heads meanwhile, because it may be out of reach. If that holds for every spare, writes wait for a straggler (`known_bug_a_master_waits_over_1_s_for_a_straggler_if_its_only_spare_has_just_been_silent`).
+- A backup that has failed a master, or been left by it, is no spare for 1.6 s unless it closes one of its heads meanwhile or confirms more of the last, because it may be out of reach. If that holds for every spare, writes wait for a straggler (`known_bug_a_master_waits_over_1_s_for_a_straggler_if_its_only_spare_has_just_been_silent`).
+- A master that leaves a straggler after 400 ms gives the spare twice as long. If that hangs too, a write waits 1.2 s, even if the straggler was back sooner (`known_bug_a_master_waits_over_1_s_if_it_leaves_a_straggler_for_a_spare_that_has_hung`).
 - We only read this, and no test shows it: a disk that hangs after it has confirmed every write, but before it holds a counter of the store, is given as long as three late disks, at least 0.8 s, unless another write comes.
 
 **Attacked,** at 2eb2e6db. Without each part, its test failed. The audit's `hung-disk`, `hung-rack`, `few-machines` and `failing-disks` broke no promise with seed 9341.
@@ -72,4 +73,22 @@ With five nodes whose disks took 100 ms for 2 s of every 4 s, it was the same 2 
 **That fix was attacked** in the simulator. Its test fails without it. A spare that was cut off or lost power after it had closed a head cost nothing.
 But if its disk hung, the master left a straggler that would have recovered after 0.7 s, and a write waited for 7 s. A spare that had been slow 2 s earlier had the same effect, of up to 5.8 s.
 The master's last quick trip counted for 1.6 s, which is just as long as it avoids the straggler, and a head that waits makes no further trips. So the straggler's mark of 6.4 s as a slow machine applied.
-A quick trip now counts for as long as the wait in which it was made. `a_master_returns_to_a_straggler_if_the_disk_of_its_only_spare_has_hung` fails without that. The write still takes 2.1 s, which is the second case under "What is left", and 1.4 s more than if the master had stayed.
+A quick trip now counts for as long as the wait in which it was made. `a_master_returns_to_a_straggler_that_recovers_late` fails without that. The write still took 2.1 s, which is 1.4 s more than if the master had stayed.
+
+**That change was attacked** with all disks slow: at 70 to 400 ms from the moment of a crash, at 300 ms throughout, and at 100 or 400 ms in turn with quick spells. In 88 runs, the median and longest waits of each kind were the same with and without it.
+
+## Returning to the straggler
+
+The straggler could not show that it had recovered, because no head is closed before the next is open. A backup now also counts as caught up once it confirms more of the head that was left last.
+`a_master_returns_to_a_straggler_if_the_disk_of_its_only_spare_has_hung` fails without that, at 2.0 s. Its limit was 2.5 s, and is now 1.5 s. No message has changed, and the runs with all disks slow gave the same figures.
+The table gives the median wait in eight seeds, with six nodes, one crash and a spare that was late 200 ms before.
+
+| The straggler hangs for | The spare's disk | Without 7cace997 | With it | Now |
+|---|---|---|---|---|
+| 8 s | works | 1.4 s | 0.4 s | 0.4 s |
+| 1.5 s | hangs | 3.5 s | 2.0 s | 1.5 s |
+| 0.7 s | hangs | 0.7 s | 2.0 s | 1.2 s |
+
+We kept 7cace997, because the old bug was worse than what is left of the new one. Its waits were longer, and the first needed one hung disk instead of two.
+
+**Tried and failed.** We gave the spare 400 ms instead of twice the straggler's time. The last row became 0.85 s. But with two of five disks hanging for 500 ms of every 600 ms, a write then waited over 1 s in 13 runs of 48, where none does without it.
