@@ -495,6 +495,15 @@ So those checks demanded the loss of acknowledged data. Their case is kept as `k
 The test's eight clients now fill their windows, wait 400 ms, and half-close with a last request. The script's client half-closes with its request. Both demand the same replies and the same order as before.
 `a_client_that_times_out_behind_a_loader_can_go_on_at_another_proxy` was an expected failure. Its five clients now send different commands, and it demands that none of their writes runs at all. Each waits for the proxy's close, so that a busy machine cannot turn it into the case of a write that is on its way.
 
+Reviewed by someone who did not write it, and accepted. The proxy cannot tell the two clients apart, so the old checks and the safety of the one that times out could not both hold. The old case still runs, as an expected failure.
+With the excuse taken out of `judge_hang_up`, the changed test fails. With the proxy's source from before 1d71ac6a, the test of the timeout fails, and the expected failure passes.
+
+## The time that a slow loader takes to finish
+
+Three tests in the proxy's `left_behind.rs` let a loader finish 1,000 round trips in a row within the 20 or 60 s that they allow for one reply or one close. On an overloaded machine that alone took longer.
+They now wait in `finish_loader`, which allows 20 s for each ten round trips, and their own limits count from the loader's last. Their clients, faults and checks are the same.
+With 30 ms added to each round trip, `a_client_does_not_give_up_by_waiting_for_a_loaders_input` failed before, and all three pass now.
+
 Not yet reviewed.
 
 ## Expected failures about clocks beside an old process

@@ -55,7 +55,6 @@ A client with a full window now keeps its excuse in that case, and one was stopp
 
 **A read-only user could hold up all writes.** Any `HELLO`, `RESET` or `AUTH` in its input made the rest count as a writer's. Behind 2,000 slow reads and a script without keys, another key waited 4 to 5 s. Now it waits 0.03 s.
 Only a login counts now, and 20 ms after the close a node checks the logins, up to 16 different ones. Unless one is a writer's, the rest is not waited for (`a_departed_client_that_may_not_write_holds_up_no_write`, `no_write_overtakes_one_that_a_departed_client_has_left_behind_a_login`).
-A writer's login is therefore missed, as at be3a1d5, if it comes after 16 others that are not, or if a reader sends it in input that there is no room to read ahead. Neither has a test.
 
 **A script without keys spread an outage to all keys.** A departed client that might write any key is now stopped, if a write waits for it, it has stood still for 250 ms, and the proxy is retrying some request (`a_departed_client_that_waits_out_an_outage_does_not_hold_up_all_writes`).
 *Cost:* that client gets errors in place of riding out the outage, and one that has closed loses the rest of its input. The retried request need not be its own, so a slow flush can be stopped while slots move.
@@ -75,3 +74,24 @@ We did not try to ask a node ahead of time which slot a script will use. That wo
 The proxy's 113 tests of safeguards passed 23 times in 23, three copies at a time on two cores beside four busy loops.
 With eight copies beside twelve loops, on a machine whose load was near 300, a run took 150 s in place of 20 s, and 6 to 11 tests failed each time. Most had reached a limit of 10 to 60 s, and we did not trace the others.
 The first to fail are those with a thousand round trips in a row, such as the ones behind a slow loader, and `loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies`.
+
+## The second attack
+
+Someone who did not write 1d71ac6a and e7858010 attacked them. The tests are in `left_behind.rs`, and those of the two fixes fail without them.
+
+**Fixed: a loader with its replies off could be stopped without a word.** It only had to turn them on again, as in `CLIENT REPLY OFF`, writes, a script without keys, `CLIENT REPLY ON`. That `OK` made it count as a client that would see the errors, so in an outage its writes were dropped.
+A client that has ever turned its replies off, or skipped one, is now not stopped for holding up others (`a_departed_client_that_has_turned_its_replies_on_again_is_not_stopped_without_a_word`). *Cost:* it holds up all writes for as long as its outage lasts.
+
+**Fixed: a writer's login was missed** behind 16 others, or in input that there was no room to read ahead, and its write replaced a newer one. An unknown login now counts as a writer's (`no_write_overtakes_a_login_behind_many_others`, `no_write_overtakes_a_login_that_there_is_no_room_to_read_ahead`).
+*Cost:* a read-only user can hold up writes in those two ways (`known_bug_a_departed_reader_with_many_logins_holds_up_writes`). We did not try to refuse the unknown login, which would drop the writes behind it.
+
+**Still open.**
+
+- A client that turns its replies off and on again, and half-closes after it has waited behind a loader, gets the `OK` of `CLIENT REPLY ON`, and its writes do not run. It may have timed out, so they must be stopped. To withhold that `OK` has not been tried.
+  The test is `known_bug_a_client_that_gives_up_is_not_told_of_writes_whose_replies_were_off`.
+- A slow script on a healthy master is stopped for another client's outage (`known_bug_a_departed_clients_slow_script_is_stopped_while_others_wait_out_an_outage`). A count of retries for each client might tell them apart.
+- The loader that was stopped in one of 55 rounds is still untraced. CI does not run that script. Of the tests with loaders of the same keys, one allows five attempts. In `loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies` each close leaves in one packet with the whole input, so it cannot lag, and that test passed 1,680 runs in 1,680.
+  It can still fail on a machine that stops a loader for 250 ms, which the proxy takes for an outage.
+
+**What held.** On real processes, 200 clients sent one of ten kinds of pipeline behind a loader that took 0.6 s, and half-closed or closed at once, over TCP or a Unix socket. All that half-closed got no error and lost no write.
+Those that closed with a deep pipeline, or on a Unix socket with a `WATCH`, lost the end of their input, as at be3a1d5. We saw no hang, and did not try TLS.

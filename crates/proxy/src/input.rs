@@ -211,7 +211,8 @@ impl Input {
         while !self.state.borrow().is_ignored {
             // Most clients have ended by then.
             sleep(PATIENCE_MIN).await;
-            let is_last = self.state.borrow().end.is_some() || !self.has_room_ahead();
+            // Input that has not been read may hold any login.
+            let is_last = self.state.borrow().end.is_some();
             let logins = match self
                 .state
                 .borrow()

@@ -10,7 +10,8 @@ use std::rc::Rc;
 
 /// About what one scope takes, here and in the lists.
 const SCOPE_BYTES: usize = 128;
-/// A client that may not write can have so many logins checked ahead of their turn.
+/// A client that may not write can have so many logins checked ahead of their turn. With more, it counts
+/// as one that may.
 const LOGINS_MAX: usize = 16;
 
 /// A user and a password.
@@ -111,10 +112,12 @@ impl LookAhead {
 
     fn note_login(&mut self, login: [&[u8]; 2]) {
         if let Some(logins) = &mut self.logins
-            && logins.len() < LOGINS_MAX
             && !logins.iter().any(|known| *known == login)
         {
-            logins.push(login.map(<[u8]>::to_vec));
+            match logins.len() < LOGINS_MAX {
+                true => logins.push(login.map(<[u8]>::to_vec)),
+                false => self.logins = None,
+            }
         }
     }
 

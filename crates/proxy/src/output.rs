@@ -51,6 +51,7 @@ pub enum Wanted {
 
 struct State {
     wanted: Wanted,
+    has_declined_replies: bool,
     is_next_in_doubt: bool,
     /// The requests from the oldest that is unanswered on.
     pending: VecDeque<Pending>,
@@ -85,6 +86,7 @@ impl Output {
             client: client.clone(),
             state: RefCell::new(State {
                 wanted: Wanted::All,
+                has_declined_replies: false,
                 is_next_in_doubt: false,
                 pending: VecDeque::new(),
                 first: 0,
@@ -139,9 +141,15 @@ impl Output {
     /// Applies from the next place on. As in Redis, skipping does not turn replies back on.
     pub fn want(&self, wanted: Wanted) {
         let state = &mut *self.state.borrow_mut();
+        state.has_declined_replies |= wanted != Wanted::All;
         if state.wanted != Wanted::None || wanted == Wanted::All {
             state.wanted = wanted;
         }
+    }
+
+    /// Whether it has ever turned its replies off, or skipped one.
+    pub fn has_declined_replies(&self) -> bool {
+        self.state.borrow().has_declined_replies
     }
 
     /// The request will get `-INDOUBT` in place of its reply.

@@ -76,6 +76,7 @@ pub fn spreads_outage(pipeline: &Pipeline) -> bool {
         && Progress::stall_of(pipeline) >= GIVEN_UP_AFTER
         && pipeline.departure().is_some_and(|it| it.holds_up_all())
         && pipeline.output.is_awaited()
+        && !pipeline.output.has_declined_replies()
 }
 
 impl Wait {

@@ -195,6 +195,15 @@ fn with_slow_loader(is_over: Arc<AtomicBool>) -> (Rig, Connection) {
     (rig, loader)
 }
 
+/// Lets that client run to its end. Its round trips take as long as the machine makes them, so the limit
+/// is on each ten of them.
+fn finish_loader(rig: &Rig, is_over: &AtomicBool) {
+    is_over.store(true, SeqCst);
+    for earlier in (9..1000).step_by(10) {
+        rig.await_request("WATCH a", earlier);
+    }
+}
+
 #[test]
 fn a_client_does_not_give_up_by_waiting_for_a_loaders_input() {
     // On a busy machine, the loader may stand still for as long as in an outage.
@@ -213,7 +222,7 @@ fn a_client_does_not_give_up_by_waiting_for_a_loaders_input() {
             half_close(Connection(client.0.try_clone().unwrap()), "PING");
         }
         sleep(MOMENT * 10);
-        is_over.store(true, SeqCst);
+        finish_loader(&rig, &is_over);
         if !clients.iter_mut().all(|it| it.read(1).starts_with("+OK")) {
             return false;
         }
@@ -430,7 +439,7 @@ fn a_client_that_times_out_behind_a_loader_can_go_on_at_another_proxy() {
         std::io::copy(&mut &client.0, &mut std::io::sink()).unwrap();
     }
     assert_eq!(other.connect().ask("SET k new", 1), "+OK");
-    is_over.store(true, SeqCst);
+    finish_loader(&rig, &is_over);
     assert!(await_clients(&rig, 0, 60));
     assert!(rig.seen("abandoned").is_empty(), "an older value is back");
 }
@@ -447,7 +456,7 @@ fn known_bug_a_deep_pipeline_that_times_out_behind_a_loader_cannot_go_on_at_anot
         sleep(MOMENT * 2);
         drop(half_close(client, "SET k abandoned"));
         assert_eq!(other.connect().ask("SET k new", 1), "+OK");
-        is_over.store(true, SeqCst);
+        finish_loader(&rig, &is_over);
         assert!(await_clients(&rig, 0, 60));
         if !rig.seen("abandoned").is_empty() {
             assert_order(&rig, "abandoned", "new");
@@ -486,16 +495,87 @@ fn a_departed_client_that_holds_up_nobody_rides_out_an_outage_with_its_script() 
     assert_eq!(departed.read(2), "+OK +OK");
 }
 
+#[test]
+fn a_departed_client_that_has_turned_its_replies_on_again_is_not_stopped_without_a_word() {
+    for left in [
+        "CLIENT REPLY OFF;SET a slow;SET a old;CLIENT REPLY ON;EVAL last 0",
+        "CLIENT REPLY OFF;SET a slow;EVAL old 0;CLIENT REPLY ON",
+        "CLIENT REPLY SKIP;SET a slow;PING;SET a old;EVAL last 0",
+    ] {
+        let (rig, is_over) = with_outage(|it| it.timeout *= 10);
+        let _departed = half_close(rig.connect(), left);
+        rig.await_request("slow", 0);
+        let mut client = rig.connect();
+        client.ask("SET k new", 0);
+        sleep(MOMENT * 6);
+        is_over.store(true, SeqCst);
+        assert_eq!(client.read(1), "+OK");
+        drop(client);
+        assert_order(&rig, "old", "new");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it got OK, and its write has not run")]
+fn known_bug_a_client_that_gives_up_is_not_told_of_writes_whose_replies_were_off() {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let (rig, _loader) = with_slow_loader(is_over.clone());
+    let mut client = await_wait(&rig, "CLIENT REPLY OFF;SET k new;CLIENT REPLY ON");
+    client.0.shutdown(Shutdown::Write).unwrap();
+    sleep(MOMENT);
+    rig.connect().ask("PING", 1);
+    finish_loader(&rig, &is_over);
+    let mut replies = String::new();
+    client.0.read_to_string(&mut replies).unwrap();
+    let is_lost = replies == "+OK\r\n" && rig.seen("new").is_empty();
+    assert!(!is_lost, "it got OK, and its write has not run");
+}
+
+#[test]
+#[should_panic(expected = "it was stopped for another's outage")]
+fn known_bug_a_departed_clients_slow_script_is_stopped_while_others_wait_out_an_outage() {
+    let (is_over, script) = outage();
+    let is_ready = is_over.clone();
+    let rig = Rig::new(2, move |it| {
+        while it.command.starts_with("EVAL long") && !is_ready.load(SeqCst) {
+            sleep(Duration::from_millis(1));
+        }
+        script(it)
+    });
+    let mut departed = half_close(rig.connect(), "EVAL long 0;SET k old");
+    let healthy = rig.await_request("long", 0).node;
+    let mut other = rig.connect();
+    other.ask(&format!("GET {{{}}}slow", rig.name_at(1 - healthy)), 0);
+    rig.await_request("slow", 1);
+    other.ask("SET b new", 0);
+    for _ in 0..50 {
+        if rig.stats().clients == 2 {
+            sleep(MOMENT);
+        }
+    }
+    is_over.store(true, SeqCst);
+    let mut replies = String::new();
+    departed.0.read_to_string(&mut replies).unwrap();
+    let is_stopped = replies.contains("hung up");
+    assert!(!is_stopped, "it was stopped for another's outage");
+}
+
 /// Each user's password is its role. The node refuses reads of `slow` until the flag is set.
 fn with_roles() -> (Rig, Arc<AtomicBool>) {
+    with_roles_and_memory(16 << 20)
+}
+
+fn with_roles_and_memory(bytes: usize) -> (Rig, Arc<AtomicBool>) {
     let (is_over, script) = outage();
     thread_local!(static ROLE: RefCell<String> = RefCell::default());
     let adjust = |it: &mut Config| {
         with_users(it);
+        it.buffer_bytes_max = bytes;
         it.timeout *= 10;
     };
     let rig = Rig::with(1, adjust, move |it| match it.command.rsplit_once(' ') {
         Some(("AUTH user", "wrong")) => Some("-WRONGPASS no".into()),
+        Some(("AUTH nobody", _)) => Some("-WRONGPASS no".into()),
         Some(("AUTH user", role)) => {
             ROLE.set(role.into());
             None
@@ -542,4 +622,51 @@ fn no_write_overtakes_one_that_a_departed_client_has_left_behind_a_login() {
         drop((client, departed));
         assert_order(&rig, "old", "new");
     }
+}
+
+/// More different logins than the proxy checks ahead of their turn.
+fn many_wrong_logins() -> String {
+    Vec::from_iter((0..17).map(|it| format!("AUTH nobody {it}"))).join(";")
+}
+
+fn assert_no_write_overtakes_a_login_behind(commands: &str) {
+    let (rig, is_over) = with_roles_and_memory(512 << 10);
+    let reader = "AUTH user read-only;CLIENT REPLY OFF;WATCH slow";
+    let left = format!("{reader};{commands};AUTH user admin;SET k old");
+    let departed = half_close(rig.connect(), &left);
+    rig.await_request("slow", 0);
+    let mut client = rig.connect();
+    client.ask("AUTH user read-write;SET k new", 1);
+    sleep(MOMENT * 3);
+    is_over.store(true, SeqCst);
+    client.read(1);
+    drop((client, departed));
+    assert_order(&rig, "old", "new");
+}
+
+#[test]
+fn no_write_overtakes_a_login_behind_many_others() {
+    assert_no_write_overtakes_a_login_behind(&many_wrong_logins());
+}
+
+#[test]
+fn no_write_overtakes_a_login_that_there_is_no_room_to_read_ahead() {
+    // After any login, the keys of writes are listed, and these lists use up the room.
+    let writes = [&*format!("DEL{}", " a {a}".repeat(100)); 80].join(";");
+    assert_no_write_overtakes_a_login_behind(&format!("AUTH user wrong;{writes}"));
+}
+
+#[test]
+#[should_panic(expected = "it waits for a client that may not write")]
+fn known_bug_a_departed_reader_with_many_logins_holds_up_writes() {
+    let (rig, _) = with_roles();
+    let reader = "AUTH user read-only;CLIENT REPLY OFF;WATCH slow";
+    let left = format!("{reader};{};SET k old", many_wrong_logins());
+    let _departed = half_close(rig.connect(), &left);
+    rig.await_request("slow", 0);
+    let mut client = rig.connect();
+    client.ask("AUTH user read-write;SET k new", 1);
+    sleep(MOMENT * 10);
+    let has_run = !rig.seen("new").is_empty();
+    assert!(has_run, "it waits for a client that may not write");
 }
