@@ -550,3 +550,12 @@ It is now `nodes_that_wake_just_after_the_store_has_lost_their_move_lose_no_writ
 - In seed 3 another node hears of the commit, so the store is rightly refused. Such a seed now ends there, and the test fails if more than four of the twelve do.
 
 The test still loses a write when [the fix](bugs/counter-reached-again.md) is taken out.
+
+## A half-close that could come a turn after its requests
+
+`a_client_that_shuts_down_its_sending_side_gets_all_its_replies` failed once on a very busy machine, with a program from before the latest fixes. It did not print the replies then.
+Pauses of the node give such a failure, by [a refusal that the node makes on purpose](bugs/busy-node-misses-a-wait.md) when it has seen the requests 100 ms before the close. The test could not keep a busy machine from causing that.
+Its socket is now corked, so that the close leaves with the requests. It sends the same requests and demands the same replies. Sent in that way, they got no reply at all from `8b5a952`, which has the original bug.
+The other case is kept as `known_bug_a_loader_is_refused_if_its_node_is_paused_just_before_it_sees_the_close`.
+
+Not yet reviewed.

@@ -1,6 +1,6 @@
 # A busy node ran a closed client's pipeline over a newer value
 
-**State:** fixed, together with [the order of such writes](precedence.md).
+**State:** fixed, together with [the order of such writes](precedence.md). A loader can still be refused needlessly.
 
 **How it showed.** On a very busy machine, the audit's `gone-clients` broke P81 in three of five runs. While the backups' disks hung, a client sent 6,200 `SET`s to a node, and closed after 200 ms without a reply. Its next value was acknowledged, and then replaced.
 It is not the known issue of a close that cannot leave its machine, since the audit leaves out clients with unsent data.
@@ -19,6 +19,11 @@ The audit's logs do not show the turns. On real processes, with paused backups a
 So it did with up to 1,000, while other clients' scripts delayed each reply by up to 300 ms, and behind a slow script of the loader's own.
 A client that resets its connection can lose the requests that have not run, as [documented](../../docs/commands.md). So can one that closes without reading, since a reply brings a reset. At a busy node, 4 of 20 such clients did.
 By reading, each reply that is sent ends the wait, and a node has no way to turn replies off.
+
+**A loader that has not waited can be refused.** If a node's first turn comes between the requests and the close, the wait has begun. If the node is then held up for 100 ms, it refuses the rest, although the close came at once.
+On real processes, with a pause of 130 ms just after the close, a loader had 248 of its 1,000 writes refused in 5 of 202 tries, and in 1 of 52 on `be3a1d5`. When the close left with the requests, that happened in none of 175.
+The node could go by the kernel's record alone, but that understates a wait, as over TLS. The writes of a client that has given up would then run, and could replace a newer value if they [took over a second](precedence.md). So the refusal stays.
+The test is `known_bug_a_loader_is_refused_if_its_node_is_paused_just_before_it_sees_the_close`.
 
 ## A node that had not begun the requests
 

@@ -48,3 +48,12 @@ A user that may write can still keep all writes waiting, each for up to a second
 
 Eighteen loaders of 1 to 200,000 writes half-closed behind another client's slow scripts, and all were served in full. No node was declared dead. The times of a pipeline of 500,000 writes varied too much to show a difference from `be3a1d5`.
 By reading, a claim on all slots always lapses, one on a single slot ends with its request, and no claim delays a lease or a replay.
+
+**Attacked again.** One fault was found and fixed. A node accepts at most 256 connections before it reads, so it did not see the close of one that was further back. With 300 to 3,000 connections waiting at a paused node,
+a client that wrote and closed at once had its newer value replaced in 4 of 4 tries, and now in none. A node now reads nothing until it has accepted those that wait (`a_close_behind_a_crowd_of_new_connections_is_told_with_what_came_after_it`, which fails without that).
+The cost is that requests wait while a crowd is accepted, for at most 129 turns. We did not measure that. By reading, the order is not kept in a flood that lasts longer, nor if the whole crowd comes between a turn's accepts and its reads.
+
+- 10,000 clients each sent an `INCR` and hung up, in a random order, at a paused node and at a running one. All were served, and a later write came last, after at most 0.8 s.
+  They ran in the order of their closes in 31 of 32 rounds. In the other, 70 replies were out of place, and we did not find why. A packet that the busy kernel delayed would have that effect.
+- 36,000 connections took the file numbers of others that had just been reset behind a large read. None was taken to have hung up, no write was lost, and no file was left open. The node was idle afterwards, and beside half-closed clients that read nothing.
+- The machine was too busy for the send thread to start, so that was only read. So were TLS, `Input::rank` and a read-only user that has given way, who cannot log in within a transaction.

@@ -99,7 +99,9 @@ That was attacked on five real nodes of 16 MiB, which were filled with 800,000 s
 But such a tombstone is about four times its key's entry, and a node's live bytes rose from 47% to 87% until the cleaner dropped them. The check for room left out tombstones, so during a takeover the lists could take the room that its replay needed.
 They no longer do (`the_lists_of_tombstones_take_no_room_that_a_takeover_needs`, which fails without that).
 After the deletes, every process was rolled back to `be3a1d5`, which then took more writes, drained a node and recovered another. The count of keys was right, and none of a sample of the deleted ones came back.
-We ran no check after a loss on that release. It reads a tombstone's value only to compare it with `torn`, a value that it writes itself, and no list can be that short.
+That release reads a tombstone's value only to compare it with `torn`, a value that it writes itself, and no list can be that short.
+In three further runs, a master wrote 600 each of `DEL`, `RENAME` and `MSET` on pairs of keys, and all other processes were rolled back. It then died and lost a segment, in one run after a move, and `be3a1d5` made the check.
+No half of a pair was served, also after another crash, and 16 keys whose partners were lost were withheld. No run had a tombstone that survived alone beside an older value, which that release does not look for.
 
 **What remains.**
 - *A deletion that outlasts the rest of its transaction.* Once the cleaner has dropped the deleted value, and the transaction's entries are lost, what is left is the same, byte for byte, as a log in which the key and the transaction never were.

@@ -1,7 +1,7 @@
 //! Moves bytes between clients' sockets and a node's [`ClientPort`].
 
 use crate::driver::Source;
-use crate::listener::Listener;
+use crate::listener::{Listener, TURNS_FOR_BACKLOG};
 use crate::patience::{LARGE_READ_BYTES, NEGLECT_MIN, Patience};
 use crate::readiness::Readiness;
 use crate::send_thread::SendThread;
@@ -47,6 +47,8 @@ pub struct Clients {
     hang_ups: HangUps,
     /// An event or a new connection suggests that those have one to report.
     expects_hang_up: bool,
+    /// So many turns in a row have left connections waiting to be accepted.
+    crowded_turns: usize,
     /// When the last turn that read began.
     received_at: Time,
 }
@@ -81,6 +83,7 @@ impl Clients {
             to_write: VecDeque::new(),
             hang_ups,
             expects_hang_up: false,
+            crowded_turns: 0,
             received_at: Time(0),
         })
     }
@@ -109,6 +112,17 @@ impl Clients {
         // A large read would hide how long its client has waited.
         if self.expects_hang_up {
             self.tell_hang_ups(now, port);
+        }
+        // One that is not yet accepted may have hung up before the input came. A flood without an
+        // end delays the reads only once.
+        let is_crowded = self.listener.due() <= now;
+        self.crowded_turns = if is_crowded {
+            self.crowded_turns + 1
+        } else {
+            0
+        };
+        if (1..=TURNS_FOR_BACKLOG).contains(&self.crowded_turns) {
+            return;
         }
         let mut bytes = 0;
         for _ in 0..self.to_read.len().min(READS_PER_TURN_MAX) {
@@ -420,5 +434,33 @@ mod tests {
             }
             assert_eq!(port.hang_ups, 1, "{is_accepted}");
         }
+    }
+
+    #[test]
+    fn a_close_behind_a_crowd_of_new_connections_is_told_with_what_came_after_it() {
+        let (poll, files_max) = (Poll::new().unwrap(), crate::sys::raise_file_limit());
+        let (any, token) = (([127, 0, 0, 1], 0).into(), Source::ClientListener.into());
+        let listener = Listener::bind(any, poll.registry(), token).unwrap();
+        let addr = listener.addr();
+        let send_thread = SendThread::new(poll.registry().try_clone().unwrap());
+        let mut clients = Clients::new(listener, send_thread, files_max).unwrap();
+        let (mut port, mut scratch) = (Record::default(), vec![0; READ_BYTES_MAX]);
+        let connect = || std::net::TcpStream::connect(addr).unwrap();
+        let mut new = connect();
+        while clients.sockets.is_empty() {
+            clients.listener.notice();
+            clients.receive(Time(0), &mut scratch, &mut port);
+        }
+
+        let _crowd = Vec::from_iter((0..400).map(|_| connect()));
+        hang_up(connect());
+        new.write_all(b"SET").unwrap();
+        clients.listener.notice();
+        while port.input.is_empty() {
+            clients.sockets[0].readiness.readable = true;
+            clients.plan_read(0);
+            clients.receive(Time(0), &mut scratch, &mut port);
+        }
+        assert_eq!(port.hang_ups, 1);
     }
 }

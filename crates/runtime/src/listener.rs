@@ -12,6 +12,8 @@ use std::time::Duration;
 /// A thousand nodes may call at once. The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: i32 = 16_384;
 const ACCEPTS_PER_TURN_MAX: usize = 128;
+/// So many turns accept all the connections that can be waiting at one time.
+pub const TURNS_FOR_BACKLOG: usize = BACKLOG as usize / ACCEPTS_PER_TURN_MAX + 1;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 /// A client whose machine loses power closes nothing. Without probes, its idle connections would
 /// count against the limit on clients for good.

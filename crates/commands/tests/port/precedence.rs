@@ -199,3 +199,17 @@ fn a_client_that_may_only_read_holds_up_no_write() {
     rig.save();
     assert_eq!(rig.read(1), "+OK +OK +OK");
 }
+
+/// The close comes just after the node's first turn, and the kernel says so. Then the node is paused.
+#[test]
+#[should_panic(expected = "a loader that has not waited is refused")]
+fn known_bug_a_loader_is_refused_if_its_node_is_paused_just_before_it_sees_the_close() {
+    let mut rig = Rig::new();
+    (rig.clients).receive(ClientId(1), &b"INCR n\r\n".repeat(1000));
+    rig.clients.serve(rig.clock, &mut rig.host);
+    rig.clock.now = rig.clock.now + Duration::from_millis(100);
+    rig.clients.hang_up(ClientId(1), Duration::ZERO);
+    rig.clients.end_input(ClientId(1));
+    let is_served = rig.ask("GET n") == "$4 1000";
+    assert!(is_served, "a loader that has not waited is refused");
+}

@@ -34,6 +34,8 @@ fn start() -> (Fixture, String, TcpStream) {
 #[test]
 fn a_client_that_shuts_down_its_sending_side_gets_all_its_replies() {
     let (_fixture, _, mut socket) = start();
+    // The close leaves with the requests. A node that is held up between the two counts that as a wait.
+    SockRef::from(&socket).set_tcp_cork(true).unwrap();
     socket.write_all(&b"INCR {x}n\r\n".repeat(1000)).unwrap();
     socket.shutdown(Shutdown::Write).unwrap();
     let expected: String = (1..=1000).map(|count| format!(":{count}\r\n")).collect();
