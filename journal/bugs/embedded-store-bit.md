@@ -17,3 +17,6 @@ The embedded store has no second copy, so such a cluster stays without a coordin
 
 **A second bug.** We flipped each bit of the headers and rows of both tables' pages in a store of three records. Two of those 1,360 flips lowered the number of rows, and the store was loaded without its last records, as if it had gone back.
 A store is now refused if it has a checksum for a later record (`a_flipped_bit_that_hides_the_last_records_is_noticed`). Damage to a checksum, or to its number, can also make a store with sound records be refused.
+
+**That fix was attacked,** and no sound store was refused. We cut the write-ahead log of 40 appends at 380 places, with snapshots and with records written as earlier releases write them, and loaded a store 67,000 times beside a writer of 500 records.
+A record and its checksum are in one transaction, and no release deletes the last record, so neither a crash nor a rollback leaves a checksum ahead.

@@ -22,3 +22,5 @@ By reading, nothing iterates or indexes by these ids. The rounds of announcement
 
 **A second bug.** The ids of assignments have 32 bits, so about three million such takeovers would have used them up, and every coordinator would then have stopped at its claim. That is a month of one restart a second.
 They are now skipped only up to 2^30 (`coordinators_that_keep_restarting_do_not_use_up_the_ids_of_assignments`). The ids of logs are always skipped.
+
+**That fix was attacked,** by reading only. The number never goes back or overflows, and three billion ids remain above the cap. From the cap on, which takes about 700,000 such takeovers, the id of a forgotten assignment can be used again, as before the first fix.

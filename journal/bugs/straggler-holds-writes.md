@@ -92,3 +92,6 @@ The table gives the median wait in eight seeds, with six nodes, one crash and a 
 We kept 7cace997, because the old bug was worse than what is left of the new one. Its waits were longer, and the first needed one hung disk instead of two.
 
 **Tried and failed.** We gave the spare 400 ms instead of twice the straggler's time. The last row became 0.85 s. But with two of five disks hanging for 500 ms of every 600 ms, a write then waited over 1 s in 13 runs of 48, where none does without it.
+
+**The return was attacked** in the simulator, with a straggler that confirms more after 0.7 s and hangs again 1 to 200 ms later, in 12 seeds for each of 12 timings. Its test fails without it, and no write was lost.
+The master goes back to that straggler in vain. If the spare hangs for 1.5 s, the write waits up to 2.6 s instead of 1.5 s. If it hangs for 2.5 s, the write waits 2.6 s instead of 4.3 s. The other timings did not differ, so we kept the change.
