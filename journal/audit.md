@@ -205,7 +205,7 @@ Each broke its promises on `be3a1d5`, and broke nothing in one run on e7282f20 (
 | `awkward-requests` | [Scripts whose errors read like refusals](bugs/script-error-text.md), [pops of the largest elements](bugs/largest-pop.md), and [`SCRIPT` and `PUBSUB` in a transaction](bugs/one-node-in-transaction.md) | Two scripts ran twice, the pops were refused, and the transactions gave wrong answers. |
 | `damaged-store` | [A flipped bit in the embedded store](bugs/embedded-store-bit.md) | 1,914 groups of keys had illegal histories. Saved keys answered nil. |
 
-While writing `awkward-requests`, we saw that both builds take list elements of at most 1,048,571 bytes, although the error and docs/commands.md name 1,048,576 for a value.
+While writing `awkward-requests`, we saw that both builds take list elements of at most 1,048,571 bytes, although the error and docs/commands.md named 1,048,576 for a value ([since corrected](bugs/largest-elements.md)).
 No scenario was added for `counter-reached-again`, `island-hides-new-owners`, `last-journal-record`, `log-id-reused`, `second-end-unchecked`, `transaction-count` or `watch-keeps-login`.
 
 ## The audit of the second version

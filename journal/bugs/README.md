@@ -21,6 +21,7 @@ Each of these still has a test that is expected to fail.
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
 - [island-hides-new-owners](island-hides-new-owners.md): A dead master that was cut off with other nodes did not lead its clients to the new owners
+- [largest-elements](largest-elements.md): Elements that were within the documented limit were refused
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 - [lowered-segment-size](lowered-segment-size.md): After `segment-size` was lowered, large keys could not be deleted or given an expiry
 - [message-order](message-order.md): One channel's messages changed places through the proxy

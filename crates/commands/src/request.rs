@@ -427,7 +427,8 @@ impl<'a> Request<'a> {
             AppendError::TooLarge => {
                 let most = self.host.log().value_bytes_max();
                 let limits = format!(
-                    "a value may have {most} bytes, and one request's writes must fit a segment"
+                    "a value may have {most} bytes, and so may an element together with its \
+                     header of a few bytes. One request's writes must fit a segment"
                 );
                 Stop::Refused(format!("ERR key, value or request too large: {limits}").into())
             }

@@ -290,6 +290,74 @@ fn items_can_be_removed_although_memory_is_full() {
     assert_eq!(rig.ask("EXISTS z; EXISTS l; XLEN x"), ":0 :0 :0");
 }
 
+/// The header of each type is the one in docs/commands.md. `%` stands for the bytes that are tried.
+#[test]
+fn the_largest_elements_are_those_that_the_documents_name() {
+    const MOST: usize = 1 << 20;
+    let long_name = "n".repeat(1 << 14);
+    for (command, header, other_bytes) in [
+        ("SET k %", 0, 0),
+        ("RPUSH k %", 5, 0),
+        ("SADD k %", 5, 0),
+        ("HSET k f %", 5, 1),
+        (&format!("HSET k {long_name} %"), 7, long_name.len()),
+        ("ZADD k 0.1 %", 13, 0),
+        ("XADD k * f %", 21 + 4, 1),
+        (&format!("XADD k * {long_name} %"), 21 + 6, long_name.len()),
+    ] {
+        let mut rig = Rig::new();
+        let mut send = |bytes: usize, letter: &str| {
+            let (head, _) = command.split_once(" %").unwrap();
+            let element = letter.repeat(bytes);
+            let args: Vec<&str> = head.split(' ').chain([&*element]).collect();
+            rig.send_bytes(0, &encode(&args));
+            rig.ask("PING")
+        };
+        let largest = MOST - header - other_bytes;
+        // Into a new key, and then beside others.
+        for letter in ["a", "b", "c"] {
+            let reply = send(largest + 1, letter);
+            let is_explained = reply.contains(&format!("{MOST} bytes"))
+                && (header == 0 || reply.contains("element together with its header"));
+            assert!(is_explained, "{command:.9}: {reply}");
+            let reply = send(largest, letter);
+            assert!(!reply.starts_with('-'), "{command:.9}: {reply}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "request too large")]
+fn known_bug_a_sorted_set_refuses_members_that_share_a_score_and_a_huge_prefix() {
+    let mut rig = Rig::new();
+    for last in 0..4 {
+        let member = format!("{}{last}", "m".repeat(400_000));
+        rig.send_bytes(0, &encode(&["ZADD", "k", "0", &member]));
+        assert_eq!(rig.ask("PING"), ":1 +PONG");
+    }
+}
+
+/// A removal joins branches, which can bring long boundaries together.
+#[test]
+#[should_panic(expected = "request too large")]
+fn known_bug_a_sorted_set_refuses_a_removal_among_members_with_huge_prefixes() {
+    for seed in 0..10 {
+        let (mut rig, mut rng) = (rig_with(64 << 10, 256 << 20), Rng::with_seed(seed));
+        let mut added = Vec::new();
+        for last in 0..120 {
+            let middle = "m".repeat([700, 3000, 6000, 9000][rng.usize(..4)]);
+            let member = format!("{}{middle}{last}", rng.u8(..8));
+            rig.send_bytes(0, &encode(&["ZADD", "k", "0", &member]));
+            added.extend((rig.ask("PING") == ":1 +PONG").then_some(member));
+        }
+        rng.shuffle(&mut added);
+        for member in added {
+            rig.send_bytes(0, &encode(&["ZREM", "k", &member]));
+            assert_eq!(rig.ask("PING"), ":1 +PONG");
+        }
+    }
+}
+
 #[test]
 fn a_command_that_is_too_large_for_one_turn_has_no_effect() {
     let mut rig = Rig::new();
