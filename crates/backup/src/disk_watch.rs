@@ -97,8 +97,8 @@ impl DiskWatch {
         if let Some(job) = job.filter(|job| job.syncs > 0 && !has_error) {
             self.sync_time = (now - job.began) / job.syncs;
             self.ticks_since_sync = 0;
-            // A tick can fall into the quickest job.
-            let is_slow = now - job.began >= timing.disk_watch() && !self.has_failed;
+            // A tick can fall into the quickest job. By default, a slow one takes over a second.
+            let is_slow = now - job.began > timing.disk_watch() * 5 / 4 && !self.has_failed;
             let ticks = if is_slow { job.ticks } else { 0 };
             self.slow_ticks = match self.sync_time <= timing.slow_sync() {
                 true => ticks,
@@ -297,6 +297,21 @@ mod tests {
         watch.poll(at(0), timing, &catalog_of(&[]));
         watch.finished(at(1), &DiskDone { lane, results }, timing);
         assert_eq!(run(&mut watch, 10..8000, 60_000, |_| None), [false, true]);
+    }
+
+    /// The job spans two ticks. The disk then hangs, and is watched for 9 s.
+    #[test]
+    fn only_a_job_of_over_a_second_earns_a_hung_disk_time() {
+        for (took_ms, verdicts) in [(990, &[false, true][..]), (1010, &[false])] {
+            let (mut watch, timing) = (DiskWatch::default(), Timing::default());
+            let (lane, ops) = (DiskLane::Head, vec![DiskOp::Sync(head(1).file_name())]);
+            let results = vec![Ok(DiskValue::Done)];
+            watch.started(at(0), &DiskJob { lane, ops });
+            run(&mut watch, 0..took_ms, 0, |_| None);
+            watch.finished(at(took_ms), &DiskDone { lane, results }, timing);
+            let hang = took_ms..took_ms + 9000;
+            assert_eq!(run(&mut watch, hang, 60_000, |_| None), verdicts);
+        }
     }
 
     #[test]
