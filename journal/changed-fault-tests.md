@@ -525,7 +525,12 @@ In one seed the head that the script had waited for was opened by the cleaner, i
 
 They now begin with `subject_with_room`, which waits for a write to fill the buffer, and lets the cleaner finish. Their faults, seeds and checks are the same.
 
-Not yet reviewed.
+**Reviewed: the scripts were wrong, and the change is sound.** In the traces of two missed seeds, the master changed its head as it should, and the script stopped before it had done its damage. With the mutant `SkipPrefixCheck`, the changed script of `ends.rs` gives a wrong answer in each of 40 seeds.
+
+That set-up still missed in about one seed of 250, as when the script's own overwrite started a merge. `subject_with_room` now fills the buffer with new keys, so that there is too little garbage to merge. The script of `ends.rs` then missed in none of 1,500 seeds, and the mutant still fails it in each of 40.
+
+**Reviewed by someone else: the second change is sound, and as strict.** It only adds acknowledged writes before the faults, and a set-up that misses still fails the script. The five scripts that use it and should pass missed in none of 150 new seeds each.
+With `SkipPrefixCheck`, each of the four about a misplaced record gives a wrong answer in 11 or 12 of its own 12 seeds, and in 97 to 99 of 100 new ones. So a few seeds show nothing, but each test fails.
 
 ## A script that took the coordinator for a migration source
 
@@ -536,10 +541,7 @@ It now waits for a request between two nodes. Its faults, seeds and checks are t
 
 **Reviewed: the script was wrong, and the new one is as strict.** In seed 10 the old one took a request to a coordinator, and so looked for that coordinator's keys. Of 60 seeds of both scripts with this set-up, only that one waits for another request, and all pass.
 A move that sent no request between nodes would fail the script, and the mutant `DuplicateRunsAgain` still does.
-**Reviewed: the scripts were wrong, and the change is sound.** In the traces of two missed seeds, the master changed its head as it should, and the script stopped before it had done its damage. With the mutant `SkipPrefixCheck`, the changed script of `ends.rs` gives a wrong answer in each of 40 seeds.
 
-That set-up still missed in about one seed of 250, as when the script's own overwrite started a merge. `subject_with_room` now fills the buffer with new keys, so that there is too little garbage to merge. The script of `ends.rs` then missed in none of 1,500 seeds, and the mutant still fails it in each of 40.
-This second change is not yet reviewed.
 ## The expected failure about nodes that wake after the store has lost their move
 
 Not yet reviewed.

@@ -34,3 +34,7 @@ Nodes of `be3a1d5` kept the mark and refused writes, even once a new coordinator
 (`below_feature_level_4_no_disk_is_marked_beside_a_node_of_be3a1d5`). Having each new coordinator repeat all members was tried, and sends every node the whole map.
 
 One seed of `a_hung_disk_stops_counting_as_a_copy_before_the_level_is_raised` found a hang only after 9.7 s. A quick job into which a tick had fallen made the disk count as slow. A job must now last a whole tick for that (`a_quick_job_across_a_tick_earns_a_hung_disk_no_time`).
+
+**Both changes were attacked.** A job of 0.8 to 1 s still put off the verdict beyond the promised 9 s. It must now take over a second, as the guarantees say (`only_a_job_of_over_a_second_earns_a_hung_disk_time`).
+A node counts as one that drops marks until the coordinator has heard from it. So one of `be3a1d5` can get a mark just after it joins or the coordinator changes, and keeps it if one of `8b5a952` takes over before its first heartbeat.
+A unit test shows the mark (`known_bug_below_feature_level_4_a_disk_is_marked_beside_an_unheard_node_of_be3a1d5`); we did not run the case on real nodes. Waiting to hear from every node would let one bad link keep a dead disk counting as a copy, which is worse.

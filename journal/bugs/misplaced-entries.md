@@ -33,3 +33,6 @@ The [runs with the real `8b5a952`](fast-clock-joins.md) crashed all processes of
 Twelve real nodes of `8b5a952` with heads of 6 MB were killed together. With 1 Gbit/s to the coordinator, 108 MB were sent and the keys were served after 2.3 s. With 100 Mbit/s, 1 GB was sent, and half of the logs had no end after 80 s.
 Now only the tail is read, and each repeat doubles the pause, up to 1.6 s. The same run sent 51 kB, and took 1.2 s. With tails of several chunks it took 2 s, and 12 s at 10 Mbit/s. The two unit tests in `prefixes.rs` cover this.
 The recoveries also ended when two backups were killed, upgraded or paused in the middle of the fetches, and when the coordinator was restarted. The coordinator never used more than 15 MiB. `disk/misplaced_entries` still gives the saved value.
+
+**The check by the tail was attacked** by reading, and held. It is as strong as a checksum of the prefix, provided that the replica's checksum covers the bytes on its disk. A restarted backup of `8b5a952` works it out from the whole file, and takes none from a watermark.
+A fetch is never empty, and a late or repeated chunk is ignored. A tail that is misread gives a false "no", as a misread prefix did before. The scripts with old backups passed in 150 new seeds each.

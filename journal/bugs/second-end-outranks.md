@@ -48,3 +48,6 @@ The gap is now left whoever recorded the end, and the `SET` stayed. The test has
 By reading, no release keeps a number or a difference of two in fewer than 56 bits. After 16,384 such recoveries in a row the numbers pass into the next era, which can only make the check after an accepted loss withhold more keys.
 
 **The refusal was attacked again** with three real coordinators. The command refused an active one of `8b5a952` although it reached newer standbys first, and worked with one of `be3a1d5` behind old standbys.
+
+**The gap after every recovery was attacked** in the simulator, with builds whose gap was larger, and held. With three quarters of an era, 1,000 quiet seeds, of which some have mixed builds, passed, and so did the scripts of `second_ends.rs` and `upgrades.rs`.
+With 2^54, two recoveries in a row reach 2^55, above which no gap is left. Only the gap's own test then failed, as it must. By reading, a repeated manifest adds no second gap, and a failback adds none, since its source is alive.

@@ -112,6 +112,27 @@ mod tests {
         assert!(is_marked(&mut store, true));
     }
 
+    /// A new coordinator has heard only from the node whose disk has failed. Any other may run `be3a1d5`.
+    #[test]
+    #[should_panic(expected = "a node may keep this mark")]
+    fn known_bug_below_feature_level_4_a_disk_is_marked_beside_an_unheard_node_of_be3a1d5() {
+        let mut state = testing::store(4).committed().clone();
+        state.map.feature_level = FeatureLevel::RACKS;
+        let (mut store, mut driver) = (Store::new(state), testing::Driver::new());
+        let (node, mut detector) = (NodeId(1), Detector::new(driver.ticks));
+        detector.follow_map(store.committed(), &mut driver.turn());
+        let health = Health {
+            is_disk_failed: true,
+            drops_disk_marks: true,
+            ..testing::healthy(node)
+        };
+        let incarnation = Some((store.committed().map.members[&node].log, health));
+        detector.ponged(node, incarnation, Default::default(), &driver.turn());
+        note_disks(&detector, &mut store, &driver.turn());
+        let is_marked = store.draft().map.members[&node].is_disk_failed;
+        assert!(!is_marked, "a node may keep this mark");
+    }
+
     #[test]
     fn a_drain_must_leave_four_machines_unless_its_node_is_down() {
         let mut store = testing::store(5);
