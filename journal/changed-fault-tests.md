@@ -504,7 +504,9 @@ Three tests in the proxy's `left_behind.rs` let a loader finish 1,000 round trip
 They now wait in `finish_loader`, which allows 20 s for each ten round trips, and their own limits count from the loader's last. Their clients, faults and checks are the same.
 With 30 ms added to each round trip, `a_client_does_not_give_up_by_waiting_for_a_loaders_input` failed before, and all three pass now.
 
-Not yet reviewed.
+**Reviewed by someone else: the old limits were wrong, and the checks of replies and order are as strict.** No document promises a pace for a loader, so those limits measured the machine. A loader that stops still fails each test.
+With no write waiting for a departed client, all three fail. Without the excuse in `judge_hang_up`, the first and the expected failure do. If no client ever gives up, the test of the timeout does.
+They do now allow a slow proxy: all three pass with 50 ms added to each command that a departed client runs alone. `nobody_is_evicted_from_a_line_behind_input_that_is_not_taken` failed in that run.
 
 ## Expected failures about clocks beside an old process
 
@@ -560,4 +562,6 @@ Pauses of the node give such a failure, by [a refusal that the node makes on pur
 Its socket is now corked, so that the close leaves with the requests. It sends the same requests and demands the same replies. Sent in that way, they got no reply at all from `8b5a952`, which has the original bug.
 The other case is kept as `known_bug_a_loader_is_refused_if_its_node_is_paused_just_before_it_sees_the_close`.
 
-Not yet reviewed.
+**Reviewed by someone else, by reading, and accepted.** The old test was wrong to demand every reply however long the node was held up, since docs/commands.md says that such a pause counts as a wait. The refusal is still a fault, and is rightly kept as a known issue.
+The corked test alone is narrower, since its close never comes in a later turn. `blocking.rs` in the port's tests covers that without a real clock: a close 99 ms after the first turn is served, and one at 100 ms is refused. Together they are as strict.
+That this refusal caused the one failure is likely but not shown, since its replies were not printed.
