@@ -87,11 +87,18 @@ A client that has ever turned its replies off, or skipped one, is now not stoppe
 
 **Still open.**
 
-- A client that turns its replies off and on again, and half-closes after it has waited behind a loader, gets the `OK` of `CLIENT REPLY ON`, and its writes do not run. It may have timed out, so they must be stopped. To withhold that `OK` has not been tried.
-  The test is `known_bug_a_client_that_gives_up_is_not_told_of_writes_whose_replies_were_off`.
 - A slow script on a healthy master is stopped for another client's outage (`known_bug_a_departed_clients_slow_script_is_stopped_while_others_wait_out_an_outage`). A count of retries for each client might tell them apart.
 - The loader that was stopped in one of 55 rounds is still untraced. CI does not run that script. Of the tests with loaders of the same keys, one allows five attempts. In `loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies` each close leaves in one packet with the whole input, so it cannot lag, and that test passed 1,680 runs in 1,680.
   It can still fail on a machine that stops a loader for 250 ms, which the proxy takes for an outage.
 
 **What held.** On real processes, 200 clients sent one of ten kinds of pipeline behind a loader that took 0.6 s, and half-closed or closed at once, over TCP or a Unix socket. All that half-closed got no error and lost no write.
 Those that closed with a deep pipeline, or on a Unix socket with a `WATCH`, lost the end of their input, as at be3a1d5. We saw no hang, and did not try TLS.
+
+## The third attack
+
+Someone who did not write 3026a9a2 attacked it, by reading and with scripted nodes, and found no new fault. Each of its three changes has a test that fails with them taken out.
+A client without a password cannot use the rule about many logins to hold up writes for long, since its connection ends after 16 requests. Beside one that left 3,000 wrong logins, resets and a flush, a write took 5 ms.
+
+**Fixed: the `OK` of `CLIENT REPLY ON` hid writes that were stopped.** A client turned its replies off and on again, waited behind a loader, and half-closed. It may have timed out, so its writes must be stopped, but their errors were not sent.
+Once a client has given up and a command fails whose reply was off, every later reply is now replaced by `-INDOUBT` (`a_client_that_gives_up_is_told_of_writes_whose_replies_were_off`, which fails without that).
+*Cost:* such a client also loses the replies of later commands that did run. A client that has not given up still hears nothing of errors while its replies are off, as in Redis.

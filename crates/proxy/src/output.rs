@@ -26,6 +26,7 @@ const SLOW_REPLIES_MIN: u32 = 4;
 const SHALLOW_MAX: usize = 16;
 
 const OVERTAKING: &[u8] = b"-INDOUBT the command may have been applied (before the older writes of clients that have hung up)\r\n";
+const AFTER_DROPPED: &[u8] = b"-INDOUBT the command may have been applied (its client has hung up, and earlier commands whose replies were off may not have run)\r\n";
 
 pub struct Output {
     client: Rc<Client>,
@@ -53,6 +54,9 @@ struct State {
     wanted: Wanted,
     has_declined_replies: bool,
     is_next_in_doubt: bool,
+    /// The first request that has failed since the client gave up, and whose reply was off. Any later
+    /// reply would pass for a sign that it has run, so each is replaced by an error.
+    first_dropped: u64,
     /// The requests from the oldest that is unanswered on.
     pending: VecDeque<Pending>,
     first: u64,
@@ -88,6 +92,7 @@ impl Output {
                 wanted: Wanted::All,
                 has_declined_replies: false,
                 is_next_in_doubt: false,
+                first_dropped: u64::MAX,
                 pending: VecDeque::new(),
                 first: 0,
                 first_since: Instant::now(),
@@ -194,10 +199,17 @@ impl Output {
         else {
             panic!("a request was answered twice");
         };
-        let reply = if is_wanted && !self.client.killed.is_set() {
-            if is_in_doubt { OVERTAKING } else { reply }
-        } else {
+        if !is_wanted && reply.starts_with(b"-") && self.client.has_given_up.is_set() {
+            state.note_dropped(place);
+        }
+        let reply = if !is_wanted || self.client.killed.is_set() {
             &[]
+        } else if place > state.first_dropped && !reply.is_empty() {
+            AFTER_DROPPED
+        } else if is_in_doubt {
+            OVERTAKING
+        } else {
+            reply
         };
         state.request_bytes -= bytes;
         state.reply_bytes = reply.len().max(state.reply_bytes - state.reply_bytes / 16);
@@ -403,6 +415,21 @@ impl Output {
 }
 
 impl State {
+    fn note_dropped(&mut self, place: u64) {
+        if place >= self.first_dropped {
+            return;
+        }
+        self.first_dropped = place;
+        for later in self.pending.range_mut((place - self.first) as usize..) {
+            if let Pending::Reply(reply) = later
+                && !reply.is_empty()
+            {
+                (self.charge).set(self.charge.bytes() + AFTER_DROPPED.len() - reply.len());
+                *reply = AFTER_DROPPED.to_vec();
+            }
+        }
+    }
+
     fn is_slow(&self) -> bool {
         self.slow_replies.count_ones() >= SLOW_REPLIES_MIN
     }

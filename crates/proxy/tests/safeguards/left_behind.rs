@@ -516,19 +516,27 @@ fn a_departed_client_that_has_turned_its_replies_on_again_is_not_stopped_without
 }
 
 #[test]
-#[should_panic(expected = "it got OK, and its write has not run")]
-fn known_bug_a_client_that_gives_up_is_not_told_of_writes_whose_replies_were_off() {
-    let is_over = Arc::new(AtomicBool::new(false));
-    let (rig, _loader) = with_slow_loader(is_over.clone());
-    let mut client = await_wait(&rig, "CLIENT REPLY OFF;SET k new;CLIENT REPLY ON");
-    client.0.shutdown(Shutdown::Write).unwrap();
-    sleep(MOMENT);
-    rig.connect().ask("PING", 1);
-    finish_loader(&rig, &is_over);
-    let mut replies = String::new();
-    client.0.read_to_string(&mut replies).unwrap();
-    let is_lost = replies == "+OK\r\n" && rig.seen("new").is_empty();
-    assert!(!is_lost, "it got OK, and its write has not run");
+fn a_client_that_gives_up_is_told_of_writes_whose_replies_were_off() {
+    for commands in [
+        "CLIENT REPLY OFF;SET k new;CLIENT REPLY ON",
+        "CLIENT REPLY OFF;SET b 1;SET k new;SET k 2;CLIENT REPLY ON;GET b",
+        "CLIENT REPLY OFF;MULTI;SET k new;EXEC;CLIENT REPLY ON",
+        "CLIENT REPLY SKIP;SET k new;PING",
+        "CLIENT REPLY OFF;SET k new;RESET",
+    ] {
+        let is_over = Arc::new(AtomicBool::new(false));
+        let (rig, _loader) = with_slow_loader(is_over.clone());
+        let mut client = await_wait(&rig, commands);
+        client.0.shutdown(Shutdown::Write).unwrap();
+        sleep(MOMENT);
+        rig.connect().ask("PING", 1);
+        finish_loader(&rig, &is_over);
+        let mut replies = String::new();
+        client.0.read_to_string(&mut replies).unwrap();
+        let is_told = !replies.is_empty() && replies.lines().all(|it| it.starts_with("-INDOUBT"));
+        let has_run = !rig.seen("new").is_empty();
+        assert!(is_told || has_run, "{commands} got {replies:?}");
+    }
 }
 
 #[test]
