@@ -6,13 +6,17 @@
 use scatterback_protocol::fence::{Fence, FencedLogs};
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::map::{ClusterMap, MapChange};
-use scatterback_protocol::{Addr, LogId};
+use scatterback_protocol::{Addr, LogId, Time, Timing};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub struct Fences {
     silent: BTreeSet<(LogId, Addr)>,
     unknown: BTreeSet<(LogId, LogId)>,
+    /// The highest counter of the store that a standby has asked with.
+    counter: u64,
+    /// When a coordinator was first heard to be active since the last request.
+    hears_leader_since: Option<Time>,
     /// That of the last order to the backup.
     version: u64,
 }
@@ -23,15 +27,26 @@ impl Fences {
     }
 
     /// Returns the order for the backup, if anything has changed. So do the next two.
-    pub fn add(&mut self, fence: &Fence) -> Option<BackupOrder> {
+    pub fn add(&mut self, fence: &Fence, counter: u64) -> Option<BackupOrder> {
+        (self.counter, self.hears_leader_since) = (self.counter.max(counter), None);
         self.change(|it| {
             it.silent.extend(&fence.silent);
             it.unknown.insert(fence.unknown);
         })
     }
 
-    /// The active coordinator has just shown that this map is its latest.
-    pub fn lift_from_the_living(&mut self, map: &ClusterMap) -> Option<BackupOrder> {
+    /// A ping has shown that this map is the active coordinator's latest. If the map is no newer than
+    /// the fence, the ping may be older too. Late ones come all at once, and fresh ones keep coming.
+    pub fn lift_from_the_living(
+        &mut self,
+        now: Time,
+        map: &ClusterMap,
+        timing: Timing,
+    ) -> Option<BackupOrder> {
+        let since = *self.hears_leader_since.get_or_insert(now);
+        if map.version <= self.counter && now < since + timing.failure_timeout {
+            return None;
+        }
         self.change(|it| it.silent.retain(|&(log, _)| map.master_of(log).is_none()))
     }
 
@@ -72,5 +87,33 @@ impl Fences {
                 ranges: silent.chain(self.unknown.iter().copied()).collect(),
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{map_of, member};
+
+    /// A coordinator of an earlier release has taken over, and has skipped no ids.
+    #[test]
+    fn a_fence_on_ids_that_are_given_out_after_all_is_lifted() {
+        let fences = &mut Fences::default();
+        let fence = Fence {
+            id: 1,
+            silent: Vec::new(),
+            unknown: (LogId(50), LogId(1049)),
+        };
+        let serves = |order| match order {
+            Some(BackupOrder::Fence(logs)) => Some(!logs.contains(LogId(50))),
+            _ => None,
+        };
+        assert_eq!(serves(fences.add(&fence, 1)), Some(false));
+        for (log, expected) in [(49, None), (1050, None), (50, Some(true))] {
+            let mut joiner = member(1);
+            joiner.log = LogId(log);
+            let map = map_of([MapChange::Member(joiner)]);
+            assert_eq!(serves(fences.follow_map(&map)), expected, "{log}");
+        }
     }
 }

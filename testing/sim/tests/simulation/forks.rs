@@ -6,6 +6,7 @@ use crate::ends::by_default;
 use crate::old_stores::with_one_master;
 use crate::on_demand::show;
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use scatterback_protocol::NodeId;
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToMaster, ToNode, decode};
 use scatterback_sim::clients::KeyKind;
@@ -122,6 +123,34 @@ fn a_lost_move_is_not_passed_on_to_a_node_that_has_answered() {
     lose_a_move(|lost| vec![lost.giver], wake_without_coordinators);
 }
 
+/// The last coordinator's pings from before the move reach the nodes just after they have confirmed
+/// the fence.
+#[test]
+fn a_late_ping_does_not_lift_a_fence() {
+    lose_a_move(Move::sides, |world, lost| {
+        let counter = world.store.counter - 1;
+        for to in world.nodes() {
+            let message = Message::Node(ToNode::Ping {
+                node: NodeId(0),
+                counter,
+                map_version: counter,
+                growth_limit: None,
+                can_record: true,
+                grown_bytes_max: None,
+                walked_since: None,
+                can_tell_time: true,
+                fence: None,
+            });
+            world.transmit(Box::new(Packet {
+                to,
+                message,
+                ..lost.news.clone()
+            }));
+        }
+        wake_without_coordinators(world, lost);
+    });
+}
+
 fn wake_without_coordinators(world: &mut World, lost: &Move) {
     let coordinators = world.coordinators();
     world.obstruct(Fate::Lost, SECOND * 2, move |it| {
@@ -193,6 +222,32 @@ fn a_fence_that_no_takeover_has_followed_is_lifted() {
     });
 }
 
+/// A standby reaches neither the active coordinator nor the master, and dies before it takes over.
+#[test]
+fn a_fence_beside_an_active_coordinator_is_lifted() {
+    play_with(by_default, |world| {
+        let subject = world.subject();
+        let active = world.active_coordinator();
+        let standby = (world.coordinators().find(|it| *it != active)).expect("there are three");
+        world.kill(standby);
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            it.to == standby && [active, subject.master].contains(&it.from)
+        });
+        world.start(standby);
+        world.await_sent(is_fence);
+        world.run_for(SECOND / 20);
+        world.kill(standby);
+        // The active coordinator pings each node once in a heartbeat, and it takes two pings.
+        let ack = world.run_until_sent(SECOND * 11 / 10, |it| {
+            it.to == subject.master && matches!(it.message, Message::Master(ToMaster::Ack { .. }))
+        });
+        assert!(ack.is_some(), "the master stays fenced");
+        world.run_for(SECOND);
+        world.set(subject.key);
+        assert_eq!(world.observer.log_of(subject.master), Some(subject.log));
+    });
+}
+
 /// It answers the question, and then no more. It may hear of a lost commit from the first.
 #[test]
 fn a_node_that_does_not_confirm_a_fence_is_fenced_too() {
@@ -212,6 +267,41 @@ fn a_node_that_does_not_confirm_a_fence_is_fenced_too() {
         assert!(world.run_until(SECOND * 5, |world| world.store.counter > counter));
         world.run_for(SECOND / 50);
         assert!(logs.iter().all(|log| world.observer.deaths.contains(log)));
+    });
+}
+
+/// Only the node has heard of its admission, and it sleeps until a coordinator has taken over.
+#[test]
+fn a_log_that_began_in_a_lost_commit_is_not_served_before_the_news_of_the_takeover_arrives() {
+    play_with(by_default, |world| {
+        let node = world.subject().master;
+        world.run_for(SECOND * 2);
+        let (old, coordinators) = (world.store.clone(), world.coordinators());
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            coordinators.contains(&it.from) && it.to < coordinators.start && it.to != node
+                || it.from == node && it.to < coordinators.start
+        });
+        world.kill(node);
+        world.start(node);
+        world.await_sent(|it| {
+            it.from == node && matches!(it.message, Message::Backup(ToBackup::Open(_)))
+        });
+        world.pause(node, Step::Receive, FOREVER);
+        let present = lose_commits(world, old);
+        assert!(takes_over(world, present));
+        let coordinators = world.coordinators();
+        world.obstruct(Fate::Lost, SECOND, move |it| {
+            coordinators.contains(&it.from) != coordinators.contains(&it.to)
+                || (it.to == node || it.from == node) && matches!(it.message, Message::Node(_))
+        });
+        world.resume(node);
+        let answer = world.run_until_sent(SECOND / 2, |it| {
+            it.to == node && matches!(it.message, Message::Master(ToMaster::Ack { .. }))
+        });
+        assert!(answer.is_none(), "a backup serves the lost log");
+        // Its counter would still show that the store is old.
+        world.kill(node);
+        world.run_for(SECOND * 3);
     });
 }
 
