@@ -546,14 +546,15 @@ A move that sent no request between nodes would fail the script, and the mutant 
 
 ## The expected failure about nodes that wake after the store has lost their move
 
-Not yet reviewed.
-
 It is now `nodes_that_wake_just_after_the_store_has_lost_their_move_lose_no_writes`, with the same faults and times. As an expected failure it had ended at its first seed, which hid two faults of the script in later ones.
 
 - In seed 2 the first range that moves has no cold key. The script now looks in the other moving ranges too, and then takes a string key.
 - In seed 3 another node hears of the commit, so the store is rightly refused. Such a seed now ends there, and the test fails if more than four of the twelve do.
 
 The test still loses a write when [the fix](bugs/counter-reached-again.md) is taken out.
+
+**Reviewed: the script was wrong, and the new one is as strict.** Its faults, times and last check are the same. Without the fence and the deaths, it loses the write in ten of the twelve seeds, seed 2 among them.
+In seeds 3 and 5 the store is refused, with the fix and without it, which is the right outcome.
 
 ## A half-close that could come a turn after its requests
 

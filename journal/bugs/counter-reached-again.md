@@ -29,21 +29,48 @@ The deaths alone would come too late, since backups hear of them only after the 
 | `a_lost_move_is_not_passed_on_to_a_node_that_has_answered` | the refusal of a fenced node's map |
 | `a_fence_that_no_takeover_has_followed_is_lifted` | the lifting |
 | `a_node_that_does_not_confirm_a_fence_is_fenced_too` | the deaths |
-
-No test shows the need to fence the skipped ids, which is for a node that was admitted in a lost commit.
+| `a_log_that_began_in_a_lost_commit_is_not_served_before_the_news_of_the_takeover_arrives` | the fence on the skipped ids |
+| `a_late_ping_does_not_lift_a_fence` | the wait for a second ping |
 
 **The cost.** It falls only on a takeover by a coordinator that has lost sight of the store, and only if some witness is silent.
 
 - The takeover needs one more round trip to all nodes. If a silent node is up, it comes 350 ms after the first answer, and not 150 ms.
 - A node that only this coordinator cannot reach is declared dead, although other nodes hear it.
 - If the coordinator fails between the fence and its write, a fenced master that returns serves nothing until some coordinator is active.
+- If a standby fences a master and then leaves the active coordinator in place, that master serves nothing for up to about 1 s (`a_fence_beside_an_active_coordinator_is_lifted`).
 
 **What else was tried.** A prototype had the coordinator act on each commit only when three machines had answered with its counter. It cost a round trip for each commit, and four other tests of the simulator failed, because a coordinator must be able to act while it reaches only one node.
+
+## An attack on the fence of 15742de0
+
+**What broke.** The last coordinator's pings from before the lost commit reached the nodes just after they had confirmed the fence. Each node lifted it, and a write was lost in the simulator.
+A ping now lifts a fence at once only if the map is newer than the state from which the fence was made. Otherwise such pings must keep coming for a failure timeout. No message has changed.
+
+**Real processes, under the audit's load.** All coordinators restarted while one or two nodes were paused, and everything restarted with one node absent or two late. That ran with this build alone, with four nodes of each earlier release,
+and with two standbys of each, which also took over after this build's had been killed. No history was illegal.
+The audit's `coordinators`, `store`, `store-goes-back`, `blackout` and `power-cut-confirmed` passed too. All of this was before the change above.
+With `8b5a952`, two runs had unavailable keys after the restart of everything with one node absent:
+
+- With its nodes, a log's end awaited `confirm-disks`. That also happens with `be3a1d5` in place of this build.
+- With its coordinator active, an end could not be proven until the absent node returned. That run was not repeated without the fence.
+
+**What held in the simulator,** in twelve seeds each.
+
+| attack | result |
+|---|---|
+| Three standbys fence at once, and each misses another node. | One node dies, where none did before. The other two fences are lifted. |
+| Half of all messages to and from the coordinators are lost. | The takeover comes within 1.0 s, and came within 0.28 s before. |
+| A node's replication thread is stuck. | The node is silent, so it cannot hold up the round. |
+| The active coordinator and a master fall silent together, from 20 ms to 3 s after the standbys have restarted. | The master's keys are back within 0.63 s. |
+
+A unit test shows that the fence on the skipped ids is lifted if one of them is given out after all.
+
+**Found by reading, and left.** After a fence, a node takes maps only from the coordinator and from nodes that its own map shows to be up, until it restarts. So if it is cut off from the coordinators, it hears of a move to a node that has just joined by gossip, and not at once.
 
 ## What is still open
 
 - **Late news.** A node may answer the new coordinator, and only then read the last one's message about the lost commit. Nobody is silent, so nobody is fenced, and the node takes that map for the new coordinator's, which has the same version
-  (`known_bug_news_of_a_lost_move_that_arrives_during_the_next_takeover_loses_writes`). A late ping could likewise lift a fence. By reading, a real sender's kernel gives up on a message after about 1.5 s at the default failure timeout,
+  (`known_bug_news_of_a_lost_move_that_arrives_during_the_next_takeover_loses_writes`). By reading, a real sender's kernel gives up on a message after about 1.5 s at the default failure timeout,
   so the message would have to wait in the socket of a paused node, which then reads a newer connection first.
 - **Earlier releases** neither ask for a fence nor keep one. There is also none if an operator has vouched for the store, or `confirm-disks` is `off`.
 - **A lost takeover.** The fence covers the next 1,000 ids of logs. A node that was admitted after a takeover which skipped ids, and was itself lost, has a higher one.
