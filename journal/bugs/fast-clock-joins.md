@@ -94,3 +94,6 @@ By reading only, we found no node that waits for good, and nothing that harms a 
 
 `it_does_not_matter_which_machines_of_a_large_cluster_are_old` fails with the earlier way of drawing the panel, as it should.
 By reading only, we found nothing in the rule for slewed clocks, and no change for a cluster of this build and `be3a1d5`. We did not run a full cluster whose recovery waits for a clock.
+
+**A takeover during the outage** (c0bd8f9f) broke nothing. In 48 simulated runs, four of eight nodes returned with fast clocks, and the active coordinator was killed up to 600 ms later, in 36 of them while another node was still down.
+No fast node had slots afterwards, and all slots had owners within 40 ms of that node's return, 2 s after the kill. The new coordinator sometimes did not wait for that node, as it also did not when all clocks were right.

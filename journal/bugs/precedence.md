@@ -51,9 +51,15 @@ By reading, a claim on all slots always lapses, one on a single slot ends with i
 
 **Attacked again.** One fault was found and fixed. A node accepts at most 256 connections before it reads, so it did not see the close of one that was further back. With 300 to 3,000 connections waiting at a paused node,
 a client that wrote and closed at once had its newer value replaced in 4 of 4 tries, and now in none. A node now reads nothing until it has accepted those that wait (`a_close_behind_a_crowd_of_new_connections_is_told_with_what_came_after_it`, which fails without that).
-The cost is that requests wait while a crowd is accepted, for at most 129 turns. We did not measure that. By reading, the order is not kept in a flood that lasts longer, nor if the whole crowd comes between a turn's accepts and its reads.
+The cost is that requests wait while a crowd is accepted, for at most 129 turns. By reading, the order is not kept in a flood that lasts longer, nor if the whole crowd comes between a turn's accepts and its reads.
 
 - 10,000 clients each sent an `INCR` and hung up, in a random order, at a paused node and at a running one. All were served, and a later write came last, after at most 0.8 s.
   They ran in the order of their closes in 31 of 32 rounds. In the other, 70 replies were out of place, and we did not find why. A packet that the busy kernel delayed would have that effect.
 - 36,000 connections took the file numbers of others that had just been reset behind a large read. None was taken to have hung up, no write was lost, and no file was left open. The node was idle afterwards, and beside half-closed clients that read nothing.
 - The machine was too busy for the send thread to start, so that was only read. So were TLS, `Input::rank` and a read-only user that has given way, who cannot log in within a transaction.
+
+**A flood of connections starved the other clients** (60c476cf). Four processes opened and reset about 140,000 connections a second at a real node. Another client got 10 to 35 replies in 3 s, where `be3a1d5` gave it 1,200 to 2,900.
+A turn could accept more connections than it read, so about 10,000 dead ones stayed queued ahead of that client. A node that has met a crowd now reads up to 1,024 in a turn.
+Also, one turn without a crowd renewed all 129 turns without reads. It now renews one, which did not help by itself. The test is `the_reads_keep_up_with_a_flood_of_connections_that_has_lulls`, which fails without either change.
+That client now gets 500 to 800 replies. Its longest wait is still about 330 ms, against 13 ms on `be3a1d5`. By reading, the order is now also not kept just after a flood, or in one that has short lulls.
+No build gave that client an error or had a node declared dead, also beside 12,000 idle connections. A node that was out of files, and whose accepts failed, answered it within 7 ms. We did not reach the limit on clients.

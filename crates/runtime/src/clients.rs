@@ -21,6 +21,8 @@ use std::rc::Rc;
 // A turn must stay far shorter than a lease, however many clients there are. The rest wait for the
 // next.
 const READS_PER_TURN_MAX: usize = 256;
+/// A turn can accept 384 connections. It must read more, or those of a flood would pile up.
+const READS_PER_CROWDED_TURN_MAX: usize = 1024;
 const WRITES_PER_TURN_MAX: usize = 512;
 const BYTES_PER_TURN_MAX: usize = 2 << 20;
 const READ_BYTES_MAX: usize = 64 << 10;
@@ -47,7 +49,7 @@ pub struct Clients {
     hang_ups: HangUps,
     /// An event or a new connection suggests that those have one to report.
     expects_hang_up: bool,
-    /// So many turns in a row have left connections waiting to be accepted.
+    /// So many turns have read nothing because of a crowd, and have not been made up for.
     crowded_turns: usize,
     /// When the last turn that read began.
     received_at: Time,
@@ -113,19 +115,20 @@ impl Clients {
         if self.expects_hang_up {
             self.tell_hang_ups(now, port);
         }
-        // One that is not yet accepted may have hung up before the input came. A flood without an
-        // end delays the reads only once.
-        let is_crowded = self.listener.due() <= now;
-        self.crowded_turns = if is_crowded {
-            self.crowded_turns + 1
-        } else {
-            0
-        };
-        if (1..=TURNS_FOR_BACKLOG).contains(&self.crowded_turns) {
+        // One that is not yet accepted may have hung up before the input came. A flood has short
+        // lulls, so each turn without a crowd makes up for only one without reads.
+        if self.listener.due() > now {
+            self.crowded_turns = self.crowded_turns.saturating_sub(1);
+        } else if self.crowded_turns < TURNS_FOR_BACKLOG {
+            self.crowded_turns += 1;
             return;
         }
         let mut bytes = 0;
-        for _ in 0..self.to_read.len().min(READS_PER_TURN_MAX) {
+        let reads_max = match self.crowded_turns {
+            0 => READS_PER_TURN_MAX,
+            _ => READS_PER_CROWDED_TURN_MAX,
+        };
+        for _ in 0..self.to_read.len().min(reads_max) {
             let Some(key) = self.to_read.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else {
                 break;
             };
@@ -462,5 +465,35 @@ mod tests {
             clients.receive(Time(0), &mut scratch, &mut port);
         }
         assert_eq!(port.hang_ups, 1);
+    }
+
+    #[test]
+    fn the_reads_keep_up_with_a_flood_of_connections_that_has_lulls() {
+        let (poll, files_max) = (Poll::new().unwrap(), crate::sys::raise_file_limit());
+        let (any, token) = (([127, 0, 0, 1], 0).into(), Source::ClientListener.into());
+        let listener = Listener::bind(any, poll.registry(), token).unwrap();
+        let addr = listener.addr();
+        let send_thread = SendThread::new(poll.registry().try_clone().unwrap());
+        let mut clients = Clients::new(listener, send_thread, files_max).unwrap();
+        let (mut port, mut scratch) = (Record::default(), vec![0; READ_BYTES_MAX]);
+        clients.crowded_turns = TURNS_FOR_BACKLOG;
+        clients.receive(Time(0), &mut scratch, &mut port);
+
+        let _crowd = Vec::from_iter((0..400).map(|_| std::net::TcpStream::connect(addr).unwrap()));
+        clients.listener.notice();
+        clients.receive(Time(1), &mut scratch, &mut port);
+        clients.receive(Time(2), &mut scratch, &mut port);
+        assert_eq!(clients.received_at, Time(2), "neither turn has read");
+
+        while clients.sockets.len() < 400 {
+            clients.listener.notice();
+            clients.receive(Time(2), &mut scratch, &mut port);
+        }
+        for key in 0..400 {
+            clients.sockets[key].readiness.readable = true;
+            clients.plan_read(key);
+        }
+        clients.receive(Time(3), &mut scratch, &mut port);
+        assert_eq!(clients.to_read.len(), 0, "a turn can accept more");
     }
 }
