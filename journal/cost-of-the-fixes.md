@@ -1,6 +1,6 @@
 # What the fixes cost a request
 
-**Summary.** With the default settings, we could measure no cost of the first hundred [fixes](bugs/README.md) to reads or writes. [The later ones](#the-later-fixes-and-the-proxy) cost more, above all to writes of several keys. With `--durability memory`, a lone `SET` takes 50 µs longer,
+**Summary.** With the default settings, we could measure no cost of the first hundred [fixes](bugs/README.md) to reads or writes. [The later ones](#the-later-fixes-and-the-proxy) cost more, above all to writes of several keys. [With all of them](#after-release-be3a1d5), pipelines are 13 to 17% slower at a node, and about 23% through the proxy. With `--durability memory`, a lone `SET` takes 50 µs longer,
 pipelined `SET`s are 12% slower, and their 99th percentile is 20 ms instead of 8. `--confirm-lease on` takes a lone `GET` to over 100 µs, so it is not the default.
 
 Four nodes ran on one otherwise idle machine with 32 cores, and `redis-benchmark` sent values of 100 bytes to one master. The two commits took turns, three times each.
@@ -59,3 +59,19 @@ The last fixes added system calls to connections and to the proxy's pipelines. I
 A thousand nodes on one machine [need about a quarter more processor time](bugs/thousand-on-one-machine.md).
 
 On nodes that are 70% full, writes under `--durability memory` [pay much more](workloads-after-the-fixes.md#churn).
+
+## After release be3a1d5
+
+Nodes and proxies now [order later writes behind a departed client's](bugs/precedence.md), which adds a system call to each turn of a node that reads. The set-up was the same, with the default settings.
+These figures are for all the fixes together. The ranges overlap only for the lone `GET`s and the proxy's lone `SET`.
+
+| | 3f21284 | f1c3988f |
+|---|---|---|
+| A lone `GET`, µs | 43 (43–46) | 49 (44–53) |
+| A lone `SET`, µs | 444 (417–446) | 538 (512–586) |
+| Pipelined `GET`s, thousands a second | 1,982 (1,969–1,983) | 1,722 (1,534–1,807) |
+| Pipelined `SET`s | 489 (437–518) | 405 (396–423) |
+| Through the proxy: a lone `GET`, µs | 75 (63–89) | 77 (72–81) |
+| Through the proxy: a lone `SET`, µs | 539 (502–637) | 685 (583–692) |
+| Through the proxy: pipelined `GET`s, thousands a second | 1,234 (1,044–1,347) | 943 (891–952) |
+| Through the proxy: pipelined `SET`s | 324 (265–340) | 251 (234–260) |

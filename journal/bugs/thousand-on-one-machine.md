@@ -37,7 +37,16 @@ And a turn in which only the backup has something to do no longer runs the maste
 But in the four most starved of those, keys were back only after 1.7 to 3.3 s, against 0.8 to 2.2 s. So we dropped that.
 A write with `RWF_NOWAIT` would be safe on the driver's thread, but ext4 refuses it for the page cache.
 
-**What remains.** The full workload has not been run with the second fix, which wins back only about a fifth of the increase. We kept the disk's thread, without which a hung disk stops a node.
+**The full workload again.** These runs were made a day later, one after the other, on an otherwise idle machine of 32 cores. No answer was wrong. Release be3a1d5 did not freeze for long either, so the difference from the first table is not owed to the second fix.
+We suppose that the processors were faster or less shared, and did not run 3f21284 that day.
+
+| program | all keys back after the kill and after the cut, ms | processor seconds for a million requests | the workload's limits |
+|---|---|---|---|
+| f1c3988f | 642 and 481 | 261 | missed: 642 ms against 600, and other keys waited 341 ms against 200 |
+| be3a1d5, in the dev profile | 500 and 442 | 257 | missed: other keys waited 227 ms |
+| f1c3988f | 299 and 442 | 233 | kept |
+
+**What remains.** The second fix wins back only about a fifth of the increase. We kept the disk's thread, without which a hung disk stops a node.
 `known_bug_a_crowded_machine_switches_threads_on_every_backup_for_each_write` counts its wake-ups, and no longer fails with the experiment above. No test shows the freeze itself, which depends on the machine.
 Three smaller shares are about 1 to 2% each: the two calls of `stat` for each disk job, the probes of disks, and the reading of the thread's processor time in each turn.
 A master that is cut off also [probes 32 new nodes](few-backups-keeps-slots.md) every 200 ms, which could add to an overload. Two runs in which we counted the connections during the recovery did not show that.
