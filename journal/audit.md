@@ -8,7 +8,7 @@ the second version, no acknowledged write was lost and no read was stale, but th
 the memory that is kept free for recoveries, that hard disks caused long stalls, and that an expired value could be seen
 in one case. Those are fixed. Later runs found that a crash under bulk loaders could take over 2 s, and that a published
 message could overtake another. Those are fixed too. That audit kept all its 52 promises at be3bba2, but a review then found about a hundred bugs, and a stricter audit
-found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no illegal history. Its last whole run, at e7282f20, kept 78 promises and broke P5, which is a known issue.
+found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no illegal history. Its last whole run, at f1c3988f, kept 79 promises and broke P5, which is a known issue.
 Some runs before it broke P5 beside a slow disk, and P81, since a departed client's write can still replace an acknowledged one.**
 
 ## The audit in this repository
@@ -30,6 +30,7 @@ raised priority. Before 6737967, two timed scenarios ran at once, beside untimed
 | [24f71d60](#the-run-at-24f71d60) | 8501 | 1 | 77 to 220 | 26,018,433 | 461 | P5; P75, through the audit's fault |
 | [be3a1d5](#the-run-at-be3a1d5) | 8601 | 2 | 128 to 297; 35 to 140 in the timed scenarios | 24,371,196 | 469 | P5 |
 | [e7282f20](#the-run-at-e7282f20) | 8701 | 1 | 94 to 688; 55 to 121 in the timed scenarios | 26,107,956 | 463 | P5 |
+| [f1c3988f](#the-run-at-f1c3988f) | 8801 | 2 | 25 to 243; 25 to 81 in the timed scenarios | 25,196,252 | 481 | P5 |
 
 | finding | cause |
 |---|---|
@@ -207,6 +208,23 @@ Each broke its promises on `be3a1d5`, and broke nothing in one run on e7282f20 (
 
 While writing `awkward-requests`, we saw that both builds take list elements of at most 1,048,571 bytes, although the error and docs/commands.md named 1,048,576 for a value ([since corrected](bugs/largest-elements.md)).
 No scenario was added for `counter-reached-again`, `island-hides-new-owners`, `last-journal-record`, `log-id-reused`, `second-end-unchecked`, `transaction-count` or `watch-keeps-login`.
+
+### The run at f1c3988f
+
+After the last fix, someone who wrote none of the fixes ran all 70 scenarios once, on the release build. `upgrade` rolled from `be3a1d5`. **79 promises were kept, P5 was broken, and none was undecided.** P12 and P80 are not checked.
+No scenario was in error, and 1,650 forgeries were caught. The longest timed waits within their limits were 0.68 s for a dead master's keys, and 0.41 s for others.
+P5 broke twice in `no-coordinator`, which is [the known issue](bugs/limit-backup-fails-without-coordinator.md). Each time, a living master's keys were still waiting after 8 s.
+
+The review's 98 scripts ran once, beside the audit. 93 behaved, three failed, and two could not set up their fault. `master/short_heads_pile_up` and `commands/needless_refusals` behaved this time, which does not explain the long turns that we saw [at e7282f20](#the-run-at-e7282f20).
+
+| script | result |
+|---|---|
+| `loss/paused_clock` | **It fails with a wrong answer:** the paused master served an old value. That is [a known issue](bugs/paused-clock.md) of the default setting. The copy that sets `confirm-lease` behaved. |
+| `control/store_record_vanishes`, `disk/memory_mode_loses_old_keys` | Both fail [through faults of their own](#the-run-at-954f715), with keys that stay unavailable and no wrong answer. Their corrected copies behaved. |
+| `proxy/long_pop`, `proxy/future_watermark` | Both end with "the clock did not move", as before. Their corrected copies behaved. |
+| `control/limit_backup_fails_without_coordinator`, `control/limit_store_loses_a_commit` | Both count as behaving, as [at 6737967](#the-run-at-6737967). In the first, the keys of three of five living masters could not be read. In the second, the read got no answer. |
+
+All 15 scripts in [testing/reproductions](../testing/reproductions) behaved, those five copies among them, and so did all 13 of the earlier review. They ran beside the timed scenarios. Nothing was repeated.
 
 ## The audit of the second version
 
