@@ -9,6 +9,7 @@ A name such as `disk/dead_disk_counts` is that of a script from the review. [The
 Each of these still has a test that is expected to fail.
 
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
+- [busy-node-misses-a-wait](busy-node-misses-a-wait.md): A busy node ran a closed client's pipeline over a newer value
 - [counter-reached-again](counter-reached-again.md): A master relied on a commit that the store had lost, because the store had reached its counter again
 - [dead-disk-counts](dead-disk-counts.md): A disk that had died or hung under a running node went on counting as a copy
 - [drain-under-overload](drain-under-overload.md): A drain during an overload made reads of the moving slots wait for seconds
@@ -31,6 +32,7 @@ Each of these still has a test that is expected to fail.
 - [paused-clock](paused-clock.md): A master whose clocks stand still while it is paused serves a stale read
 - [precedence](precedence.md): A node let newer writes overtake those of a client that it could not tell had gone
 - [scan-outrun](scan-outrun.md): A `SCAN` of each master silently missed keys that were there throughout
+- [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
@@ -46,7 +48,6 @@ Each of these still has a test that is expected to fail.
 - [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
 - [bad-sector-no-start](bad-sector-no-start.md): One unreadable sector in its journal kept a node from ever starting
 - [blocked-out-of-order](blocked-out-of-order.md): Blocked clients were served out of order when the log was backlogged
-- [busy-node-misses-a-wait](busy-node-misses-a-wait.md): A busy node ran a closed client's pipeline over a newer value
 - [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone
 - [config-patterns](config-patterns.md): Pipelined `CONFIG GET` with long patterns had a node declared dead
 - [costly-pattern](costly-pattern.md): Other users' patterns, or a full inbox, made a node skip subscribers silently
@@ -82,8 +83,8 @@ Each of these still has a test that is expected to fail.
 - [inventories-starve-logs](inventories-starve-logs.md): Repeated inventories of one dead log kept other logs from being recovered
 - [journal-replaced-too-soon](journal-replaced-too-soon.md): A disk that filled up during start-up made the next process doubt sound heads
 - [large-slot-stays](large-slot-stays.md): A drain never ended if a slot needed over half of another node's free memory
-- [last-journal-record](last-journal-record.md): One flipped bit in the last record of a journal cost that record
 - [largest-pop](largest-pop.md): The largest elements could be pushed through the proxy, but not popped
+- [last-journal-record](last-journal-record.md): One flipped bit in the last record of a journal cost that record
 - [late-digest](late-digest.md): A late digest of another head was stored with the copies of a log's end
 - [late-flush](late-flush.md): A FLUSHALL that the proxy had answered ran again later, and deleted newer writes
 - [leader-without-store](leader-without-store.md): An active coordinator that had lost the store held up the standbys for 2 s
@@ -141,7 +142,6 @@ Each of these still has a test that is expected to fail.
 - [script-error-text](script-error-text.md): A script ran twice if its own error read like a refusal of `ONCE`
 - [script-twice](script-twice.md): A script without declared keys could run twice
 - [scrubs-hold-up-writes](scrubs-hold-up-writes.md): On a slow disk without a limit, scrubbing held writes up
-- [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 - [second-end-unchecked](second-end-unchecked.md): After `accept-loss` of a recorded end and a change of coordinator, half of a transaction was served
 - [second-manifest](second-manifest.md): After a change of coordinator, `accept-loss` of a head lost other segments too
 - [served-starts-count](served-starts-count.md): A sound member of the store held back for 20 s because of starts that had succeeded

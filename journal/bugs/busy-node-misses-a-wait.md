@@ -1,6 +1,6 @@
 # A busy node ran a closed client's pipeline over a newer value
 
-**State:** fixed, together with [the order of such writes](precedence.md). A loader can still be refused needlessly.
+**State:** partly fixed. The lost value is fixed together with [the order of such writes](precedence.md). A loader can still be refused needlessly.
 
 **How it showed.** On a very busy machine, the audit's `gone-clients` broke P81 in three of five runs. While the backups' disks hung, a client sent 6,200 `SET`s to a node, and closed after 200 ms without a reply. Its next value was acknowledged, and then replaced.
 It is not the known issue of a close that cannot leave its machine, since the audit leaves out clients with unsent data.

@@ -67,8 +67,13 @@ A unit test shows that the fence on the skipped ids is lifted if one of them is 
 
 **Found by reading, and left.** After a fence, a node takes maps only from the coordinator and from nodes that its own map shows to be up, until it restarts. So if it is cut off from the coordinators, it hears of a move to a node that has just joined by gossip, and not at once.
 
+**The wait for a second ping (20e5fa77) was attacked,** and late pings that are 300 ms apart lift nothing. At 360 ms they do, which is listed below. Before that change one was enough.
+`a_fence_beside_an_active_coordinator_is_lifted` was reviewed, and its wait for a backup's acknowledgement is sound. The first came after 480 to 930 ms in its twelve seeds, and none came while the active coordinator's pings were dropped. The write and the check of the log follow it.
+
 ## What is still open
 
+- **Late pings.** Two of the last coordinator's pings lift a node's fence if they arrive a failure timeout apart, and the node has not yet got the new coordinator's map. A write is then lost as if there were no fence
+  (`known_bug_late_pings_that_are_a_failure_timeout_apart_lift_a_fence`). They must be seconds late, so by reading they too would have to wait in a socket. We did not try real processes.
 - **Late news.** A node may answer the new coordinator, and only then read the last one's message about the lost commit. Nobody is silent, so nobody is fenced, and the node takes that map for the new coordinator's, which has the same version
   (`known_bug_news_of_a_lost_move_that_arrives_during_the_next_takeover_loses_writes`). By reading, a real sender's kernel gives up on a message after about 1.5 s at the default failure timeout,
   so the message would have to wait in the socket of a paused node, which then reads a newer connection first.

@@ -38,3 +38,6 @@ One seed of `a_hung_disk_stops_counting_as_a_copy_before_the_level_is_raised` fo
 **Both changes were attacked.** A job of 0.8 to 1 s still put off the verdict beyond the promised 9 s. It must now take over a second, as the guarantees say (`only_a_job_of_over_a_second_earns_a_hung_disk_time`).
 A node counts as one that drops marks until the coordinator has heard from it. So one of `be3a1d5` can get a mark just after it joins or the coordinator changes, and keeps it if one of `8b5a952` takes over before its first heartbeat.
 A unit test shows the mark (`known_bug_below_feature_level_4_a_disk_is_marked_beside_an_unheard_node_of_be3a1d5`); we did not run the case on real nodes. Waiting to hear from every node would let one bad link keep a dead disk counting as a copy, which is worse.
+
+**That second (891084f1) was attacked by reading only.** It changes nothing but the extra time after a job of 0.8 to 1 s, and a disk whose jobs keep ending that soon is not taken to hang. A disk whose syncs take over 25 ms loses its extra time by only one tick with each job,
+so the "last writes" of the guarantees can be as many jobs ago as the slow one took ticks. That was so before.

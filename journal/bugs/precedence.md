@@ -63,3 +63,6 @@ A turn could accept more connections than it read, so about 10,000 dead ones sta
 Also, one turn without a crowd renewed all 129 turns without reads. It now renews one, which did not help by itself. The test is `the_reads_keep_up_with_a_flood_of_connections_that_has_lulls`, which fails without either change.
 That client now gets 500 to 800 replies. Its longest wait is still about 330 ms, against 13 ms on `be3a1d5`. By reading, the order is now also not kept just after a flood, or in one that has short lulls.
 No build gave that client an error or had a node declared dead, also beside 12,000 idle connections. A node that was out of files, and whose accepts failed, answered it within 7 ms. We did not reach the limit on clients.
+
+**The longer turns (f1c3988f) were attacked** with 1,100 clients that pipelined `GET`s, `INCR`s or scripts during a flood of 3 s, on two cores of a very busy machine. No node was declared dead, and another client got no error. By reading, a turn still reads at most 2 MiB, and runs no more requests than before.
+Beside the `INCR`s, that client's longest wait was 0.55 to 2.0 s in four runs, against 0.25 to 0.6 s on `be3a1d5`. Without the flood it was under 0.2 s on both. In debug builds it was 0.4 to 1.4 s with this commit and 0.5 to 1.1 s just before it, so the longer turns were not shown to be the cause. We did not try TLS.

@@ -102,3 +102,6 @@ A client without a password cannot use the rule about many logins to hold up wri
 **Fixed: the `OK` of `CLIENT REPLY ON` hid writes that were stopped.** A client turned its replies off and on again, waited behind a loader, and half-closed. It may have timed out, so its writes must be stopped, but their errors were not sent.
 Once a client has given up and a command fails whose reply was off, every later reply is now replaced by `-INDOUBT` (`a_client_that_gives_up_is_told_of_writes_whose_replies_were_off`, which fails without that).
 *Cost:* such a client also loses the replies of later commands that did run. A client that has not given up still hears nothing of errors while its replies are off, as in Redis.
+
+**That fix (6a7013d5) was attacked** with scripted nodes, and held. Behind a stopped write, replies that were already queued and that of `SUBSCRIBE` became `-INDOUBT`, one for each command. Where `SUBSCRIBE`, `UNSUBSCRIBE`, `QUIT` or `RESET` came straight after the write, the write ran, and the replies were the usual ones.
+The converted test keeps the old scenario and demands more. Its first four cases stop the write and get the error. In the fifth, with `RESET`, the write runs, so that case does not exercise the fix.

@@ -151,6 +151,44 @@ fn a_late_ping_does_not_lift_a_fence() {
     });
 }
 
+/// As above, but a second round of those pings comes a failure timeout after the first.
+#[test]
+#[should_panic(expected = "a write under the lost move is gone")]
+fn known_bug_late_pings_that_are_a_failure_timeout_apart_lift_a_fence() {
+    lose_a_move(Move::sides, |world, lost| {
+        let (counter, coordinators) = (world.store.counter - 1, world.coordinators());
+        world.obstruct(Fate::Lost, SECOND * 2, move |it| {
+            let is_late = matches!(
+                it.message,
+                Message::Node(ToNode::Ping { map_version, .. }) if map_version == counter
+            );
+            !is_late && coordinators.contains(&it.from) != coordinators.contains(&it.to)
+        });
+        for pause in [SECOND * 36 / 100, SECOND / 100] {
+            for to in world.nodes() {
+                let message = Message::Node(ToNode::Ping {
+                    node: NodeId(0),
+                    counter,
+                    map_version: counter,
+                    growth_limit: None,
+                    can_record: true,
+                    grown_bytes_max: None,
+                    walked_since: None,
+                    can_tell_time: true,
+                    fence: None,
+                });
+                world.transmit(Box::new(Packet {
+                    to,
+                    message,
+                    ..lost.news.clone()
+                }));
+            }
+            world.run_for(pause);
+        }
+        lost.sides().into_iter().for_each(|node| world.resume(node));
+    });
+}
+
 fn wake_without_coordinators(world: &mut World, lost: &Move) {
     let coordinators = world.coordinators();
     world.obstruct(Fate::Lost, SECOND * 2, move |it| {
