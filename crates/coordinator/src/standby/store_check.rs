@@ -126,6 +126,11 @@ impl StoreCheck {
             match self.is_sure(name, member, nonce) {
                 Some(true) => continue,
                 Some(false) => lacking.doubtful.push(name.clone()),
+                // It has answered, so an operator need not wait for it. A node that has lost its
+                // disk answers no ping, and so would otherwise pass for silent for ever.
+                None if self.answer(name, member, nonce) == Some(false) => {
+                    lacking.doubtful.push(name.clone())
+                }
                 None => lacking.silent.push(name.clone()),
             }
             machines.insert(machine);
@@ -142,6 +147,11 @@ impl StoreCheck {
         if member.is_some_and(|it| self.mute.contains(&it.profile.peer_addr)) {
             return None;
         }
+        self.answer(name, member, nonce)
+    }
+
+    /// The same, even if the node has since been asked for a fence in vain.
+    fn answer(&self, name: &str, member: Option<&Member>, nonce: u64) -> Option<bool> {
         let is_void =
             |doubt: &CounterDoubt| member.is_some_and(|it| doubt.stopped_as == Some(it.log));
         if let Some(doubts) = self.joining.get(name) {
@@ -230,6 +240,22 @@ impl StoreCheck {
 mod tests {
     use super::*;
     use crate::testing::{Driver, addr};
+
+    #[test]
+    fn a_node_that_missed_a_fence_and_came_back_empty_is_doubtful_and_not_silent() {
+        let (mut config, store) = (Driver::new().config, crate::testing::store(4));
+        config.confirm_disks = ConfirmDisks::InDoubt;
+        let (state, mut check) = (store.committed(), StoreCheck::default());
+        let profile = &state.map.up().next().unwrap().profile;
+        check.mute.insert(profile.peer_addr);
+        assert_eq!(check.lacking(state, false, &config).silent.len(), 4);
+
+        let doubts = BTreeMap::from([(u64::MAX, CounterDoubt { stopped_as: None })]);
+        check.joining.insert(profile.name.clone(), doubts);
+        let lacking = check.lacking(state, false, &config);
+        assert_eq!(lacking.doubtful, std::slice::from_ref(&profile.name));
+        assert_eq!(lacking.silent.len(), 3);
+    }
 
     #[test]
     fn the_fewer_nodes_answer_the_longer_the_others_get() {
