@@ -115,7 +115,7 @@ impl Active {
                 };
                 self.join(from, request, turn);
             }
-            ToCoordinator::WantMap { have } if have < store.committed().map.version => {
+            ToCoordinator::WantMap { have, .. } if have < store.committed().map.version => {
                 self.send_map(from, turn);
             }
             ToCoordinator::Pong {

@@ -36,6 +36,7 @@ use active::Active;
 use membership::RecentExits;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status, StoreMember, StoreStatus};
+use scatterback_protocol::fence::InquiryId;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToNode};
 use scatterback_protocol::store::StoreReply;
@@ -93,6 +94,8 @@ pub struct Coordinator {
     /// How many times in quick succession another has taken over from this one, and when last.
     deposed: (u32, Ticks),
     recent_exits: RecentExits,
+    /// The last inquiry that each node has answered, if any.
+    inquiries: BTreeMap<Addr, InquiryId>,
     /// Only operators are told this. No decision rests on it.
     store_members: Vec<StoreMember>,
 }
@@ -152,6 +155,7 @@ impl Coordinator {
             was_paused: false,
             deposed: (0, 0),
             recent_exits: RecentExits::default(),
+            inquiries: BTreeMap::new(),
             store_members: Vec::new(),
             config,
         }
@@ -249,11 +253,40 @@ impl Coordinator {
             _ if is_ours => {}
             _ => return,
         }
+        if let ToCoordinator::Pong { last_inquiry, .. }
+        | ToCoordinator::WantMap { last_inquiry, .. } = message
+            && !self.hear_of_inquiry(from, last_inquiry)
+            // The node would refuse the map, and ask again at once.
+            && matches!(message, ToCoordinator::WantMap { .. })
+        {
+            return;
+        }
         let highest_counter = self.highest_counter;
         match self.split(out) {
             (Role::Standby(standby), mut turn) => standby.handle(from, message, &mut turn),
             (Role::Active(active), _) if active.store().is_behind(highest_counter) => {}
             (Role::Active(active), mut turn) => active.handle(from, message, &mut turn),
+        }
+    }
+
+    /// An active coordinator that has lost sight of the store may be acting on commits that are lost,
+    /// so its messages must not pass for later than the inquiry (rule: store-never-goes-back).
+    /// Returns whether the node will believe them.
+    fn hear_of_inquiry(&mut self, node: Addr, inquiry: InquiryId) -> bool {
+        let has_lost_sight = matches!(&self.role, Role::Active(active)
+            if self.clock.now >= active.knew_store_at() + RESTART_MIN);
+        if inquiry != InquiryId::NONE && !has_lost_sight {
+            self.inquiries.insert(node, inquiry);
+        }
+        inquiry == InquiryId::NONE || self.inquiries.get(&node) == Some(&inquiry)
+    }
+
+    /// Completes the messages that its parts have sent.
+    fn name_inquiries(&self, messages: &mut [(Addr, Message)]) {
+        for (to, message) in messages {
+            if let Some(heard) = message.heard_inquiry() {
+                *heard = Some(self.inquiries.get(to).copied().unwrap_or_default());
+            }
         }
     }
 
@@ -331,6 +364,7 @@ impl Coordinator {
 impl Machine for Coordinator {
     fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
         self.clock.now = now;
+        let sent = out.messages.len();
         match input {
             Input::Message {
                 from,
@@ -373,6 +407,7 @@ impl Machine for Coordinator {
             | Input::BackupOrder(_)
             | Input::BackupStatus(_) => {}
         }
+        self.name_inquiries(&mut out.messages[sent..]);
     }
 
     fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
@@ -393,10 +428,12 @@ impl Machine for Coordinator {
         } else {
             self.highest_counter
         };
+        let sent = out.messages.len();
         let deadline = match self.split(out) {
             (Role::Standby(standby), mut turn) => standby.poll(is_tick, must_reach, &mut turn),
             (Role::Active(active), mut turn) => active.poll(is_tick, &mut turn),
         };
+        self.name_inquiries(&mut out.messages[sent..]);
         deadline.min(self.tick_at)
     }
 

@@ -22,6 +22,7 @@ impl Publisher {
                 version: map.version,
                 changes: encode(&map.to_changes()),
                 is_walked: false,
+                heard_inquiry: None,
             };
             (map.version, message)
         });
@@ -51,6 +52,7 @@ impl Publisher {
             version: map.version,
             changes: encode(&changes),
             is_walked,
+            heard_inquiry: None,
         };
         for member in map.up() {
             let mut message = if since == 0 || newcomers.contains(&member.log) {

@@ -321,6 +321,7 @@ impl Master {
                 sizes,
                 counter,
                 is_giving_up,
+                ..
             } => {
                 self.replication.rely_on(counter);
                 if is_giving_up {

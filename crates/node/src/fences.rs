@@ -26,7 +26,7 @@ impl Fences {
         self.version
     }
 
-    /// Returns the order for the backup, if anything has changed. So do the next two.
+    /// Returns the order for the backup, if anything has changed. So do the two that lift fences.
     pub fn add(&mut self, fence: &Fence, counter: u64) -> Option<BackupOrder> {
         (self.counter, self.hears_leader_since) = (self.counter.max(counter), None);
         self.change(|it| {
@@ -35,18 +35,15 @@ impl Fences {
         })
     }
 
-    /// A ping has shown that this map is the active coordinator's latest. If the map is no newer than
-    /// the fence, the ping may be older too. Late ones come all at once, and fresh ones keep coming.
-    pub fn lift_from_the_living(
-        &mut self,
-        now: Time,
-        map: &ClusterMap,
-        timing: Timing,
-    ) -> Option<BackupOrder> {
+    /// The pings of earlier releases name no inquiry. If their map is no newer than the fence, they may
+    /// be older too. Late ones come all at once, and fresh ones keep coming.
+    pub fn trusts_ping(&mut self, now: Time, map: &ClusterMap, timing: Timing) -> bool {
         let since = *self.hears_leader_since.get_or_insert(now);
-        if map.version <= self.counter && now < since + timing.failure_timeout {
-            return None;
-        }
+        map.version > self.counter || now >= since + timing.failure_timeout
+    }
+
+    /// A fresh ping has shown that this map is the active coordinator's latest.
+    pub fn lift_from_the_living(&mut self, map: &ClusterMap) -> Option<BackupOrder> {
         self.change(|it| it.silent.retain(|&(log, _)| map.master_of(log).is_none()))
     }
 

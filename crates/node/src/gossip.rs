@@ -10,6 +10,7 @@
 
 use crate::map::Update;
 use scatterback_probes::Mark;
+use scatterback_protocol::fence::InquiryId;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::ToNode;
@@ -52,11 +53,11 @@ impl Gossip {
     }
 }
 
-/// Answers a node that has this version of the map.
-pub fn share_map(map: &ClusterMap, asker: Addr, have: u64, out: &mut Outbox) {
+/// Answers a node that has this version of the map, and is thought to have answered this inquiry last.
+pub fn share_map(map: &ClusterMap, asker: Addr, have: u64, inquiry: InquiryId, out: &mut Outbox) {
     if have < map.version {
         Mark::MapShared.hit();
-        out.send(asker, Update::whole(map).to_message());
+        out.send(asker, Update::whole(map).to_message(inquiry));
     }
 }
 
@@ -81,9 +82,15 @@ pub fn other_sides(me: LogId, changes: &[MapChange], known: &ClusterMap) -> BTre
 
 /// Passes an update on to the living masters of these logs. `map` has to include the update, which
 /// may be the first to name them.
-pub fn relay(update: &Update, logs: BTreeSet<LogId>, map: &ClusterMap, out: &mut Outbox) {
+pub fn relay(
+    update: &Update,
+    logs: BTreeSet<LogId>,
+    map: &ClusterMap,
+    inquiry: InquiryId,
+    out: &mut Outbox,
+) {
     for master in logs.into_iter().filter_map(|log| map.master_of(log)) {
-        out.send(master.profile.peer_addr, update.to_message());
+        out.send(master.profile.peer_addr, update.to_message(inquiry));
     }
 }
 

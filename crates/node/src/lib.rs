@@ -28,6 +28,7 @@ mod gossip;
 mod halves;
 mod host;
 mod indirect_probes;
+mod inquiries;
 mod joining;
 mod leaving;
 mod map;

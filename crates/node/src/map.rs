@@ -6,6 +6,7 @@
 
 use bytes::Bytes;
 use scatterback_protocol::ClusterId;
+use scatterback_protocol::fence::InquiryId;
 use scatterback_protocol::map::{ClusterMap, MapChange, Member};
 use scatterback_protocol::message::{ToNode, decode, encode};
 
@@ -50,12 +51,13 @@ impl Update {
         self.since == 0
     }
 
-    pub fn to_message(&self) -> ToNode {
+    pub fn to_message(&self, inquiry: InquiryId) -> ToNode {
         ToNode::Map {
             since: self.since,
             version: self.version,
             changes: self.encoded.clone(),
             is_walked: false,
+            heard_inquiry: Some(inquiry),
         }
     }
 }

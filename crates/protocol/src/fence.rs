@@ -1,8 +1,18 @@
-//! What keeps silent nodes from acting on commits that the store may have lost
+//! What keeps nodes from acting on commits that the store may have lost
 //! (rule: store-never-goes-back).
 
 use crate::{Addr, LogId};
 use minicbor::{Decode, Encode};
+
+/// Names one round of questions, by which a standby that has lost sight of the store finds out whether
+/// any node knows of a later commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct InquiryId(#[n(0)] pub u64);
+
+impl InquiryId {
+    pub const NONE: InquiryId = InquiryId(0);
+}
 
 /// A standby that is about to take over asks the nodes to work with none of these masters.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -10,7 +10,7 @@ use crate::admin::{AdminReply, AdminRequest};
 use crate::clocks::ClockReading;
 use crate::disk::DiskClass;
 use crate::exit::{ExitSecret, Watch};
-use crate::fence::Fence;
+use crate::fence::{Fence, InquiryId};
 use crate::health::Health;
 use crate::map::Profile;
 use crate::pubsub::PubSubMessage;
@@ -48,6 +48,24 @@ pub enum Message {
     PubSub(#[n(0)] PubSubMessage),
 }
 
+impl Message {
+    /// A message that may tell of a commit names the last inquiry that its receiver has answered, as
+    /// far as the sender knows. That shows that it is not older than the inquiry
+    /// (rule: store-never-goes-back). Releases up to `be3a1d5` leave the field empty.
+    pub fn heard_inquiry(&mut self) -> Option<&mut Option<InquiryId>> {
+        match self {
+            Message::Node(
+                ToNode::Map { heard_inquiry, .. } | ToNode::Ping { heard_inquiry, .. },
+            )
+            | Message::Master(
+                ToMaster::MinOpenSegmentRaised { heard_inquiry, .. }
+                | ToMaster::Manifest { heard_inquiry, .. },
+            ) => Some(heard_inquiry),
+            _ => None,
+        }
+    }
+}
+
 /// Each lane is a connection of its own, so that bulk transfers never delay an append or a renewal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
@@ -71,6 +89,9 @@ pub enum ToNode {
         /// When the coordinator made this version, some node had lately been scanned or flushed.
         #[cbor(n(3), default)]
         is_walked: bool,
+        /// See [`Message::heard_inquiry`].
+        #[n(4)]
+        heard_inquiry: Option<InquiryId>,
     },
     /// From a coordinator. `counter` is the store's.
     #[n(1)]
@@ -99,6 +120,12 @@ pub enum ToNode {
         /// From a standby that is about to take over without having heard every node.
         #[n(8)]
         fence: Option<Box<Fence>>,
+        /// From a standby that has lost sight of the store.
+        #[n(9)]
+        inquiry: Option<InquiryId>,
+        /// See [`Message::heard_inquiry`].
+        #[n(10)]
+        heard_inquiry: Option<InquiryId>,
     },
     /// The coordinator cannot reach this peer, and wants this node to probe it.
     #[n(2)]
@@ -218,6 +245,9 @@ pub enum ToMaster {
         min_open_segment: SegmentId,
         #[n(2)]
         counter: u64,
+        /// See [`Message::heard_inquiry`].
+        #[n(3)]
+        heard_inquiry: Option<InquiryId>,
     },
     #[n(5)]
     Inventory(#[n(0)] Inventory),
@@ -245,6 +275,9 @@ pub enum ToMaster {
         /// An operator wants to give up part of the log, which waits until every owner knows.
         #[cbor(n(7), default)]
         is_giving_up: bool,
+        /// See [`Message::heard_inquiry`].
+        #[n(8)]
+        heard_inquiry: Option<InquiryId>,
     },
     /// A dead log's end cannot be found yet, for this reason.
     #[n(9)]
@@ -395,6 +428,9 @@ pub enum ToCoordinator {
     WantMap {
         #[n(0)]
         have: u64,
+        /// The last inquiry that the node has answered.
+        #[cbor(n(1), default)]
+        last_inquiry: InquiryId,
     },
     /// `incarnation` is None between two of them.
     #[n(2)]
@@ -414,6 +450,9 @@ pub enum ToCoordinator {
         /// Releases up to `be3a1d5` know no fences, and do not say.
         #[n(5)]
         fence: Option<u64>,
+        /// The last inquiry that the node has answered.
+        #[cbor(n(6), default)]
+        last_inquiry: InquiryId,
     },
     #[n(35)]
     Clock(#[n(0)] ClockReading),

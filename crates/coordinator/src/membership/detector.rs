@@ -464,6 +464,8 @@ impl Detector {
             walked_since: self.walked_since(map_version + 1, turn),
             can_tell_time: turn.config.supports_safeguards(),
             fence: None,
+            inquiry: None,
+            heard_inquiry: None,
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);
@@ -505,6 +507,8 @@ fn ping_the_dead(state: &State, turn: &mut Turn) {
             walked_since: None,
             can_tell_time: turn.config.supports_safeguards(),
             fence: None,
+            inquiry: None,
+            heard_inquiry: None,
         };
         turn.out.send(dead.profile.peer_addr, ping);
     }

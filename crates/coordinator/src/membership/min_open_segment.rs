@@ -34,6 +34,7 @@ pub fn raise(
         log,
         min_open_segment,
         counter: store.committed().counter,
+        heard_inquiry: None,
     };
     match decide(store.committed(), store.draft(), log, min_open_segment) {
         Answer::Confirm => out.send(master, confirmation),
@@ -64,6 +65,7 @@ pub fn confirm(log: LogId, record: &LogRecord, committed: &State, out: &mut Outb
             log,
             min_open_segment: record.min_open_segment,
             counter: committed.counter,
+            heard_inquiry: None,
         };
         out.send(master.profile.peer_addr, confirmation);
     }

@@ -161,6 +161,7 @@ impl RecoveryMasters {
                 fence: fence - turn.now,
                 counter,
                 is_giving_up,
+                heard_inquiry: None,
                 sizes: slots.filter_map(|it| Some((it, size_of(it)?))).collect(),
             };
             turn.out.send(owner, manifest);

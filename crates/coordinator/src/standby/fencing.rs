@@ -4,7 +4,7 @@
 use super::{IDS_SKIPPED, ping};
 use crate::store::State;
 use crate::{Ticks, Turn};
-use scatterback_protocol::fence::Fence;
+use scatterback_protocol::fence::{Fence, InquiryId};
 use scatterback_protocol::map::Member;
 use scatterback_protocol::{LogId, Timing};
 
@@ -44,9 +44,16 @@ impl Fencing {
     }
 
     /// Asks these nodes, at most once in a tick. Returns false when they have had their time.
-    pub fn ask(&mut self, nodes: &[&Member], state: &State, turn: &mut Turn) -> bool {
+    pub fn ask(
+        &mut self,
+        nodes: &[&Member],
+        state: &State,
+        inquiry: InquiryId,
+        turn: &mut Turn,
+    ) -> bool {
         if self.last_asked.replace(turn.ticks) != Some(turn.ticks) {
-            (nodes.iter()).for_each(|node| ping(node, state, Some(&self.fence), turn));
+            (nodes.iter())
+                .for_each(|node| ping(node, state, Some(inquiry), Some(&self.fence), turn));
         }
         turn.ticks - self.since <= turn.config.ticks_in(Timing::silence) * 2
     }

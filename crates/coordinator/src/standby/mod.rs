@@ -10,7 +10,7 @@ use crate::store::{Change, State, Store};
 use crate::{Ticks, Turn};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, StoreBehind, StoreStatus};
-use scatterback_protocol::fence::Fence;
+use scatterback_protocol::fence::{Fence, InquiryId};
 use scatterback_protocol::map::{Leader, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
@@ -223,7 +223,10 @@ impl Standby {
                 let store = claim(std::mem::take(&mut **state), has_followed, &silent, turn);
                 self.step = Step::Claiming(Box::new(store));
             }
-            Step::AskingNodes { state, .. } if is_tick => ping_a_sample(state, self.leader, turn),
+            Step::AskingNodes { state, .. } if is_tick => {
+                let inquiry = (!has_followed).then(|| self.store_check.inquiry(turn));
+                ping_a_sample(state, self.leader, inquiry, turn)
+            }
             _ => {}
         }
         Time::NEVER
@@ -330,12 +333,14 @@ impl Standby {
             self.step = Step::Watching { heard: turn.ticks };
             self.store_check = StoreCheck::default();
         } else {
-            ping_a_sample(&state, leader, turn);
+            let has_followed = self.has_followed_store(turn.now);
+            let inquiry = (!has_followed).then(|| self.store_check.inquiry(turn));
+            ping_a_sample(&state, leader, inquiry, turn);
             if turn.now >= self.trusts_store_until {
                 let members = state.map.members.values();
                 members
                     .filter(|member| !self.store_check.has_heard(member.profile.peer_addr))
-                    .for_each(|member| ping(member, &state, None, turn));
+                    .for_each(|member| ping(member, &state, inquiry, None, turn));
             }
             self.step = Step::AskingNodes {
                 was_answered: !state.map.is_formed(),
@@ -346,12 +351,12 @@ impl Standby {
     }
 }
 
-fn ping_a_sample(state: &State, leader: Option<Addr>, turn: &mut Turn) {
+fn ping_a_sample(state: &State, leader: Option<Addr>, inquiry: Option<InquiryId>, turn: &mut Turn) {
     for member in turn
         .rng
         .choose_multiple(state.map.members.values(), NODES_SAMPLED)
     {
-        ping(member, state, None, turn);
+        ping(member, state, inquiry, None, turn);
     }
     leader
         .filter(|&leader| leader != turn.config.addr)
@@ -359,7 +364,13 @@ fn ping_a_sample(state: &State, leader: Option<Addr>, turn: &mut Turn) {
         .for_each(|leader| turn.out.send(leader, ToCoordinator::Watching));
 }
 
-fn ping(member: &Member, state: &State, fence: Option<&Fence>, turn: &mut Turn) {
+fn ping(
+    member: &Member,
+    state: &State,
+    inquiry: Option<InquiryId>,
+    fence: Option<&Fence>,
+    turn: &mut Turn,
+) {
     let ping = ToNode::Ping {
         node: member.id,
         counter: state.counter,
@@ -370,6 +381,8 @@ fn ping(member: &Member, state: &State, fence: Option<&Fence>, turn: &mut Turn) 
         can_tell_time: turn.config.supports_safeguards(),
         fence: fence.cloned().map(Box::new),
         can_record: false,
+        inquiry,
+        heard_inquiry: None,
     };
     turn.out.send(member.profile.peer_addr, ping);
 }

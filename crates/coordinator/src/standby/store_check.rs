@@ -9,6 +9,7 @@ use super::fencing::Fencing;
 use crate::membership::witnesses;
 use crate::store::State;
 use crate::{Config, ConfirmDisks, Ticks, Turn};
+use scatterback_protocol::fence::InquiryId;
 use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{CounterDoubt, ToCoordinator};
 use scatterback_protocol::{Addr, LogId, Timing};
@@ -21,6 +22,7 @@ pub const RESTART_MIN: Duration = Duration::from_millis(4500);
 /// The nodes that have answered a standby.
 #[derive(Default)]
 pub struct StoreCheck {
+    inquiry: Option<InquiryId>,
     answered: BTreeSet<Addr>,
     first_answer: Option<Ticks>,
     /// Those that are still members.
@@ -54,6 +56,12 @@ impl Lacking {
 }
 
 impl StoreCheck {
+    /// The name of this round of questions. No other process has this seed.
+    pub fn inquiry(&mut self, turn: &Turn) -> InquiryId {
+        let id = fastrand::Rng::with_seed(turn.config.seed ^ turn.now.0).u64(1..);
+        *self.inquiry.get_or_insert(InquiryId(id))
+    }
+
     pub fn hear(&mut self, node: Addr, ticks: Ticks) {
         self.answered.insert(node);
         self.first_answer.get_or_insert(ticks);
@@ -181,6 +189,7 @@ impl StoreCheck {
             }
             self.fencing = Some(Fencing::new(&silent, state, turn));
         }
+        let inquiry = self.inquiry(turn);
         let fencing = self.fencing.as_mut().expect("it has just been set");
         let is_awaited = |it: &&Member| {
             let addr = it.profile.peer_addr;
@@ -188,7 +197,7 @@ impl StoreCheck {
             confirmed.is_some_and(|id| id != fencing.id()) && !self.mute.contains(&addr)
         };
         let awaited = Vec::from_iter(state.map.members.values().filter(is_awaited));
-        if !awaited.is_empty() && !fencing.ask(&awaited, state, turn) {
+        if !awaited.is_empty() && !fencing.ask(&awaited, state, inquiry, turn) {
             // They have fallen silent since they answered, so the next fence is for them too.
             (self.mute).extend(awaited.iter().map(|it| it.profile.peer_addr));
             self.fencing = None;

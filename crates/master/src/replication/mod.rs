@@ -233,6 +233,7 @@ impl Replication {
                 log,
                 min_open_segment,
                 counter,
+                ..
             } if log == mine => self
                 .chain
                 .min_open_segment_raised(min_open_segment, counter, turn),

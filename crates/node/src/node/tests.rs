@@ -53,6 +53,8 @@ fn a_failed_disk_counts_again_under_a_coordinator_of_8b5a952() {
             walked_since: None,
             can_tell_time,
             fence: None,
+            inquiry: None,
+            heard_inquiry: None,
         };
         node.receive_own(Time(0), addr(9), ping, &mut Outbox::default());
         assert_eq!(node.map.get().members[&NodeId(2)].is_disk_failed, stays);
@@ -101,17 +103,41 @@ fn run(node: &mut Node, now: Time, message: Option<Message>) -> (usize, Time) {
     }
 }
 
-#[test]
-fn a_turn_of_the_backup_alone_does_not_run_the_master_and_the_client_port() {
-    let (node, now) = (&mut node(), Time(0));
-    run(node, now, None);
+fn joined_node() -> Node {
+    let (mut node, now) = (node(), Time(0));
+    run(&mut node, now, None);
     let nonce = node.joining.nonce();
     let members = [Member { nonce, ..member(1) }, member(2), member(3)];
     let mut map = map_of((members.map(MapChange::Member).into_iter()).chain([moved(2, 3)]));
     map.version = 1;
-    run(node, now, Some(Update::whole(&map).to_message().into()));
+    let message = Update::whole(&map).to_message(InquiryId::NONE);
+    run(&mut node, now, Some(message.into()));
     assert!(node.master.is_some());
+    node
+}
 
+#[test]
+fn the_end_of_a_log_is_taken_only_from_a_coordinator_that_has_heard_of_the_last_inquiry() {
+    let (node, now, last) = (&mut joined_node(), Time(0), InquiryId(7));
+    node.inquiries.answer(last);
+    for (heard, counter) in [(InquiryId::NONE, 1), (InquiryId(6), 1), (last, 9)] {
+        let manifest = ToMaster::Manifest {
+            source: LogId(2),
+            manifest: Default::default(),
+            fence: Duration::ZERO,
+            sizes: Vec::new(),
+            counter: 9,
+            is_giving_up: false,
+            heard_inquiry: Some(heard),
+        };
+        run(node, now, Some(manifest.into()));
+        assert_eq!(node.backup.status(now).counter, counter);
+    }
+}
+
+#[test]
+fn a_turn_of_the_backup_alone_does_not_run_the_master_and_the_client_port() {
+    let (node, now) = (&mut joined_node(), Time(0));
     let append = || {
         Some(Message::Backup(ToBackup::Append(Append {
             log: LogId(2),

@@ -399,6 +399,7 @@ impl<'a> Cluster<'a> {
                 out.send(
                     from,
                     ToCoordinator::Pong {
+                        last_inquiry: Default::default(),
                         doubt: None,
                         fence: None,
                         node,

@@ -74,12 +74,7 @@ fn a_min_open_segment_that_only_its_master_was_told_is_not_lost_unnoticed() {
         let old = world.store.clone();
         let cut_link = move |it: &Packet| (it.from, it.to) == (master, left);
         world.obstruct(Fate::Lost, FOREVER, cut_link);
-        world.await_sent(|it| {
-            matches!(
-                it.message,
-                Message::Master(ToMaster::MinOpenSegmentRaised { .. })
-            )
-        });
+        world.await_sent(is_raised);
         kill_coordinators(world);
         let present = std::mem::replace(&mut world.store, old);
         world.run_for(SECOND * 6);
@@ -127,34 +122,27 @@ fn a_lost_move_is_not_passed_on_to_a_node_that_has_answered() {
 /// the fence.
 #[test]
 fn a_late_ping_does_not_lift_a_fence() {
-    lose_a_move(Move::sides, |world, lost| {
-        let counter = world.store.counter - 1;
-        for to in world.nodes() {
-            let message = Message::Node(ToNode::Ping {
-                node: NodeId(0),
-                counter,
-                map_version: counter,
-                growth_limit: None,
-                can_record: true,
-                grown_bytes_max: None,
-                walked_since: None,
-                can_tell_time: true,
-                fence: None,
-            });
-            world.transmit(Box::new(Packet {
-                to,
-                message,
-                ..lost.news.clone()
-            }));
-        }
-        wake_without_coordinators(world, lost);
-    });
+    for change in [as_it_is, as_of_be3a1d5] {
+        lose_a_move(Move::sides, |world, lost| {
+            lost.ping_all(world, world.store.counter - 1, change);
+            wake_without_coordinators(world, lost);
+        });
+    }
 }
 
-/// As above, but a second round of those pings comes a failure timeout after the first.
+#[test]
+fn late_pings_that_are_a_failure_timeout_apart_do_not_lift_a_fence() {
+    ping_late_twice(as_it_is);
+}
+
 #[test]
 #[should_panic(expected = "a write under the lost move is gone")]
-fn known_bug_late_pings_that_are_a_failure_timeout_apart_lift_a_fence() {
+fn known_bug_late_pings_of_be3a1d5_that_are_a_failure_timeout_apart_lift_a_fence() {
+    ping_late_twice(as_of_be3a1d5);
+}
+
+/// A second round of late pings comes a failure timeout after the first.
+fn ping_late_twice(change: fn(&mut Message)) {
     lose_a_move(Move::sides, |world, lost| {
         let (counter, coordinators) = (world.store.counter - 1, world.coordinators());
         world.obstruct(Fate::Lost, SECOND * 2, move |it| {
@@ -165,28 +153,18 @@ fn known_bug_late_pings_that_are_a_failure_timeout_apart_lift_a_fence() {
             !is_late && coordinators.contains(&it.from) != coordinators.contains(&it.to)
         });
         for pause in [SECOND * 36 / 100, SECOND / 100] {
-            for to in world.nodes() {
-                let message = Message::Node(ToNode::Ping {
-                    node: NodeId(0),
-                    counter,
-                    map_version: counter,
-                    growth_limit: None,
-                    can_record: true,
-                    grown_bytes_max: None,
-                    walked_since: None,
-                    can_tell_time: true,
-                    fence: None,
-                });
-                world.transmit(Box::new(Packet {
-                    to,
-                    message,
-                    ..lost.news.clone()
-                }));
-            }
+            lost.ping_all(world, counter, change);
             world.run_for(pause);
         }
         lost.sides().into_iter().for_each(|node| world.resume(node));
     });
+}
+
+fn as_it_is(_: &mut Message) {}
+
+/// That release names no inquiry.
+fn as_of_be3a1d5(message: &mut Message) {
+    *message.heard_inquiry().expect("it tells of a commit") = None;
 }
 
 fn wake_without_coordinators(world: &mut World, lost: &Move) {
@@ -197,17 +175,37 @@ fn wake_without_coordinators(world: &mut World, lost: &Move) {
     lost.sides().into_iter().for_each(|node| world.resume(node));
 }
 
-/// The nodes answer the new coordinator, and only then get the last one's message.
+#[test]
+fn news_of_a_lost_move_that_arrives_during_the_next_takeover_loses_no_writes() {
+    tell_late(|_, _| {});
+}
+
+/// Each side seems to have it from the other, as if that one had since lost power and forgotten it.
+#[test]
+fn a_lost_move_that_a_node_passed_on_before_the_next_takeover_loses_no_writes() {
+    tell_late(|news, other_side| news.from = other_side);
+}
+
 #[test]
 #[should_panic(expected = "a write under the lost move is gone")]
-fn known_bug_news_of_a_lost_move_that_arrives_during_the_next_takeover_loses_writes() {
+fn known_bug_news_from_be3a1d5_of_a_lost_move_that_arrives_during_the_next_takeover_loses_writes() {
+    tell_late(|news, _| as_of_be3a1d5(&mut news.message));
+}
+
+/// The nodes answer the new coordinator, and only then get the last one's message.
+fn tell_late(change: fn(&mut Packet, Id)) {
     lose_a_move(
         |_| Vec::new(),
         |world, lost| {
             let coordinators = world.coordinators();
-            lost.sides()
-                .into_iter()
-                .for_each(|node| lost.tell(world, node));
+            for (to, other_side) in [(lost.giver, lost.heir), (lost.heir, lost.giver)] {
+                let mut news = Box::new(Packet {
+                    to,
+                    ..lost.news.clone()
+                });
+                change(&mut news, other_side);
+                world.transmit(news);
+            }
             world.obstruct(Fate::Held, SECOND / 100, move |it| {
                 coordinators.contains(&it.from)
             });
@@ -215,9 +213,87 @@ fn known_bug_news_of_a_lost_move_that_arrives_during_the_next_takeover_loses_wri
     );
 }
 
+/// The master answers the new coordinator, which then does not hear its request for the same raise.
+#[test]
+fn a_lost_min_open_segment_that_arrives_after_the_next_takeover_loses_no_writes() {
+    play_with(with_one_master, |world| {
+        let subject = world.subject();
+        let (master, left) = (subject.master, subject.backups[0]);
+        world.run_for(SECOND * 2);
+        let old = world.store.clone();
+        let cut_link = move |it: &Packet| (it.from, it.to) == (master, left);
+        world.obstruct(Fate::Lost, FOREVER, cut_link);
+        world.obstruct(Fate::Lost, SECOND * 3, is_raised);
+        let news = (world.run_until_sent(SECOND * 2, is_raised)).expect("the head is replaced");
+        kill_coordinators(world);
+        let present = std::mem::replace(&mut world.store, old);
+        world.run_for(SECOND * 6);
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            let is_raise = matches!(
+                it.message,
+                Message::Coordinator(ToCoordinator::RaiseMinOpenSegment { .. })
+            );
+            is_raise && it.from == master
+        });
+        takes_over(world, present);
+        world.transmit(Box::new(news));
+        world.run_for(SECOND / 10);
+        let request = world.new_value(subject.key);
+        world.try_at(master, request);
+        world.obstruct(Fate::Held, SECOND, move |it| {
+            let is_inventory = matches!(
+                it.message,
+                Message::Coordinator(ToCoordinator::Inventory(_))
+            );
+            is_inventory && it.from != left
+        });
+        world.kill(master);
+        world.run_for(SECOND * 3);
+        world.read_keys(|_| true);
+    });
+}
+
+fn is_raised(packet: &Packet) -> bool {
+    matches!(
+        packet.message,
+        Message::Master(ToMaster::MinOpenSegmentRaised { .. })
+    )
+}
+
+/// A standby that does not hear the active coordinator asks all nodes, and dies before it takes over.
+#[test]
+fn an_inquiry_that_no_takeover_has_followed_does_not_hold_up_a_recovery() {
+    play_with(by_default, |world| {
+        let subject = world.subject();
+        let active = world.active_coordinator();
+        let standby = (world.coordinators().find(|it| *it != active)).expect("there are three");
+        let coordinators = world.coordinators();
+        world.kill(standby);
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            it.to == standby && (it.from == active || !coordinators.contains(&it.from))
+        });
+        world.start(standby);
+        world.await_sent(|it| {
+            matches!(
+                it.message,
+                Message::Node(ToNode::Ping {
+                    inquiry: Some(_),
+                    ..
+                })
+            )
+        });
+        world.run_for(SECOND / 100);
+        world.kill(standby);
+        world.kill(subject.master);
+        let reader = world.begin(&[world.workload.read(subject.key)]);
+        assert!(world.finish(reader, SECOND).is_some());
+        assert_eq!(world.active_coordinator(), active);
+    });
+}
+
 /// The `sleepers` are paused and told of a move, which the store then loses. After a coordinator's
 /// takeover and `then`, a moved key is written, and both sides of the move crash.
-fn lose_a_move(sleepers: fn(&Move) -> Vec<Id>, then: fn(&mut World, &Move)) {
+fn lose_a_move(sleepers: fn(&Move) -> Vec<Id>, then: impl Fn(&mut World, &Move)) {
     let refusals = Cell::new(0);
     play_with(with_one_master, |world| {
         let (lost, old) = Move::begin(world);
@@ -418,6 +494,28 @@ impl Move {
             to,
             ..self.news.clone()
         }));
+    }
+
+    /// Sends each node a ping that the last coordinator could have sent just before the move, at `counter`.
+    fn ping_all(&self, world: &mut World, counter: u64, change: fn(&mut Message)) {
+        let mut news = self.news.clone();
+        news.message = Message::Node(ToNode::Ping {
+            node: NodeId(0),
+            counter,
+            map_version: counter,
+            growth_limit: None,
+            can_record: true,
+            grown_bytes_max: None,
+            walked_since: None,
+            can_tell_time: true,
+            fence: None,
+            inquiry: None,
+            heard_inquiry: *news.message.heard_inquiry().expect("it is a map"),
+        });
+        change(&mut news.message);
+        for to in world.nodes() {
+            world.transmit(Box::new(Packet { to, ..news.clone() }));
+        }
     }
 
     fn sides(&self) -> Vec<Id> {
