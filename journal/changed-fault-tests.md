@@ -566,3 +566,10 @@ The other case is kept as `known_bug_a_loader_is_refused_if_its_node_is_paused_j
 **Reviewed by someone else, by reading, and accepted.** The old test was wrong to demand every reply however long the node was held up, since docs/commands.md says that such a pause counts as a wait. The refusal is still a fault, and is rightly kept as a known issue.
 The corked test alone is narrower, since its close never comes in a later turn. `blocking.rs` in the port's tests covers that without a real clock: a close 99 ms after the first turn is served, and one at 100 ms is refused. Together they are as strict.
 That this refusal caused the one failure is likely but not shown, since its replies were not printed.
+
+## Late news of a lost commit
+
+[The fix](bugs/counter-reached-again.md#late-news-and-late-pings) turned two expected failures in `forks.rs` into ordinary tests, with the same faults and times. Their forged pings now name the inquiry that the last coordinator's real map named.
+Each has a copy whose messages name none, as those of `be3a1d5` do, and the copies are still expected to fail. `a_late_ping_does_not_lift_a_fence` runs with both kinds of ping.
+
+**Not yet reviewed.**

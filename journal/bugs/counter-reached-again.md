@@ -70,15 +70,26 @@ A unit test shows that the fence on the skipped ids is lifted if one of them is 
 **The wait for a second ping (20e5fa77) was attacked,** and late pings that are 300 ms apart lift nothing. At 360 ms they do, which is listed below. Before that change one was enough.
 `a_fence_beside_an_active_coordinator_is_lifted` was reviewed, and its wait for a backup's acknowledgement is sound. The first came after 480 to 930 ms in its twelve seeds, and none came while the active coordinator's pings were dropped. The write and the check of the log follow it.
 
+## Late news and late pings
+
+**How it showed.** In the simulator. A node answered the new coordinator, and only then read the last one's message about the lost commit. Nobody was silent, so nobody was fenced, and the node took that map for the new coordinator's, which has the same version.
+Two of the last coordinator's pings also lifted a fence, if they arrived a failure timeout apart. Each lost a write.
+
+**The cause.** Nothing in a message showed whether it was older than the node's answer.
+
+**The fix.** A coordinator that has lost sight of the store names its round of questions. A node then takes news only from a message that repeats that name ([the rule](../../docs/rules.md#store-never-goes-back)).
+We had meant to use the counter of the sender's takeover. That would have needed a round after the takeover's write, when the store has already reached the lost counter, and would not have told a lost takeover from the next one.
+
+**The tests.** These fail if a node believes every message: `news_of_a_lost_move_that_arrives_during_the_next_takeover_loses_no_writes`, `a_lost_move_that_a_node_passed_on_before_the_next_takeover_loses_no_writes`,
+`a_lost_min_open_segment_that_arrives_after_the_next_takeover_loses_no_writes`, `late_pings_that_are_a_failure_timeout_apart_do_not_lift_a_fence` and `the_end_of_a_log_is_taken_only_from_a_coordinator_that_has_heard_of_the_last_inquiry`.
+`an_inquiry_that_no_takeover_has_followed_does_not_hold_up_a_recovery` guards against the fix itself.
+
+**The cost.** `Map`, `Ping`, `Pong`, `WantMap`, `Manifest` and `MinOpenSegmentRaised` have new fields, which earlier releases skip. If several standbys ask at once, or one asks and does not take over, a node may refuse one message from the active coordinator.
+It then needs a round trip and a whole map, or waits for the message to be repeated. The same can happen to a map that another node passes on, if the two have answered different inquiries.
+
 ## What is still open
 
-- **Late pings.** Two of the last coordinator's pings lift a node's fence if they arrive a failure timeout apart, and the node has not yet got the new coordinator's map. A write is then lost as if there were no fence
-  (`known_bug_late_pings_that_are_a_failure_timeout_apart_lift_a_fence`). They must be seconds late, so by reading they too would have to wait in a socket. We did not try real processes.
-- **Late news.** A node may answer the new coordinator, and only then read the last one's message about the lost commit. Nobody is silent, so nobody is fenced, and the node takes that map for the new coordinator's, which has the same version
-  (`known_bug_news_of_a_lost_move_that_arrives_during_the_next_takeover_loses_writes`). By reading, a real sender's kernel gives up on a message after about 1.5 s at the default failure timeout,
-  so the message would have to wait in the socket of a paused node, which then reads a newer connection first.
-- **Earlier releases** neither ask for a fence nor keep one. There is also none if an operator has vouched for the store, or `confirm-disks` is `off`.
+- **Earlier releases** neither ask for a fence nor keep one, and name no inquiry. A new node must believe their coordinators, or no cluster could be upgraded, and their messages hold nothing that shows their age
+  (`known_bug_news_from_be3a1d5_of_a_lost_move_that_arrives_during_the_next_takeover_loses_writes`, `known_bug_late_pings_of_be3a1d5_that_are_a_failure_timeout_apart_lift_a_fence`).
+  There is also no fence if an operator has vouched for the store, or `confirm-disks` is `off`.
 - **A lost takeover.** The fence covers the next 1,000 ids of logs. A node that was admitted after a takeover which skipped ids, and was itself lost, has a higher one.
-
-**What to try next.** Give `Map`, `Ping`, `MinOpenSegmentRaised` and `Manifest` the counter of their coordinator's takeover, in a field that earlier releases skip. A coordinator that has lost sight of the store would make its write, and act only when all but two machines
-have promised to ignore lower values, and have shown that they knew of no later commit. The promise must follow the write, or a standby that never takes over would shut out the active coordinator.
