@@ -573,3 +573,17 @@ That this refusal caused the one failure is likely but not shown, since its repl
 Each has a copy whose messages name none, as those of `be3a1d5` do, and the copies are still expected to fail. `a_late_ping_does_not_lift_a_fence` runs with both kinds of ping.
 
 **Not yet reviewed.**
+
+## A loader whose input ends after a long wait, and four expected failures of the proxy
+
+`a_client_does_not_give_up_by_waiting_for_a_loaders_input` demanded `OK` for clients that fill their windows behind a loader, wait 400 ms, and half-close with a last request. A deep pipeline that times out sends the same packets, and [its writes must not run](bugs/untaken-write.md#a-deep-pipeline-that-times-out).
+So that check demanded the loss of acknowledged data. Its case is kept as `known_bug_a_loader_whose_input_ends_after_a_long_wait_behind_another_gets_errors`. The test's clients now end their input without the pause, and it demands the same replies and the same order after the same second of waiting.
+
+Four expected failures are now ordinary tests, with the same clients.
+
+- The deep pipeline that times out runs once in place of up to ten times, and none of its writes may run at all.
+- The client that reads late must not have its write run, and must be told.
+- The client that half-closes beside a connection that is not yet accepted now waits for the older write, so the outage ends before its reply is read.
+- The slow script beside another's outage is unchanged.
+
+Not yet reviewed.

@@ -10,8 +10,8 @@ The wait was also for a whole slot, so a departed loader or [a crowd](crowd-list
 **Fix.** What departed clients may still write is listed by key ([left_behind.rs](../../crates/proxy/src/left_behind.rs)). A script is listed under its slot. A script without keys and a flush are listed under everything.
 So is the rest of a client's input, from its close until the proxy has read and parsed that ahead. A write waits, when its turn comes, for the clients in its lists that left before its own did, so no two wait for each other. Before a write is queued, the waiting connections are accepted.
 
-A loader's wait for input that has not been taken does not count toward giving up, and no such wait counts toward the 500 ms after which a client overtakes a crowd. [Two earlier attempts](unread-close.md) failed for want of that.
-It does count toward giving up if the client that is waited for has stood still for 250 ms, as in an outage, or if the waiting client [does not look like a loader](#the-attack). It counts toward the 500 ms once half of the proxy's connections or memory is in use. Near the limit of memory, a departed client overtakes a crowd at once.
+A wait for input that has not been taken does not count toward the 500 ms after which a client overtakes a crowd, nor against a loader that has already ended its input. [Two earlier attempts](unread-close.md) failed for want of that.
+A client that hangs up during that wait is judged by the usual rule, since [it may have timed out](#a-deep-pipeline-that-times-out). It counts toward the 500 ms once half of the proxy's connections or memory is in use. Near the limit of memory, a departed client overtakes a crowd at once.
 The first version looked only at the connections. With `--buffer-memory 32MiB`, 1,285 of a line of 4,000 clients were then evicted, and lost a write (`nobody_is_evicted_from_a_line_behind_input_that_is_not_taken`).
 
 **Found on the way.** A client whose full window had waited over a second for a departed client hung for ever. The proxy held back its writes until a reply showed that it was still there, and none could come. The oldest write now goes (`a_full_window_goes_on_after_a_long_wait_for_a_departed_client`).
@@ -35,29 +35,63 @@ If the departed client is waiting for a dead master, so are the keys that it hol
 
 **What remains, and why.**
 
-- *A deep pipeline that times out behind a healthy loader, closes straight after its last request, and goes on at another proxy.* It sends what a second loader would, whose writes must run. This case is new with the fix.
-  The test is `known_bug_a_deep_pipeline_that_times_out_behind_a_loader_cannot_go_on_at_another_proxy`.
-- *A client that half-closes, and leaves an eighth of `--buffer-memory` in replies unread.* It could hold its keys for ever, so the rest of its input is no longer waited for. One that has closed sends a reset, which ends its input. The test is `known_bug_a_client_that_half_closes_and_reads_late_replaces_a_newer_write`.
-- *A client that half-closes an open connection before a busy proxy has accepted the one that it closed earlier.* The proxy learns of the two closes in the wrong order. The kernel's times of them could tell, to within a few milliseconds, which we have not tried.
-  The test is `known_bug_a_client_that_half_closes_overtakes_a_connection_that_is_not_yet_accepted`.
+- *Two half-closes on a Unix socket* [can count in the wrong order](#the-order-of-closes).
 - *A crowd on one key* still gets `-INDOUBT`, as [it must to keep the line short](gone-client.md). Of the writes of 64 loaders with 100 transactions on one key, 73% got it, and 84% at be3a1d5.
+
+## A deep pipeline that times out
+
+The fix took a client with a full window for a loader, however long it had waited behind another, if it closed straight after a request. A client that goes on sending until its timeout does just that, and its writes ran after it had gone on at another proxy.
+In [`proxy/close_order`](../../testing/reproductions/proxy/close_order.py), 20 of 20 values were replaced. That exception is gone, and now none is (`a_deep_pipeline_that_times_out_behind_a_loader_can_go_on_at_another_proxy`).
+
+*Cost:* a loader whose input ends after it has had no reply for 250 ms gets errors, as in an outage (`known_bug_a_loader_whose_input_ends_after_a_long_wait_behind_another_gets_errors`). It sends the same packets as that client, and only a reply could tell them apart, which needs the write to run or to be refused.
+A loader that sends as fast as it can does not need the exception. Either its input fits the sockets and ends at once, or the end arrives when the proxy reads on, just after a reply. On real processes, none of 834 loaders of the same keys was stopped, with 3,000 to 30,000 writes each.
+A client that has waited less than 250 ms and closes straight after a request is [still not stopped](urgent-byte.md).
+
+## The order of closes
+
+A connection that was not yet accepted counted as having closed when it was accepted. A client that had closed it, and then wrote and half-closed an older connection, overtook its own write.
+The kernel's times of a close come in steps of up to 10 ms, which is too coarse. But it can record when each packet arrived, to the nanosecond, and shows that for data that has not been read ([arrival.rs](../../crates/proxy/src/arrival.rs)).
+So the proxy now notes closes before it reads, and puts a new connection among them by the time of its last data. On a Unix socket, one that has fully closed goes first, since it gets no `OK`.
+In `proxy/close_order`, 60 of 160 values were replaced, and now none is. The tests are `a_client_that_half_closes_overtakes_no_connection_that_is_not_yet_accepted` and `closes_count_in_their_order_and_not_in_that_of_their_connections`.
+
+*Cost:* the kernel reads its clock for every packet that the machine receives, and each connection that closes together with a new one takes a few more system calls. We did not measure either.
+
+A Unix stream has no times, so the proxy sees the same of two half-closes in either order (`known_bug_half_closes_on_a_unix_socket_can_count_in_the_wrong_order`). To put both in doubt would give errors to any two scripts that share a key.
+By reading, TCP has two narrow gaps. The proxy may be paused between its last `accept` and its next look at the closes. Or it may be paused between a poll and the read that takes the newer write, whose time is then known only to within 20 ms.
+
+## A client that reads late
+
+A client that had half-closed, and left an eighth of `--buffer-memory` in replies unread, was no longer waited for, since it could hold its keys for ever. Its input still ran once it read, and replaced newer values.
+It is now waited for, and stopped once it has stood still for a second while a write waits for it (`a_client_that_half_closes_and_reads_late_replaces_no_newer_write`). One that holds up nobody may read as late as it likes (`a_client_that_half_closes_and_holds_up_nobody_may_read_late`).
+*Cost:* that write waits a second in place of 50 ms. The stopped client gets `-UNAVAILABLE` and loses the rest of its input, also if it was reading, but needed over a second for those replies.
+
+## Loaders that were stopped now and then
+
+One loader was stopped in 55 rounds of 16, and [its trace was not kept](#the-attack). We logged each judgement of a hang-up, and found two causes that fit.
+
+- A busy proxy sent replies before it had judged a close. Their acknowledgement replaced the kernel's time of that close, so the loader seemed to have waited until then. That was the cause for all six loaders that were stopped in a traced run.
+  The proxy now looks for a close before it writes to a client with 16 or more requests under way, which costs a system call (`the_acknowledgement_of_a_late_reply_is_not_taken_for_a_loaders_close`).
+- A loader whose close had lagged by 10 ms, as 7 of about 1,500 did, was spared only while its window was full, and so not at the end of its input. It is now also spared once it has been answered since (`a_loader_whose_close_lagged_is_not_stopped_at_the_end_of_its_input`).
+
+With the cluster and the loaders on one core, and each close 12 ms late, 9 of 656 loaders were stopped before, and none of 352 is now. A loader that its own machine holds up for 20 ms before the close still counts as having given up.
 
 ## The attack
 
 Someone who did not write c857bcd5, 1939be73 and 8fc95349 compared them with be3a1d5 on real processes, on a busy machine. The script is [`proxy/departed_holds`](../../testing/reproductions/proxy/departed_holds.py). Three faults were new.
 
 **A client that timed out behind a healthy loader did not count as having given up.** It went on at another proxy, and 20 of 20 values were replaced. None was at be3a1d5, and none is now (`a_client_that_times_out_behind_a_loader_can_go_on_at_another_proxy`).
-The wait is now excused only for a client that the proxy was not reading, and whose close came straight after its last request, without TLS. Any other is judged by the usual rule.
+The wait was then excused only for a client that the proxy was not reading, and now [for none](#a-deep-pipeline-that-times-out).
 *Cost:* a script that half-closes 20 ms or more after its request, while that waits for a loader with the same key, gets an error, and its write does not run. It sends the same packets as the client that timed out, so only one of the two can be served.
 The test is `known_bug_a_client_that_shuts_down_its_sending_side_behind_a_loader_gets_errors`. To send the write at the close would not do, since it would race with the one through the other proxy.
 The first version, 1d71ac6a, stopped one or two of 16 loaders of the same keys in 11 of 28 rounds, after about 300 ms. Each had half-closed at once, but its close probably seemed to the kernel to lag by over 10 ms.
-A client with a full window now keeps its excuse in that case, and one was stopped in 55 rounds, which we did not trace. None was in 25 rounds before 1d71ac6a, and be3a1d5 gave these loaders 1,534 errors in one round. Only `proxy/untaken_write` shows this, and not in every run, since it depends on the kernel's timing.
+A client with a full window now keeps its excuse in that case, and one was stopped in 55 rounds, which [has since been traced](#loaders-that-were-stopped-now-and-then). None was in 25 rounds before 1d71ac6a, and be3a1d5 gave these loaders 1,534 errors in one round. Only `proxy/untaken_write` shows this, and not in every run, since it depends on the kernel's timing.
 
 **A read-only user could hold up all writes.** Any `HELLO`, `RESET` or `AUTH` in its input made the rest count as a writer's. Behind 2,000 slow reads and a script without keys, another key waited 4 to 5 s. Now it waits 0.03 s.
 Only a login counts now, and 20 ms after the close a node checks the logins, up to 16 different ones. Unless one is a writer's, the rest is not waited for (`a_departed_client_that_may_not_write_holds_up_no_write`, `no_write_overtakes_one_that_a_departed_client_has_left_behind_a_login`).
 
-**A script without keys spread an outage to all keys.** A departed client that might write any key is now stopped, if a write waits for it, it has stood still for 250 ms, and the proxy is retrying some request (`a_departed_client_that_waits_out_an_outage_does_not_hold_up_all_writes`).
-*Cost:* that client gets errors in place of riding out the outage, and one that has closed loses the rest of its input. The retried request need not be its own, so a slow flush can be stopped while slots move.
+**A script without keys spread an outage to all keys.** A departed client that might write any key is now stopped, if a write waits for it, it has stood still for 250 ms, and a request is being retried (`a_departed_client_that_waits_out_an_outage_does_not_hold_up_all_writes`).
+*Cost:* that client gets errors in place of riding out the outage, and one that has closed loses the rest of its input. At first the retried request could be anybody's, which stopped a slow script on a healthy master. It must now be its own or a shared one, unless it is waiting for another departed client, and a single redirection does not count
+(`a_departed_clients_slow_script_is_not_stopped_while_others_wait_out_an_outage`, `nor_does_one_that_waits_for_another_that_is_in_an_outage`). A flush can still be stopped while slots move.
 Without that last condition, every flush that takes 250 ms would be stopped. With it, a silent master holds up all writes until it is declared dead, which took 0.35 s.
 A client that has turned its replies off is not stopped, since it would lose writes without a word, and to overtake it would lose acknowledged ones. A writer can also still hold up all writes with a long input that keeps going.
 We did not try to ask a node ahead of time which slot a script will use. That would leave flushes.
@@ -85,11 +119,8 @@ A client that has ever turned its replies off, or skipped one, is now not stoppe
 **Fixed: a writer's login was missed** behind 16 others, or in input that there was no room to read ahead, and its write replaced a newer one. An unknown login now counts as a writer's (`no_write_overtakes_a_login_behind_many_others`, `no_write_overtakes_a_login_that_there_is_no_room_to_read_ahead`).
 *Cost:* a read-only user can hold up writes in those two ways (`known_bug_a_departed_reader_with_many_logins_holds_up_writes`). We did not try to refuse the unknown login, which would drop the writes behind it.
 
-**Still open.**
-
-- A slow script on a healthy master is stopped for another client's outage (`known_bug_a_departed_clients_slow_script_is_stopped_while_others_wait_out_an_outage`). A count of retries for each client might tell them apart.
-- The loader that was stopped in one of 55 rounds is still untraced. CI does not run that script. Of the tests with loaders of the same keys, one allows five attempts. In `loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies` each close leaves in one packet with the whole input, so it cannot lag, and that test passed 1,680 runs in 1,680.
-  It can still fail on a machine that stops a loader for 250 ms, which the proxy takes for an outage.
+**The tests.** CI does not run the scripts. Of the tests with loaders of the same keys, one allows five attempts. In `loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies` each close leaves in one packet with the whole input, so it cannot lag, and that test passed 1,680 runs in 1,680.
+It can still fail on a machine that stops a loader for 250 ms, which the proxy takes for an outage.
 
 **What held.** On real processes, 200 clients sent one of ten kinds of pipeline behind a loader that took 0.6 s, and half-closed or closed at once, over TCP or a Unix socket. All that half-closed got no error and lost no write.
 Those that closed with a deep pipeline, or on a Unix socket with a `WATCH`, lost the end of their input, as at be3a1d5. We saw no hang, and did not try TLS.

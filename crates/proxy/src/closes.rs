@@ -3,13 +3,15 @@
 //! A write must wait for those of the clients that closed before it was sent. So it first has
 //! [`Closes::look`] note the closes that have arrived. What each means is judged in `hang_up`.
 
+use crate::arrival;
 use crate::pipeline::Pipeline;
 use foldhash::HashMap;
-use scatterback_runtime::HangUps;
+use scatterback_runtime::{HangUps, has_gone};
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::os::fd::RawFd;
 use std::rc::{Rc, Weak};
+use std::time::{Duration, SystemTime};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -22,12 +24,18 @@ pub type Accept = dyn Fn();
 pub struct Closes {
     sockets: AsyncFd<HangUps>,
     /// By client id.
-    open: RefCell<HashMap<u64, Weak<Pipeline>>>,
+    open: RefCell<HashMap<u64, Watched>>,
     listeners: RefCell<Vec<Weak<Accept>>>,
-    /// A socket has been added since the last look, perhaps after its close.
-    has_grown: Cell<bool>,
+    /// The first socket that has been added since the last look, perhaps after its close. Ids only grow.
+    first_new: Cell<Option<u64>>,
     /// A listener has been reported, and its connections may still be waiting.
     has_arrivals: Cell<bool>,
+}
+
+struct Watched {
+    pipeline: Weak<Pipeline>,
+    socket: RawFd,
+    is_tcp: bool,
 }
 
 impl Closes {
@@ -39,16 +47,24 @@ impl Closes {
             sockets: unsafe { AsyncFd::register_with_interest(sockets, Interest::READABLE) }?,
             open: RefCell::default(),
             listeners: RefCell::default(),
-            has_grown: Cell::new(false),
+            first_new: Cell::new(None),
             has_arrivals: Cell::new(false),
         })
     }
 
-    pub fn watch(&self, pipeline: &Rc<Pipeline>, socket: RawFd) -> io::Result<()> {
+    pub fn watch(&self, pipeline: &Rc<Pipeline>, socket: RawFd, is_tcp: bool) -> io::Result<()> {
         let id = pipeline.output.client().id;
         self.sockets.get_ref().add(socket, id)?;
-        self.open.borrow_mut().insert(id, Rc::downgrade(pipeline));
-        self.has_grown.set(true);
+        let pipeline = Rc::downgrade(pipeline);
+        self.open.borrow_mut().insert(
+            id,
+            Watched {
+                pipeline,
+                socket,
+                is_tcp,
+            },
+        );
+        self.first_new.update(|it| it.or(Some(id)));
         Ok(())
     }
 
@@ -65,7 +81,7 @@ impl Closes {
     /// Notes the closes that came before the runtime last polled its sockets. That takes no system
     /// call unless there was one, or a new connection.
     pub fn look(&self) {
-        if self.has_grown.get() || self.has_arrivals.get() {
+        if self.first_new.get().is_some() || self.has_arrivals.get() {
             return self.look_afresh();
         }
         let _ = self.sockets.try_io(Interest::READABLE, |_| self.drain());
@@ -86,23 +102,48 @@ impl Closes {
     fn drain(&self) -> io::Result<()> {
         // A listener that is reported again in the second round has only connections that came after
         // this call began. The next call must accept those.
-        self.note_closes();
+        let mut closed = Vec::new();
+        self.take_closes(&mut closed);
         if self.has_arrivals.take() {
             let listeners = self.listeners.borrow();
             (listeners.iter().filter_map(Weak::upgrade)).for_each(|accept| accept());
-            self.note_closes();
+            self.take_closes(&mut closed);
         }
+        let first_new = self.first_new.take().unwrap_or(u64::MAX);
+        if closed.len() > 1 && closed.iter().any(|it| it.0 >= first_new) {
+            put_in_order(&mut closed, first_new);
+        }
+        let pipelines = closed.iter().filter_map(|it| it.1.pipeline.upgrade());
+        pipelines.for_each(|it| it.note_close());
         Err(io::ErrorKind::WouldBlock.into())
     }
 
-    fn note_closes(&self) {
-        self.has_grown.set(false);
+    fn take_closes(&self, closed: &mut Vec<(u64, Watched)>) {
         self.sockets.get_ref().take(|id| {
             self.has_arrivals.update(|it| it || id == LISTENER);
-            let pipeline = self.open.borrow_mut().remove(&id);
-            if let Some(pipeline) = pipeline.and_then(|it| it.upgrade()) {
-                pipeline.note_close();
-            }
+            closed.extend(self.open.borrow_mut().remove_entry(&id));
         });
     }
+}
+
+/// The set reports a new socket when it is added, however long ago it closed. If one client closed before
+/// another's last write was sent, its own last data came first too, so that decides. The sockets that
+/// are not new keep their order.
+fn put_in_order(closed: &mut [(u64, Watched)], first_new: u64) {
+    let mut latest = SystemTime::UNIX_EPOCH + Duration::from_nanos(1);
+    let mut times = HashMap::default();
+    for (id, watched) in &*closed {
+        // A Unix socket has no times, but it shows a full close. Such a client gets no `OK`, so it can go first.
+        let time = match watched.is_tcp {
+            true => Some(arrival::of_last_data(watched.socket)),
+            false => has_gone(watched.socket).then_some(SystemTime::UNIX_EPOCH),
+        };
+        if *id < first_new {
+            latest = latest.max(time.unwrap_or(latest));
+            times.insert(*id, latest);
+        } else {
+            times.insert(*id, time.unwrap_or_else(SystemTime::now));
+        }
+    }
+    closed.sort_by_key(|(id, _)| times[id]);
 }

@@ -34,6 +34,8 @@ pub struct Cluster {
     pub departures: RefCell<Departures<Node>>,
     /// The attempts that nobody waits for any more, until they are withdrawn.
     pub abandoned: RefCell<Vec<Unanswered>>,
+    /// How many requests of each client a fault is holding up, for those that have any.
+    pub held_up: RefCell<HashMap<Option<u64>, usize>>,
     pub closes: Closes,
     pub left_behind: Rc<LeftBehind>,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
@@ -112,6 +114,7 @@ impl Cluster {
             answerer: Cell::new(None),
             departures: RefCell::default(),
             abandoned: RefCell::default(),
+            held_up: RefCell::default(),
             closes: Closes::new()?,
             left_behind: Rc::default(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),

@@ -2,7 +2,7 @@
 
 use crate::output::Output;
 use crate::pipeline::Pipeline;
-use crate::wait::spreads_outage;
+use crate::wait::{blocks_by_not_reading, spreads_outage};
 use scatterback_runtime::{has_gone, has_hung_up, last_traffic};
 use std::os::fd::RawFd;
 use std::rc::Rc;
@@ -22,17 +22,23 @@ pub const GIVEN_UP_AFTER: Duration = Duration::from_millis(250);
 pub async fn give_up_once_gone<T>(pipeline: &Pipeline, socket: RawFd, is_tcp: bool) -> T {
     let is_suspected = &pipeline.output.client().is_suspected;
     pipeline.has_client_left.wait().await;
+    let (output, answered) = (&pipeline.output, pipeline.output.answered());
     loop {
         if has_gone(socket) || is_tcp && is_suspected.is_set() {
             pipeline.is_client_gone.set();
         }
-        // The close of a loader can seem to have lagged a little.
-        let is_loader_in_line = pipeline.output.is_excused() && !pipeline.output.has_room();
+        // The close of a loader can seem to have lagged a little. At the end of its input it has room,
+        // but by then its replies would have brought a reset if it had gone.
+        let is_loader_in_line =
+            output.is_excused() && (!output.has_room() || output.answered() > answered);
         let may_be_gone =
             pipeline.is_client_gone.is_set() || pipeline.has_left_late.get() && !is_loader_in_line;
-        if may_be_gone && (is_suspected.is_set() || is_held_up(&pipeline.output))
-            || spreads_outage(pipeline)
+        if may_be_gone && (is_suspected.is_set() || is_held_up(output)) || spreads_outage(pipeline)
         {
+            break;
+        }
+        if blocks_by_not_reading(pipeline) {
+            pipeline.is_stopped_for_not_reading.set(true);
             break;
         }
         sleep(HANG_UP_POLL).await;
@@ -51,19 +57,15 @@ pub fn look_for_hang_up(pipeline: &Pipeline, socket: RawFd) -> bool {
 }
 
 /// `waited` is for how long it may have waited for a reply before that. The kernel knows better when
-/// the close came. One that follows a request at once only ends the input, unless there is an outage.
-/// If the connection `is_held_back`, it was not being read, so a loader could not end its input sooner.
-/// Only that excuses a wait for another's input. Any other client may have reached its timeout.
+/// the close came. One that follows a request at once only ends the input, unless the wait was long.
+/// Whatever that wait was for, a client that goes on sending until its timeout looks just the same.
 pub fn judge_hang_up(
     pipeline: &Pipeline,
     (socket, tcp): (RawFd, Option<RawFd>),
     mut waited: Duration,
-    is_held_back: bool,
     was_reset: bool,
 ) {
-    let output = &pipeline.output;
-    let silence = output.whole_silence();
-    let is_excused = is_held_back && output.is_excused() && !has_gone(socket);
+    let silence = pipeline.output.whole_silence();
     waited = waited.min(silence);
     if let Some([_, since_data, since_close]) = tcp.map(last_traffic) {
         // The kernel does not record when a reset came.
@@ -73,12 +75,29 @@ pub fn judge_hang_up(
         };
         waited = waited.min(silence.saturating_sub(since_close));
         let is_at_once = since_data < since_close + PATIENCE_MIN / 2;
-        let is_soon = waited < GIVEN_UP_AFTER || is_excused;
-        if is_soon && is_at_once && !pipeline.closes_with_data.get() {
+        if waited < GIVEN_UP_AFTER && is_at_once && !pipeline.closes_with_data.get() {
             waited = Duration::ZERO;
         }
     }
     note_hang_up(pipeline, socket, waited >= PATIENCE_MIN);
+}
+
+/// For when replies are about to be sent. Their acknowledgement would replace the kernel's time of a close
+/// that has already come, and a loader would seem to have waited until then.
+pub fn judge_before_replying(pipeline: &Pipeline, tcp: Option<RawFd>) {
+    if let Some(socket) = tcp
+        && pipeline.output.is_deep()
+        && !pipeline.has_client_left.is_set()
+        && has_hung_up(socket)
+        && !has_gone(socket)
+    {
+        judge_hang_up(
+            pipeline,
+            (socket, tcp),
+            pipeline.output.whole_silence(),
+            false,
+        );
+    }
 }
 
 /// Only the first sight of a hang-up tells anything. If a reply has followed the last request, the kernel's

@@ -114,6 +114,8 @@ impl Input {
     }
 
     fn poll_more(&self, context: &mut Context, buffer: &mut Vec<u8>) -> Poll<bool> {
+        // Closes are put in order by the times of their input, which are lost once it is read.
+        self.pipeline.cluster.closes.look();
         let (state, start) = (&mut *self.state.borrow_mut(), buffer.len());
         if state.end.is_none() {
             let read = ready!(pin!(read_more(&mut state.reader, buffer)).poll(context));
@@ -172,10 +174,7 @@ impl Input {
             if self.has_room_ahead() && self.read_ahead().await.is_some() {
                 continue;
             }
-            let has_given_up = timeout(HANG_UP_POLL, output.client().has_given_up.wait()).await;
-            // One that leaves its replies unread could hold its keys for ever. It has not closed, or those
-            // would have brought a reset.
-            if has_given_up.is_ok() || output.is_left_unread() {
+            if (timeout(HANG_UP_POLL, output.client().has_given_up.wait()).await).is_ok() {
                 self.ignore_rest();
             }
         }
@@ -237,7 +236,11 @@ impl Input {
     async fn has_writer(&self, logins: &[Credentials]) -> Option<bool> {
         let (cluster, caller, arrived) =
             (&self.pipeline.cluster, Caller::default(), Instant::now());
-        let origin = Origin { caller, arrived };
+        let origin = Origin {
+            caller,
+            arrived,
+            client: Some(self.pipeline.output.client().id),
+        };
         let roles =
             (logins.iter()).map(|[user, password]| role_of(cluster, origin, user, password));
         let roles = join_all(roles).await;

@@ -13,6 +13,7 @@ use smallvec::{SmallVec, smallvec};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::ops::RangeBounds;
 use std::rc::{Rc, Weak};
 
 /// What a write may change.
@@ -182,12 +183,23 @@ impl LeftBehind {
 impl Departure {
     /// Whether it may write any key, and some write is waiting for that.
     pub fn holds_up_all(&self) -> bool {
-        let (writes, waiters) = (self.all.writes.borrow(), self.all.waiters.borrow());
         let lists = Stage::ALL.map(|stage| List::Of(stage, Scope::All));
-        lists.into_iter().any(|list| {
-            let mut later = waiters.range((list, self.number + 1)..=(list, u64::MAX));
-            writes.contains_key(&(list, self.number))
-                && later.any(|(_, latch)| Rc::strong_count(latch) > 1)
+        lists
+            .into_iter()
+            .any(|list| self.holds_up((list, self.number + 1)..=(list, u64::MAX)))
+    }
+
+    /// Whether some write is waiting for one of its own.
+    pub fn holds_up_any(&self) -> bool {
+        self.holds_up(..)
+    }
+
+    fn holds_up(&self, among: impl RangeBounds<(List, u64)>) -> bool {
+        let (writes, waiters) = (self.all.writes.borrow(), self.all.waiters.borrow());
+        waiters.range(among).any(|(&(list, before), latch)| {
+            before > self.number
+                && Rc::strong_count(latch) > 1
+                && writes.contains_key(&(list, self.number))
         })
     }
 

@@ -20,6 +20,7 @@
 //! | `map`, `informants` | who owns each slot, and how that is learned |
 
 mod any_node;
+mod arrival;
 mod batch;
 mod clients;
 mod closes;

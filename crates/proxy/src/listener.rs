@@ -1,9 +1,9 @@
 //! Accepts clients, by TCP or on a Unix socket.
 
-use crate::Proxy;
 use crate::closes::Accept;
 use crate::pipeline::Pipeline;
 use crate::session::{self, UNAUTHENTICATED_TIMEOUT};
+use crate::{Proxy, arrival};
 use scatterback_client::routing::Stream;
 use std::io;
 use std::net::SocketAddr;
@@ -28,6 +28,11 @@ pub enum Listener {
 
 impl Listener {
     pub(crate) async fn accept_for(self, proxy: &Rc<Proxy>) {
+        if let Listener::Tcp(listener) = &self
+            && let Err(error) = arrival::record_times(listener.as_raw_fd())
+        {
+            tracing::warn!(%error, "cannot have the times of clients' packets recorded");
+        }
         let _accept = (self.watch(proxy))
             .inspect_err(|error| tracing::warn!(%error, "cannot watch for new connections"));
         loop {
@@ -120,7 +125,7 @@ fn admit(
     let pipeline = Pipeline::new(proxy.cluster.clone(), &client);
     pipeline.closes_with_data.set(tls.is_some());
     // It may have sent its requests and closed already, or do so before the handshake ends.
-    if let Err(error) = proxy.cluster.closes.watch(&pipeline, raw) {
+    if let Err(error) = proxy.cluster.closes.watch(&pipeline, raw, tcp.is_some()) {
         return tracing::warn!(%error, "cannot watch a client's connection");
     }
     spawn_local(async move {

@@ -367,10 +367,15 @@ impl Output {
     }
 
     /// Writes replies as they become due, until the socket fails.
-    pub async fn write_to(&self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+    pub async fn write_to(
+        &self,
+        writer: &mut (impl AsyncWrite + Unpin),
+        before_each: impl Fn(),
+    ) -> io::Result<()> {
         let mut sending = Vec::new();
         loop {
             self.has_unsent.notified().await;
+            before_each();
             {
                 let state = &mut *self.state.borrow_mut();
                 std::mem::swap(&mut sending, &mut state.unsent);

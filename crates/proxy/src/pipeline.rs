@@ -67,6 +67,8 @@ pub struct Pipeline {
     pub closes_with_data: Cell<bool>,
     /// It reads no reply either. So its writes need not wait for others', since it gets no `OK`.
     pub is_client_gone: Latch,
+    /// It will still read, and must be told, since its earlier replies show no error.
+    pub is_stopped_for_not_reading: Cell<bool>,
 }
 
 /// One slot of one client.
@@ -162,6 +164,7 @@ impl Pipeline {
             has_left_late: Cell::new(false),
             closes_with_data: Cell::new(false),
             is_client_gone: Latch::default(),
+            is_stopped_for_not_reading: Cell::new(false),
         })
     }
 
@@ -636,16 +639,20 @@ impl Pipeline {
 mod tests {
     use super::*;
     use crate::clients::Clients;
+    use crate::hang_up::{PATIENCE_MIN, judge_before_replying, judge_hang_up};
     use crate::input::Input;
     use crate::wait::CHAIN_MAX;
     use crate::{Access, Config};
     use futures_util::FutureExt;
-    use scatterback_runtime::Live;
+    use scatterback_runtime::{Live, unacknowledged_bytes};
+    use std::net::Shutdown;
     use std::os::fd::AsRawFd;
     use std::os::unix::net::UnixStream;
     use std::time::Duration;
-    use tokio::io::AsyncWriteExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
     use tokio::task::{LocalSet, unconstrained, yield_now};
+    use tokio::time::sleep;
 
     fn cluster() -> Rc<Cluster> {
         let config = Config {
@@ -725,7 +732,10 @@ mod tests {
             let cluster = cluster();
             let [older, newer] = [(); 2].map(|()| Writer::new(&cluster));
             let (socket, peer) = UnixStream::pair().unwrap();
-            (cluster.closes.watch(&older.pipeline, socket.as_raw_fd())).unwrap();
+            (cluster
+                .closes
+                .watch(&older.pipeline, socket.as_raw_fd(), false))
+            .unwrap();
             older.write();
             // The runtime does not poll its sockets between the two closes.
             drop(peer);
@@ -736,6 +746,60 @@ mod tests {
             assert!(older.has_begun.is_set() && !newer.has_begun.is_set());
         };
         LocalSet::new().run_until(test).await
+    }
+
+    /// A client ends a Unix connection that is not yet accepted, and then half-closes one that is.
+    fn assert_unix_closes_count_in_order(first: Shutdown) {
+        let (cluster, clients) = (cluster(), Clients::new(1 << 30, 2));
+        let [newer, older] = [(); 2].map(|()| clients.add(String::new()));
+        let [newer, older] = [newer, older].map(|it| Pipeline::new(cluster.clone(), &it));
+        let [open, waiting] = [(); 2].map(|()| UnixStream::pair().unwrap());
+        (cluster.closes.watch(&newer, open.0.as_raw_fd(), false)).unwrap();
+        cluster.closes.look_afresh();
+        waiting.1.shutdown(first).unwrap();
+        open.1.shutdown(Shutdown::Write).unwrap();
+        (cluster.closes.watch(&older, waiting.0.as_raw_fd(), false)).unwrap();
+        cluster.closes.look_afresh();
+        let numbers = [older, newer].map(|it| it.departure().unwrap().number);
+        assert!(numbers.is_sorted(), "the older write is not waited for");
+    }
+
+    #[tokio::test]
+    async fn a_unix_connection_that_has_closed_before_it_is_accepted_is_waited_for() {
+        assert_unix_closes_count_in_order(Shutdown::Both);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the older write is not waited for")]
+    async fn known_bug_half_closes_on_a_unix_socket_can_count_in_the_wrong_order() {
+        assert_unix_closes_count_in_order(Shutdown::Write);
+    }
+
+    #[tokio::test]
+    async fn the_acknowledgement_of_a_late_reply_is_not_taken_for_a_loaders_close() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut loader = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        let (mut socket, _) = listener.accept().await.unwrap();
+        let (pipeline, raw) = (Writer::new(&cluster()).pipeline, socket.as_raw_fd());
+        loader.write_all(b"PING").await.unwrap();
+        loader.shutdown().await.unwrap();
+        socket.read_to_end(&mut Vec::new()).await.unwrap();
+        let places = Vec::from_iter((0..100).map(|_| pipeline.output.reserve(0)));
+        pipeline.output.fill(places[0], b"+");
+        // The proxy is busy between that reply and its sending.
+        sleep(PATIENCE_MIN * 2).await;
+        let judge = || judge_before_replying(&pipeline, Some(raw));
+        tokio::select! {
+            _ = pipeline.output.write_to(&mut socket, judge) => unreachable!(),
+            _ = loader.read_u8() => {}
+        }
+        while unacknowledged_bytes(raw) > 0 {
+            yield_now().await;
+        }
+        judge_hang_up(&pipeline, (raw, Some(raw)), Duration::MAX, false);
+        assert!(!pipeline.output.client().is_suspected.is_set());
     }
 
     #[tokio::test]

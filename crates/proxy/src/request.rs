@@ -12,6 +12,7 @@ use scatterback_client::routing::{Losses, Retries, Retry, Ticket, UNKNOWN_WORD, 
 use scatterback_client::{Command, Error};
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -38,6 +39,8 @@ const EARNED: [&str; 10] = [
 pub struct Origin {
     pub caller: Caller,
     pub arrived: Instant,
+    /// None for a request that clients share, or that outlives its client.
+    pub client: Option<u64>,
 }
 
 pub struct Request<'a> {
@@ -85,6 +88,9 @@ pub struct Attempts<'c> {
     /// cannot send later requests to a dead one.
     redirected: Option<Node>,
     waiting: Option<Raised<'c>>,
+    client: Option<u64>,
+    /// It has failed by more than one redirection, and is counted in [`Cluster::held_up`].
+    is_held_up: bool,
     unanswered: Option<Unanswered>,
 }
 
@@ -117,6 +123,14 @@ impl Unanswered {
 impl Drop for Attempts<'_> {
     fn drop(&mut self) {
         (self.cluster.abandoned.borrow_mut()).extend(self.unanswered);
+        if self.is_held_up
+            && let Entry::Occupied(mut count) = self.cluster.held_up.borrow_mut().entry(self.client)
+        {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
     }
 }
 
@@ -229,6 +243,8 @@ impl<'c> Attempts<'c> {
             losses: Losses::default(),
             redirected: None,
             waiting: None,
+            client: origin.client,
+            is_held_up: false,
             unanswered: None,
         }
     }
@@ -387,6 +403,7 @@ impl<'c> Attempts<'c> {
                 return permitted.map(|()| node);
             }
             self.become_waiter();
+            self.note_held_up();
             let owned = cluster.await_map(|map| map.owner(slot).is_some());
             if timeout_at(self.retries.deadline, owned).await.is_err() {
                 let failure = Error::NoEffect(format!("slot {slot} has no owner"));
@@ -408,10 +425,14 @@ impl<'c> Attempts<'c> {
     /// Returns when it is time for the next attempt, or fails if there is to be none.
     pub async fn pause_after(&mut self, failure: Error, node: Node) -> Result<(), Error> {
         let (cluster, slot) = (self.cluster, self.slot);
+        let is_first = self.waiting.is_none();
         self.become_waiter();
         let waiters = cluster.counters.waiting.get() as usize;
         let retry = self.after(failure, Some(node), waiters)?;
         cluster.counters.retries.add(1);
+        if !is_first || retry.redirection.is_none() {
+            self.note_held_up();
+        }
         let owner = cluster.owner(slot);
         if retry.at > Instant::now() {
             tokio::select! {
@@ -432,6 +453,17 @@ impl<'c> Attempts<'c> {
         waiters: usize,
     ) -> Result<Retry, Error> {
         (self.retries).after(failure, node.map(|node| node.addr), waiters)
+    }
+
+    fn note_held_up(&mut self) {
+        if !std::mem::replace(&mut self.is_held_up, true) {
+            *self
+                .cluster
+                .held_up
+                .borrow_mut()
+                .entry(self.client)
+                .or_default() += 1;
+        }
     }
 
     fn become_waiter(&mut self) {

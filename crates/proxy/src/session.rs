@@ -14,8 +14,8 @@ use crate::commands::rename::Rename;
 use crate::commands::watch::Watch;
 use crate::commands::{info, queues, whole};
 use crate::hang_up::{
-    HANG_UP_POLL, PATIENCE_MIN, give_up_if_held_up, give_up_once_gone, judge_hang_up,
-    look_for_hang_up, note_hang_up, only_ends_input, suspect_late_hang_up,
+    HANG_UP_POLL, PATIENCE_MIN, give_up_if_held_up, give_up_once_gone, judge_before_replying,
+    judge_hang_up, look_for_hang_up, note_hang_up, only_ends_input, suspect_late_hang_up,
 };
 use crate::input::Input;
 use crate::left_behind::{Scope, Scopes};
@@ -56,6 +56,8 @@ const LINGER_POLL: Duration = Duration::from_millis(20);
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// How long a reset may take to come back.
 const RESET_WAIT: Duration = Duration::from_millis(100);
+
+const NOT_READING: &str = "its client has hung up, and held up others by leaving its replies unread, so no later command is run";
 
 /// The reply, or None if the pipeline gives it later.
 type Dispatched = Result<Option<Vec<u8>>, Error>;
@@ -111,6 +113,10 @@ pub async fn serve(
     };
     let converse = async {
         session.read_requests().await;
+        if pipeline.is_stopped_for_not_reading.get() {
+            pipeline.output.want(Wanted::All);
+            session.answer(Err(Error::NoEffect(NOT_READING.into())));
+        }
         // That ends its subscriptions and its watch.
         drop(session);
         input.abandon();
@@ -127,7 +133,7 @@ pub async fn serve(
     let hang_up = tokio::select! {
         biased;
         hang_up = converse => hang_up,
-        _ = pipeline.output.write_to(&mut writer) => None,
+        _ = pipeline.output.write_to(&mut writer, || judge_before_replying(&pipeline, tcp)) => None,
         () = client.killed.wait() => None,
         never = give_up_once_gone(&pipeline, socket, tcp.is_some()) => never,
         never = input.ignore_unless_writer() => never,
@@ -260,13 +266,13 @@ impl Session {
             self.pipeline.seen_open_at.set(Some(Instant::now()));
         }
         if !self.client.ending.is_set() {
-            self.note_hang_up(self.pipeline.output.whole_silence(), false);
+            self.note_hang_up(self.pipeline.output.whole_silence());
         }
     }
 
-    fn note_hang_up(&self, waited: Duration, is_held_back: bool) {
+    fn note_hang_up(&self, waited: Duration) {
         let (sockets, was_reset) = ((self.socket, self.tcp), self.input.was_reset.get());
-        judge_hang_up(&self.pipeline, sockets, waited, is_held_back, was_reset);
+        judge_hang_up(&self.pipeline, sockets, waited, was_reset);
     }
 
     /// Nothing is read meanwhile, so only the kernel can tell of a close. One that is still on the
@@ -282,7 +288,7 @@ impl Session {
                 waited = timeout(poll, output.until(holds)) => waited.is_ok(),
                 // It must be judged before the next reply, after which more would be taken.
                 () = self.pipeline.has_closed.wait(), if !is_judged => {
-                    self.note_hang_up(output.whole_silence(), true);
+                    self.note_hang_up(output.whole_silence());
                     false
                 }
             };
@@ -299,7 +305,7 @@ impl Session {
                 return;
             }
             if look_for_hang_up(&self.pipeline, self.socket) {
-                self.note_hang_up(waited, true);
+                self.note_hang_up(waited);
             } else if self.tcp.is_some() && !output.has_room() {
                 self.pipeline.list_begun_writes();
                 if output.whole_silence() >= SILENCE_MAX {
@@ -359,6 +365,7 @@ impl Session {
             Origin {
                 caller,
                 arrived: *arrived,
+                client: Some(self.client.id),
             },
         );
         let is_plain = self.transaction.is_none()

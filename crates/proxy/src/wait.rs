@@ -4,6 +4,7 @@ use crate::hang_up::GIVEN_UP_AFTER;
 use crate::left_behind::{Scope, Scopes, Stage};
 use crate::output::Place;
 use crate::pipeline::Pipeline;
+use crate::stats::Counter;
 use scatterback_client::Error;
 use std::cell::Cell;
 use std::time::Duration;
@@ -38,6 +39,8 @@ pub enum End {
 pub struct Progress {
     /// How many of its writes wait for clients that are not held up.
     waits: Cell<usize>,
+    /// How many wait for any client.
+    all_waits: Counter,
     /// When it hung up, or when the last such wait ended.
     at: Cell<Instant>,
 }
@@ -72,16 +75,30 @@ pub fn is_behind_crowd(
 /// Whether a client that has hung up waits out an outage while other writes wait for it, only because it
 /// might write any key. It cannot be overtaken, so it has to be stopped, unless it would not learn of that.
 pub fn spreads_outage(pipeline: &Pipeline) -> bool {
-    pipeline.cluster.counters.waiting.get() > 0
+    let held_up = pipeline.cluster.held_up.borrow();
+    // The fault may also be holding up a client that it waits for, or a request that it shares.
+    let is_in_outage = held_up.contains_key(&Some(pipeline.output.client().id))
+        || held_up.contains_key(&None)
+        || pipeline.progress.all_waits.get() > 0 && !held_up.is_empty();
+    is_in_outage
         && Progress::stall_of(pipeline) >= GIVEN_UP_AFTER
         && pipeline.departure().is_some_and(|it| it.holds_up_all())
         && pipeline.output.is_awaited()
         && !pipeline.output.has_declined_replies()
 }
 
+/// Whether a client that has hung up keeps a write waiting by not reading its replies. It could do so for
+/// ever, and it cannot be overtaken, so it has to be stopped.
+pub fn blocks_by_not_reading(pipeline: &Pipeline) -> bool {
+    pipeline.output.is_left_unread()
+        && Progress::stall_of(pipeline) >= STALL_MAX
+        && pipeline.departure().is_some_and(|it| it.holds_up_any())
+}
+
 impl Wait {
     /// A list that has ended stays so, since writes only move on to later stages.
     pub async fn run(&self, pipeline: &Pipeline) -> End {
+        let _waiting = pipeline.progress.all_waits.raise();
         let mut told = Told {
             pipeline,
             place: self.place,
@@ -155,6 +172,7 @@ impl Progress {
     pub fn new() -> Progress {
         Progress {
             waits: Cell::new(0),
+            all_waits: Counter::default(),
             at: Cell::new(Instant::now()),
         }
     }

@@ -324,6 +324,7 @@ impl Hub {
         let origin = Origin {
             caller,
             arrived: Instant::now(),
+            client: None,
         };
         let mut attempts = Attempts::new(&self.cluster, Slot::of(name), origin);
         loop {

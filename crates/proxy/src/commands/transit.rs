@@ -136,7 +136,11 @@ impl<'c> Steps<'c> {
         Steps {
             transit,
             cluster,
-            origin: Origin { caller, arrived },
+            origin: Origin {
+                caller,
+                arrived,
+                client: None,
+            },
         }
     }
 

@@ -5,7 +5,7 @@ use crate::rig::{Connection, Request, Rig, with_users};
 use scatterback_proxy::Config;
 use socket2::SockRef;
 use std::cell::RefCell;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::Shutdown;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -206,22 +206,35 @@ fn finish_loader(rig: &Rig, is_over: &AtomicBool) {
 
 #[test]
 fn a_client_does_not_give_up_by_waiting_for_a_loaders_input() {
+    assert!(are_loaders_served_behind_another(Duration::ZERO));
+}
+
+#[test]
+#[should_panic(expected = "a slow loader was stopped")]
+fn known_bug_a_loader_whose_input_ends_after_a_long_wait_behind_another_gets_errors() {
+    let are_served = are_loaders_served_behind_another(MOMENT * 4);
+    assert!(are_served, "a slow loader was stopped");
+}
+
+/// Their inputs end so long after their windows have filled.
+fn are_loaders_served_behind_another(pause: Duration) -> bool {
     // On a busy machine, the loader may stand still for as long as in an outage.
     let is_served = |_| {
         let is_over = Arc::new(AtomicBool::new(false));
         let (rig, loader) = with_slow_loader(is_over.clone());
-        // They are more than a crowd, and wait for longer than one may. Each is a loader itself, whose
-        // input ends long after its window has filled.
+        // They are more than a crowd, and wait for longer than one may.
         let mut clients = Vec::from_iter((0..8).map(|_| {
             let mut client = rig.connect();
-            client.ask(&format!("SET k new;{}", ["PING"; 600].join(";")), 0);
+            client.ask(&format!("PING;SET k new;{}", ["PING"; 600].join(";")), 1);
             client
         }));
-        sleep(MOMENT * 4);
+        sleep(pause);
         for client in &clients {
             half_close(Connection(client.0.try_clone().unwrap()), "PING");
         }
-        sleep(MOMENT * 10);
+        if await_clients(&rig, 1, 1) {
+            return false;
+        }
         finish_loader(&rig, &is_over);
         if !clients.iter_mut().all(|it| it.read(1).starts_with("+OK")) {
             return false;
@@ -230,7 +243,7 @@ fn a_client_does_not_give_up_by_waiting_for_a_loaders_input() {
         drop(loader);
         true
     };
-    assert!((0..5).any(is_served));
+    (0..5).any(is_served)
 }
 
 #[test]
@@ -304,12 +317,25 @@ fn a_client_that_half_closes_and_reads_nothing_does_not_hold_its_keys_for_ever()
 }
 
 #[test]
-#[should_panic(expected = "old has come after new")]
-fn known_bug_a_client_that_half_closes_and_reads_late_replaces_a_newer_write() {
-    let (rig, mut stuck) = with_unread_replies();
+fn a_client_that_half_closes_and_reads_late_replaces_no_newer_write() {
+    let (rig, stuck) = with_unread_replies();
     assert_eq!(rig.connect().ask("SET k new", 1), "+OK");
-    std::io::copy(&mut stuck.0, &mut std::io::sink()).unwrap();
-    assert_order(&rig, "old", "new");
+    let last = last_line(stuck);
+    assert!(await_clients(&rig, 0, 60));
+    assert!(rig.seen("old").is_empty(), "an older value is back");
+    assert!(last.starts_with("-UNAVAILABLE") && last.contains("unread"));
+}
+
+#[test]
+fn a_client_that_half_closes_and_holds_up_nobody_may_read_late() {
+    let (rig, stuck) = with_unread_replies();
+    assert_eq!(rig.connect().ask("SET {k}b 1;SET a 1", 2), "+OK +OK");
+    sleep(MOMENT * 15);
+    assert_eq!(last_line(stuck), "+OK");
+}
+
+fn last_line(client: Connection) -> String {
+    BufReader::new(client.0).lines().last().unwrap().unwrap()
 }
 
 #[test]
@@ -351,8 +377,7 @@ fn no_write_overtakes_that_of_a_connection_that_a_busy_proxy_has_yet_to_accept()
 }
 
 #[test]
-#[should_panic(expected = "slow has come after new")]
-fn known_bug_a_client_that_half_closes_overtakes_a_connection_that_is_not_yet_accepted() {
+fn a_client_that_half_closes_overtakes_no_connection_that_is_not_yet_accepted() {
     let (rig, is_over) = with_outage(|_| {});
     let mut pooled = rig.connect();
     pooled.ask("PING", 1);
@@ -360,9 +385,56 @@ fn known_bug_a_client_that_half_closes_overtakes_a_connection_that_is_not_yet_ac
         drop(half_close(rig.connect(), "CLIENT REPLY OFF;SET k slow"));
         half_close(Connection(pooled.0.try_clone().unwrap()), "SET k new");
     });
-    assert_eq!(pooled.read(1), "+OK");
+    sleep(MOMENT);
     is_over.store(true, SeqCst);
+    assert_eq!(pooled.read(1), "+OK");
     assert_order(&rig, "slow", "new");
+}
+
+#[test]
+fn closes_count_in_their_order_and_not_in_that_of_their_connections() {
+    for is_older_accepted in [true, false] {
+        let (rig, is_over) = with_outage(|_| {});
+        let mut accepted = rig.connect();
+        accepted.ask("PING", 1);
+        let mut newer = None;
+        rig.while_paused(|| {
+            let waiting = rig.connect();
+            let older = if is_older_accepted {
+                accepted
+            } else {
+                rig.connect()
+            };
+            drop(half_close(older, "CLIENT REPLY OFF;SET k slow"));
+            newer = Some(half_close(waiting, "SET k new"));
+        });
+        sleep(MOMENT);
+        is_over.store(true, SeqCst);
+        assert_eq!(newer.unwrap().read(1), "+OK");
+        assert_order(&rig, "slow", "new");
+    }
+}
+
+#[test]
+fn a_loader_whose_close_lagged_is_not_stopped_at_the_end_of_its_input() {
+    // On a busy machine, it may lag by so much that it has given up, or the other may stand still.
+    let is_served = |_| {
+        let is_over = Arc::new(AtomicBool::new(false));
+        let (rig, _loader) = with_slow_loader(is_over.clone());
+        let mut client = rig.connect();
+        client.ask("PING", 1);
+        rig.while_paused(|| {
+            client.ask(&format!("{};SET k new", ["GET b"; 600].join(";")), 0);
+            sleep(MOMENT / 4);
+            client.0.shutdown(Shutdown::Write).unwrap();
+        });
+        if await_clients(&rig, 1, 1) {
+            return false;
+        }
+        finish_loader(&rig, &is_over);
+        !client.read(601).contains('-')
+    };
+    assert!((0..5).any(is_served));
 }
 
 #[test]
@@ -445,23 +517,17 @@ fn a_client_that_times_out_behind_a_loader_can_go_on_at_another_proxy() {
 }
 
 #[test]
-#[should_panic(expected = "abandoned has come after new")]
-fn known_bug_a_deep_pipeline_that_times_out_behind_a_loader_cannot_go_on_at_another_proxy() {
-    // On a busy machine, the loader may stand still for so long that the client has given up.
-    for _ in 0..10 {
-        let is_over = Arc::new(AtomicBool::new(false));
-        let (rig, _loader) = with_slow_loader(is_over.clone());
-        let other = rig.other_proxy();
-        let client = await_wait(&rig, &["SET k abandoned"; 600].join(";"));
-        sleep(MOMENT * 2);
-        drop(half_close(client, "SET k abandoned"));
-        assert_eq!(other.connect().ask("SET k new", 1), "+OK");
-        finish_loader(&rig, &is_over);
-        assert!(await_clients(&rig, 0, 60));
-        if !rig.seen("abandoned").is_empty() {
-            assert_order(&rig, "abandoned", "new");
-        }
-    }
+fn a_deep_pipeline_that_times_out_behind_a_loader_can_go_on_at_another_proxy() {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let (rig, _loader) = with_slow_loader(is_over.clone());
+    let other = rig.other_proxy();
+    let client = await_wait(&rig, &["SET k abandoned"; 600].join(";"));
+    sleep(MOMENT * 2);
+    drop(half_close(client, "SET k abandoned"));
+    assert_eq!(other.connect().ask("SET k new", 1), "+OK");
+    finish_loader(&rig, &is_over);
+    assert!(await_clients(&rig, 0, 60));
+    assert!(rig.seen("abandoned").is_empty(), "an older value is back");
 }
 
 #[test]
@@ -483,6 +549,15 @@ fn a_departed_client_that_waits_out_an_outage_does_not_hold_up_all_writes() {
         let is_retry = |it: &Request| it.command.contains("slow");
         assert!(rig.seen("old").iter().all(is_retry) && rig.seen("FLUSH").is_empty());
     }
+}
+
+#[test]
+fn nor_does_one_that_waits_for_another_that_is_in_an_outage() {
+    let (rig, _) = with_outage(|it| it.timeout *= 10);
+    leave(&rig, "SET a old");
+    let mut departed = half_close(rig.connect(), "PING;EVAL old 0");
+    departed.read(1);
+    assert_eq!(rig.connect().ask("SET k new", 1), "+OK");
 }
 
 #[test]
@@ -540,8 +615,7 @@ fn a_client_that_gives_up_is_told_of_writes_whose_replies_were_off() {
 }
 
 #[test]
-#[should_panic(expected = "it was stopped for another's outage")]
-fn known_bug_a_departed_clients_slow_script_is_stopped_while_others_wait_out_an_outage() {
+fn a_departed_clients_slow_script_is_not_stopped_while_others_wait_out_an_outage() {
     let (is_over, script) = outage();
     let is_ready = is_over.clone();
     let rig = Rig::new(2, move |it| {
