@@ -587,3 +587,9 @@ Four expected failures are now ordinary tests, with the same clients.
 - The slow script beside another's outage is unchanged.
 
 Not yet reviewed.
+## A write that went ahead while a reset was awaited
+
+`a_loader_whose_close_shows_while_a_reset_is_awaited_waits_and_loses_nothing` demanded that a write which came after the loader's close ran before the rest of the loader's input. That is [the bug](bugs/close-during-reset-wait.md).
+It has the same requests and times, and still demands that the loader waits and loses nothing. It now demands that the other write comes last.
+
+**Not yet reviewed.**

@@ -319,6 +319,8 @@ impl Connection {
             _ => self.input.note_wait(now),
         }
         match cause {
+            // One that has read all its replies closes without a reset, so its writes may yet run.
+            Cause::Reset if has_hung_up => {}
             // A client that outlasts the wait for a reset has not gone. The others hold no write.
             Cause::Reset | Cause::OldMap | Cause::Announcing => precedence.release(client),
             _ if has_hung_up => {}

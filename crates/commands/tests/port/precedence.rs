@@ -132,10 +132,29 @@ fn a_loader_whose_close_shows_while_a_reset_is_awaited_waits_and_loses_nothing()
     rig.clients.end_input(ClientId(1));
     assert_eq!(rig.read(1), ":1");
     rig.wait_ms(99);
-    assert_eq!(rig.ask("INCR n"), ":3");
+    assert_eq!(rig.ask("INCR n"), "");
+    assert_eq!(rig.read(1), "");
     rig.wait_ms(1);
     rig.save();
-    assert!(rig.read(1).ends_with(":5002") && rig.is_closed(1));
+    assert!(rig.read(1).ends_with(":5001") && rig.is_closed(1));
+    assert_eq!(rig.read(0), ":5002");
+}
+
+/// The client has read the one reply, so its close is no reset.
+#[test]
+fn a_newer_value_stays_if_a_client_closes_while_a_reset_is_awaited() {
+    let mut rig = Rig::new();
+    (rig.clients).receive(ClientId(1), &b"SET k old\r\n".repeat(5000));
+    rig.clients.note_neglect(ClientId(1));
+    rig.serve();
+    rig.save();
+    assert_eq!(rig.read(1), "+OK");
+    rig.wait_ms(50);
+    rig.clients.end_input(ClientId(1));
+    rig.send(0, "SET k new");
+    rig.wait_ms(200);
+    rig.save();
+    assert_eq!(rig.ask("GET k"), "+OK $3 new");
 }
 
 #[test]
