@@ -19,4 +19,7 @@ A later attempt deletes what the marker names. Random names alone would leave an
 It now deletes first, which costs two more requests only where a marker is found. The test is `a_restore_that_is_interrupted_forgets_no_staging_key_of_an_earlier_one`.
 
 **That was attacked.** The test failed without the fix. With it, it passed 8 runs on two busy cores, and over 25 more in which its processes were paused at random for up to 0.6 s. Nodes of both earlier releases take `SET` with `NX` and `GET`.
-By reading, no order of two runs cuts a key short. But if a run is killed at a key that an overlapping run has just finished, only a run with `--replace` deletes its marker and staging key before they expire.
+By reading, no order of two runs cuts a key short.
+
+**A third bug.** If a run was killed at a key that an overlapping run had just finished, later runs passed over that key, and left its marker and staging key for a day. They now delete both (`a_restore_deletes_the_staging_key_of_an_earlier_one_although_the_key_exists`, which fails without that).
+That costs one more read for each large collection that exists already. A run with `--replace` that is building that key just then fails with an error, as overlapping runs already could.

@@ -115,11 +115,19 @@ impl Loader {
         value: &Value<'_>,
         expires_at_ms: Option<u64>,
     ) -> anyhow::Result<Loaded> {
-        if !self.replaces && exists(self.client.call(Command::read("EXISTS", key)).await)? {
-            return Ok(Loaded::Existing);
-        }
         let (prefix, name) = (Slot::of(key).some_key(), hex::encode(Sha256::digest(key)));
         let marker = format!("{prefix}-restoring-{name}");
+        if !self.replaces && exists(self.client.call(Command::read("EXISTS", key)).await)? {
+            // A run may have been killed at this key, just after another had finished it.
+            let earlier = self.client.call(Command::read("GET", &marker)).await;
+            if let Some(earlier) = earlier.ok().and_then(Reply::into_bytes) {
+                let staging = format!("{marker}-{}", hex::encode(earlier));
+                self.client
+                    .call(Command::write("DEL", staging).arg(&marker))
+                    .await?;
+            }
+            return Ok(Loaded::Existing);
+        }
         let staging = self.begin_attempt(&marker).await?;
         if let Err(error) = self.build(&staging, value).await {
             if is_about_one_key(&error) {

@@ -78,6 +78,24 @@ fn a_restore_that_is_interrupted_forgets_no_staging_key_of_an_earlier_one() {
     assert_eq!(target.total("keys="), COUNT);
 }
 
+/// A run was killed at a key that an overlapping run had just finished.
+#[test]
+fn a_restore_deletes_the_staging_key_of_an_earlier_one_although_the_key_exists() {
+    let (slot, name) = (Slot::of(b"key"), hex::encode(Sha256::digest("key")));
+    let marker = format!("{}-restoring-{name}", slot.some_key());
+    let staging = format!("{marker}-{}", hex::encode("v"));
+    let target = Target::with([
+        ("key".into(), hash("v")),
+        (marker, text(1)),
+        (staging, text(1)),
+    ]);
+    for (pattern, keys) in [("key", 1), ("*-restoring-*", 3), ("key", 1)] {
+        succeed(&mut target.restore(&["--match", pattern]));
+        assert_eq!(target.total("keys="), keys);
+    }
+    assert_eq!(target.ask::<usize>(cmd("HLEN").arg("key")), 600);
+}
+
 #[test]
 fn the_receipts_of_a_restore_take_little_memory_beside_its_keys() {
     let key = |number: usize| format!("{{{}}}{number}", number / 300);
