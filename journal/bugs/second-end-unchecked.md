@@ -14,7 +14,11 @@ The next coordinator proved an earlier end, which lacked the transaction. The ne
 **The cost.** None.
 
 **Attacked.** The test fails without the fix. But an end that release `8b5a952` recorded has no such number, so after [`--later-writes-too`](second-end-outranks.md) and a change of coordinator, the keys and collections still went unchecked.
-The log's record now also names the end that was given up. `a_second_end_is_checked_although_8b5a952_recorded_the_first` fails without that. The field is new, and earlier releases ignore it, so their coordinators keep the bug.
+The log's record now also names the end that was given up. `a_second_end_is_checked_although_8b5a952_recorded_the_first` fails without that.
 
 **That change was attacked,** by reading only. A plain crash cannot be taken for a gap: only an operator's consent sets the new field, or removes an end that has left a highest number.
-An earlier coordinator drops the field when it rewrites the record or writes a snapshot. That matters only before the second end is recorded, and then brings back the old bug, even if a new coordinator finds that end.
+But an earlier coordinator ignored the field and dropped it, and the second end then passed for a first, even if a new coordinator found it.
+
+**The lost end now stays in the record** until the second replaces it, and the field only marks it as given up. An earlier coordinator therefore waits for the lost end, as if nobody had accepted anything.
+`a_second_end_is_checked_although_an_earlier_release_takes_over_before_it_is_found` fails without that, with a mutant in place of that release. The cost is that the operator must then run `accept-loss` again.
+A coordinator of `8b5a952` still has nothing checked after any loss, as [for collections](torn-collections.md).

@@ -58,8 +58,9 @@ impl LateExits {
     /// Returns the logs whose exits are to be recorded now.
     pub fn take_due(&mut self, draft: &State, ticks: Ticks) -> Vec<LogId> {
         self.since.retain(|log, _| draft.logs.contains_key(log));
-        let is_due =
-            |log: &LogId, since: &mut Ticks| draft.logs[log].end.is_some() || ticks > *since + 1;
+        let is_due = |log: &LogId, since: &mut Ticks| {
+            draft.logs[log].valid_end().is_some() || ticks > *since + 1
+        };
         let due = self.since.extract_if(.., is_due);
         due.map(|(log, _)| log).collect()
     }

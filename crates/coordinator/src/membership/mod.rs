@@ -78,7 +78,7 @@ impl Membership {
             let known = store.draft().map.members.get(&id);
             if known.is_some_and(|it| it.profile.peer_addr == profile.peer_addr)
                 && let Some(record) = store.draft().logs.get(&earlier)
-                && record.end.is_none()
+                && record.valid_end().is_none()
             {
                 let record = LogRecord {
                     has_successor: true,

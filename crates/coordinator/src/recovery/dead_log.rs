@@ -89,7 +89,7 @@ impl Recovery {
             has_news: true,
             digests: DigestFetcher::new(log),
             // Whoever recorded the end had sealed the log before, and that is all that is known.
-            fence: record.end.as_ref().map(|end| turn.now + end.lease),
+            fence: record.valid_end().map(|end| turn.now + end.lease),
             exited: None,
             copies: Copies::new(log),
             locator: None,
@@ -105,7 +105,7 @@ impl Recovery {
                 ConfirmDisks::Never => Restarted::Believed,
             },
             is_stuck: false,
-            has_gap: record.end.as_ref().is_some_and(End::has_gap),
+            has_gap: record.valid_end().is_some_and(End::has_gap),
             report: RecoveryReport {
                 log,
                 node,
@@ -213,7 +213,7 @@ impl Recovery {
     pub fn risk_to_later_writes(&self, consent: &Consent, view: View) -> Option<&'static str> {
         let record = &view.state.logs[&self.log];
         let head =
-            (record.end.as_ref()?.head).filter(|_| !Mutant::EndWithoutHighestNumber.is_on())?;
+            (record.valid_end()?.head).filter(|_| !Mutant::EndWithoutHighestNumber.is_on())?;
         if self.locator.is_some() || !consent.segments.contains(&head.id) || consent.later_writes {
             None
         } else if record.seq_max.is_none() {
@@ -333,7 +333,7 @@ impl Recovery {
             self.replica_map.ask_again(turn);
         }
         let record = &view.state.logs[&self.log];
-        self.has_gap |= record.end.as_ref().is_some_and(End::has_gap);
+        self.has_gap |= record.valid_end().is_some_and(End::has_gap);
         if record.process == Process::Exited && self.exited.is_none() {
             (self.exited, self.has_news) = (Some(turn.now), true);
             self.recovery_masters.tell_all_again();
@@ -342,10 +342,10 @@ impl Recovery {
             .locator
             .as_ref()
             .is_none_or(|it| it.is_walking() || it.located().is_none());
-        let has_work = record.end.is_some() && is_locating;
+        let has_work = record.valid_end().is_some() && is_locating;
         let mut to_record = None;
         if may_record && (std::mem::take(&mut self.has_news) || is_tick || has_work) {
-            to_record = match &record.end {
+            to_record = match record.valid_end() {
                 // An operator who has accepted an unproven end has not seen which segments it
                 // lacks. And the loss of an earlier end may have been accepted under another
                 // coordinator.
@@ -365,7 +365,7 @@ impl Recovery {
     /// What is missing, once there has been time for the backups to answer.
     pub fn incomplete(&self, view: View, turn: &Turn) -> Option<IncompleteLog> {
         let record = &view.state.logs[&self.log];
-        let missing: Vec<SegmentInfo> = match (&self.locator, &record.end) {
+        let missing: Vec<SegmentInfo> = match (&self.locator, record.valid_end()) {
             (Some(_), _) => self.lost_segments(),
             (None, Some(end)) => end
                 .head
@@ -375,7 +375,7 @@ impl Recovery {
             (None, None) => Vec::new(),
         };
         let has_end = |restarted| {
-            record.end.is_some()
+            record.valid_end().is_some()
                 || proof::prove(&self.replica_map, record, restarted, turn.now).is_some()
         };
         let end_proven = has_end(self.restarted);

@@ -111,8 +111,8 @@ fn check_log(state: &State, log: LogId, new: &LogRecord) {
             "a dead log's min open segment never moves"
         );
     }
-    // An operator who accepts the loss of an end has it removed before another is recorded.
-    if let (Some(old), Some(new)) = (&old.end, &new.end) {
+    // An operator who accepts the loss of an end has it marked as lost before another is recorded.
+    if let (Some(old), Some(new)) = (old.valid_end(), &new.end) {
         assert_eq!(old.head, new.head, "every recovery of a log uses one end");
     }
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
+use scatterback_probes::Mutant;
 use scatterback_protocol::exit::ExitHash;
 use scatterback_protocol::history::History;
 use scatterback_protocol::map::{ClusterMap, MapChange};
@@ -51,7 +52,7 @@ pub struct LogRecord {
     /// No end may fall short of this.
     #[n(3)]
     pub durable_mark: DurableMark,
-    /// Only a dead log has one.
+    /// Only a dead log has one. It may have been given up, which [`LogRecord::valid_end`] heeds.
     #[n(4)]
     pub end: Option<End>,
     #[n(5)]
@@ -64,7 +65,9 @@ pub struct LogRecord {
     /// end, since new owners may have numbered writes just above it.
     #[n(7)]
     pub seq_max: Option<Seq>,
-    /// The head of a recorded end that an operator has given up.
+    /// The head of `end`, from when an operator gives that up until another is recorded. Earlier
+    /// releases ignore this and drop it. They then wait for the lost end, and so cannot take a second
+    /// one for a first.
     #[n(8)]
     pub lost_end: Option<SegmentId>,
 }
@@ -193,7 +196,12 @@ impl LogRecord {
         }
     }
 
-    /// Whether a log that has no end has had one. Release `be3a1d5` leaves only the highest number
+    /// The recorded end, unless an operator has given it up.
+    pub fn valid_end(&self) -> Option<&End> {
+        self.end.as_ref().filter(|_| self.lost_end.is_none())
+    }
+
+    /// Whether a log that has no valid end has had one. Release `be3a1d5` leaves only the highest number
     /// to show that, and an end that `8b5a952` recorded has none.
     pub fn has_lost_an_end(&self) -> bool {
         self.lost_end.is_some() || self.seq_max.is_some()
@@ -222,6 +230,9 @@ impl State {
                 .for_each(|change| state.apply(change));
             state.map.version = record.map_version;
             state.history.merge(record.news.unwrap_or_default());
+        }
+        if Mutant::EndWithoutHighestNumber.is_on() {
+            state.logs.values_mut().for_each(|it| it.lost_end = None);
         }
         if !records.is_empty() {
             own.admit(state.map.feature_level)?;

@@ -232,7 +232,9 @@ fn below_feature_level_4_the_loss_of_a_recorded_end_waits_for_the_upgrade() {
 #[test]
 fn a_second_end_is_checked_for_torn_transactions_whichever_coordinator_finds_it() {
     for is_replaced in [false, true] {
-        play_with(setup, |world| tear_a_transaction(world, None, is_replaced));
+        play_with(setup, |world| {
+            tear_a_transaction(world, None, is_replaced.then_some(None))
+        });
     }
 }
 
@@ -240,13 +242,26 @@ fn a_second_end_is_checked_for_torn_transactions_whichever_coordinator_finds_it(
 #[test]
 fn a_second_end_is_checked_although_8b5a952_recorded_the_first() {
     let mutant = Some(Mutant::EndWithoutHighestNumber);
-    play_with(setup, |world| tear_a_transaction(world, mutant, true));
+    play_with(setup, |world| tear_a_transaction(world, mutant, Some(None)));
+}
+
+/// The mutant also stands for the successor, which does not know that the first end was given up.
+#[test]
+fn a_second_end_is_checked_although_an_earlier_release_takes_over_before_it_is_found() {
+    let mutant = Some(Mutant::EndWithoutHighestNumber);
+    play_with(setup, |world| {
+        tear_a_transaction(world, mutant, Some(mutant))
+    });
 }
 
 /// The first end is recorded under the `mutant`. It has a transaction that was never saved, and the
 /// second lacks it. The coordinator that was told of the loss may stop when it has forgotten the
-/// first end.
-fn tear_a_transaction(world: &mut World, mutant: Option<Mutant>, is_replaced: bool) {
+/// first end, and have a `successor` that loads the store under a mutant too.
+fn tear_a_transaction(
+    world: &mut World,
+    mutant: Option<Mutant>,
+    successor: Option<Option<Mutant>>,
+) {
     Mutant::activate(mutant);
     let (subject, end) = die_with_a_transaction_in_the_last_head(world);
     Mutant::activate(None);
@@ -257,10 +272,15 @@ fn tear_a_transaction(world: &mut World, mutant: Option<Mutant>, is_replaced: bo
     consent.later_writes = mutant.is_some();
     (world.operator()).tell(AdminRequest::AcceptLoss(lost.log, Some(consent)));
     world.await_sent(|it| matches!(it.message, Message::Backup(ToBackup::ReadDigest { .. })));
-    if is_replaced {
+    if let Some(mutant) = successor {
+        Mutant::activate(mutant);
         world.kill(world.active_coordinator());
     }
     world.run_for(SECOND * 3);
+    if successor.flatten().is_some() {
+        Mutant::activate(None);
+        accept(world, subject.log, true);
+    }
     kill_owner(world);
     world.heal_network();
     world.run_for(SECOND * 5);
