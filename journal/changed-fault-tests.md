@@ -572,6 +572,10 @@ That this refusal caused the one failure is likely but not shown, since its repl
 [The fix](bugs/counter-reached-again.md#late-news-and-late-pings) turned two expected failures in `forks.rs` into ordinary tests, with the same faults and times. Their forged pings now name the inquiry that the last coordinator's real map named.
 Each has a copy whose messages name none, as those of `be3a1d5` do, and the copies are still expected to fail. `a_late_ping_does_not_lift_a_fence` runs with both kinds of ping.
 
+## A correction that had to go wrong
+
+`status_names_a_node_whose_correction_has_gone_wrong` got its wrong correction from [a bug that is now fixed under a new coordinator](bugs/fast-clock-joins.md). It now loses the messages that keep the correction in step. Its timing and its demands are the same.
+
 **Not yet reviewed.**
 
 ## A loader whose input ends after a long wait, and four expected failures of the proxy

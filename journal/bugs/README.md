@@ -38,6 +38,7 @@ Each of these still has a test that is expected to fail.
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
 - [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
 - [straggler-holds-writes](straggler-holds-writes.md): After a crash, a living master's writes waited over a second for one slow or hung disk
+- [stranded-job](stranded-job.md): An `LMOVE` between slots left its element in neither list
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
 - [torn-transactions](torn-transactions.md): After `accept-loss`, transactions were left half applied
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
@@ -159,7 +160,6 @@ Each of these still has a test that is expected to fail.
 - [stop-waits-in-vain](stop-waits-in-vain.md): A stopping node with much data did not exit once the coordinators were gone
 - [store-damaged-database](store-damaged-database.md): One member with a damaged database kept the whole store down after a restart
 - [store-record-vanishes](store-record-vanishes.md): One flipped bit in one member of etcd made saved keys answer nil
-- [stranded-job](stranded-job.md): An `LMOVE` between slots left its element in neither list
 - [stranger-chain](stranger-chain.md): One connection of a stranger froze a node or a coordinator for 7 s
 - [stranger-waiting-member](stranger-waiting-member.md): A stranger's slow connection made a waiting member of the store look silent
 - [subscriptions-stall-node](subscriptions-stall-node.md): A few hundred subscribers with the same patterns could have a node declared dead

@@ -45,8 +45,13 @@ While an old process remains, this costs each new node up to 16 small messages i
 - With fewer than three upgraded machines, a node follows a jump of its clock. It cannot tell that from a correction, and one that it took off would stay wrong. An old node shows its clock only in the answer to a coordinator's ping, which also sets its limit on growth, so another node cannot ask it.
 - With at most half of the machines upgraded, a node that starts with a wrong clock goes by it, and an old coordinator gives it slots. So it does too if its panel is silent for a heartbeat.
 - If most upgraded machines are wrong alike, they bear each other out. That rule is what lets a few new nodes follow a correction of all clocks.
-- With fewer than three upgraded machines, a correction that a node has kept is not adjusted. If its clock is slewed back and not stepped, its time goes wrong by as much, until the clock is right and another new node confirms that, or it jumps.
-  f19709d3 brought this in. The node cannot see it alone, since Linux slews the monotonic clock too. The old bug was worse: the node took on the whole error at once when a rollback began, whether or not anyone slewed the clock.
+- With fewer than three upgraded machines and an old coordinator, a correction that a node has kept is not adjusted. If its clock is slewed back and not stepped, its time goes wrong by as much, until the clock is right and another new node confirms that, or it jumps.
+  Linux slews the monotonic clock too, and no old process shows the node a clock. The raw monotonic clock is not slewed, but it drifts, so a node that went by it would go wrong without a bound although nobody had touched its clock.
+  f19709d3 brought this in. The old bug was worse: the node took on the whole error at once when a rollback began, whether or not anyone slewed the clock.
+- A recovery waits if only a node with a wrong clock has room for it (`known_bug_a_full_cluster_waits_for_the_wrong_clock_of_an_old_node`). That node would expire the keys, so the wait is the price of keeping them. It ends when the clock is mended.
+
+**A slewed clock under a new coordinator.** Once in a heartbeat, the coordinator now asks each node that reports a correction for its clock, and answers with its own if most machines' reports agree with that. A node takes this only if it has no panel that can judge, and only if it is within 2 s of the time that it has.
+So a late message or a hidden pause of the coordinator cannot make its time jump. `the_last_new_nodes_keep_the_time_while_a_clock_is_slewed` was an expected failure, and fails without this. It costs three small messages in a heartbeat for each such node. We did not slew a real clock.
 
 **What we did not do.** With only new processes, giving such a node no slots would not cover a jump, and would lose its memory to the cluster.
 
@@ -93,7 +98,7 @@ By reading only, we found no node that waits for good, and nothing that harms a 
 - A node whose clock was right but whose correction had gone wrong got no slots, and `status` did not name it.
 
 `it_does_not_matter_which_machines_of_a_large_cluster_are_old` fails with the earlier way of drawing the panel, as it should.
-By reading only, we found nothing in the rule for slewed clocks, and no change for a cluster of this build and `be3a1d5`. We did not run a full cluster whose recovery waits for a clock.
+By reading only, we found nothing in the rule for slewed clocks, and no change for a cluster of this build and `be3a1d5`.
 
 **A takeover during the outage** (c0bd8f9f) broke nothing. In 48 simulated runs, four of eight nodes returned with fast clocks, and the active coordinator was killed up to 600 ms later, in 36 of them while another node was still down.
 No fast node had slots afterwards, and all slots had owners within 40 ms of that node's return, 2 s after the kill. The new coordinator sometimes did not wait for that node, as it also did not when all clocks were right.

@@ -17,10 +17,19 @@ that level ([compatibility.md](../../docs/compatibility.md#feature-levels)). Fro
 That costs the network the unsaved tail once for each shorter replica. The tests are in the simulator's `upgrades.rs`, and `a_misplaced_record_is_outvoted_on_a_backup_of_8b5a952` was an expected failure.
 With real nodes of `8b5a952`, `disk/misplaced_entries` gives the saved value under this coordinator, and the one before under that of `be3a1d5`.
 
-**What is left.** A coordinator of `8b5a952` takes the longest replica unchecked (`known_bug_a_misplaced_record_wins_under_a_coordinator_of_8b5a952`), and one of `be3a1d5` does so if that replica's backup runs `8b5a952`.
-The coordinator alone chooses the end, from the lengths that backups report, and records it before any new owner hears of it. The sound backups cannot stop that by refusing to copy it, since it then copies to others.
-The faulty backup's file passes every check that it can make alone. It could report the file as damaged only after comparing it with the other two backups, before it answers the seal, which would be a second proof of the end among the backups.
-We did not try that. It would not help a backup of `8b5a952`, and a cluster whose coordinators are upgraded first and rolled back last has no other kind under such a coordinator.
+**Under a coordinator of `8b5a952`,** which takes the longest replica unchecked, the backups of this build compare among themselves (`comparisons.rs`). That coordinator proves no end by restarted backups while one of them lists the head as closed.
+So a backup lists its unproven head that way, and sends the seal to the other two, whose answers have their lengths. If its own replica is the only longest, it checks that it begins with the next. It then lists the head as open again, or as damaged if the other two agree against it.
+If they do not agree either, the end stays unproven. A node does this below feature level 4, from its admission until a ping shows a later coordinator. No message has changed.
+The tests are in the simulator's `misplaced.rs`, where `a_misplaced_record_is_outvoted_under_a_coordinator_of_8b5a952` was an expected failure. It and the test of a takeover by that release fail without the fix.
+
+On real processes, a saved record was cut out of the one replica that also had an unsaved one. Under a coordinator of `8b5a952`, the key had its older value in three runs of three with nodes of `be3a1d5`.
+It had the saved one in all six with this build, on all nodes or on the faulty one alone. Six nodes under that coordinator were also killed together eight times under load, and lost their notes. No write was lost.
+
+That costs such a recovery a round trip among the backups and up to five more inventories from each, since the coordinator does not ask again (`a_comparison_among_backups_outlasts_lost_messages`). In those runs all keys were back after 0.3 to 0.6 s, against 0.2 to 0.6 s.
+Under that coordinator, such an end now also waits while the head's backups cannot reach each other.
+
+**What is left.** The longest replica still wins unchecked if its backup runs an earlier release and the coordinator runs `8b5a952` (`known_bug_a_misplaced_record_wins_if_its_backup_and_the_coordinator_are_of_8b5a952`). So it does with a backup of `8b5a952` under a coordinator of `be3a1d5`.
+No message makes such a backup withdraw a file that passes its own checks, so no upgraded process can have it outvoted. By reading, a new backup also misses the comparison if an old coordinator takes over and its seal arrives before any of its pings.
 
 **What else was tried.** The order of the numbers alone misses a later or foreign entry in the last place. Taking the shorter of two replicas would trust a disk that has gone back.
 

@@ -1,6 +1,6 @@
 # An `LMOVE` between slots left its element in neither list
 
-**State:** fixed.
+**State:** partly fixed. What is left needs an accepted loss.
 
 **How it showed.** `proxy/stranded_job`: each worker that hung up during a move lost one job. So did a destination that was out of reach for longer than `--timeout`, and a proxy that died or was stopped.
 
@@ -34,10 +34,13 @@ An abandoned element is out of both lists until a proxy looks: about 10 s after 
 On real nodes, nine workers then lost or doubled none of 200 elements: with the lists' masters full, after 41 `FLUSHALL`s, and while six nodes went from `8b5a952` to this build under an old proxy and two new ones. A proxy was killed repeatedly in each run.
 Two hundred more proxies made their first search without a death, and the slowest move took 0.36 s, while they were starting. A proxy with a read-only login settled another's moves under a client's new password. With receipts that were kept for only 2 s, 116,000 moves left each of 2,000 elements in one list, while proxies and nodes were killed and paused.
 Three losses were accepted in the log of a list that moves used. None of 90 elements was missing. The list was withheld each time, and once it had gone back, so that three elements were there twice when it was released.
-One transit list stayed behind without a note, with no element missing from the lists. No proxy removes such a key. Moves to and from a withheld list get `-TORN`.
+One transit list stayed behind without a note, with no element missing from the lists. Moves to and from a withheld list get `-TORN`.
 
 On real nodes of `8b5a952`, a move from or to a key of another type got `-WRONGTYPE` and left the list as it was, also when the request or the reply of the step that failed was lost.
 
 A second attack found siblings of the last fault. A move still took a later job if it was held up after its first read, or did not block. It now puts that job back (`nor_one_whose_move_is_held_up_at_a_later_step_or_does_not_block`).
 A `BLPOP` on several slots popped the job, which was then lost (`nor_does_one_that_pops_from_several_lists`). A blocking pop in one slot was sent once more after its client had left (`a_blocking_pop_is_not_sent_again_once_its_client_has_left`). Both now stop.
 That costs a client that has half-closed its reply, if a fault holds up such a pop. These were shown against a real client port or scripted nodes, and not on real processes.
+
+**What remains.** If an accepted loss takes a move's note and spares its transit list, that list stays (`known_bug_an_element_stays_in_transit_if_a_loss_takes_its_note`). Only the note named the source, so no proxy can put the element back.
+Nor may one delete it. If the loss has set the source back, the element is a second copy, and otherwise it may be the only one, and a proxy sees the same in both cases.

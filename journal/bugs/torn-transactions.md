@@ -108,8 +108,10 @@ No half of a pair was served, also after another crash, and 16 keys whose partne
   In that history the other keys are sound and must be served, and in this one they must not. A check could only withhold every key, which is the state that `accept-loss` is there to end. Keeping tombstones would not help, since they can be lost too. The test is `known_bug_a_deletion_outlasts_the_rest_of_its_transaction`.
   A tombstone that survives alone has the same effect if its partner has no older value (`known_bug_a_tombstone_outlasts_a_key_that_its_transaction_made`), or if it has no list. An older value can also be read before the check has ended.
   For those, we built a check that marked the tombstone itself, so that reads of its key got `-TORN`.
-  But after a move the sweeper dropped the mark, since it hid no value, and the half was served again. `DEL` also no longer freed a withheld key. A lasting mark needs a new kind of entry, for a key that is neither there nor absent, and ties would enlarge deletions.
+  But after a move the sweeper dropped the mark, since it hid no value, and the half was served again. `DEL` also no longer freed a withheld key. A lasting mark needs a new kind of entry, for a key that is neither there nor absent.
   Even that would miss a tombstone that was dropped before the loss, which is the first case. So it was not kept.
+  Once tombstones had lists, we also built a check that wrote an empty, withheld string for each listed partner that was missing. The test's read of both keys then got `-TORN`, but the deleted key alone was still served as absent.
+  And the check had made up a key. `DBSIZE` counted it, and once it was released, what had been a hash was an empty string that gave `-WRONGTYPE`. Those are wrong answers too, so that was not kept either.
   In both cases clients see what they would if the whole transaction were lost and the key had vanished, which an accepted loss allows.
 - *Transactions from below level 4.* No fix is possible. After a copy, the entry of `y` has the same bytes whether `MSET x y` or two `SET`s wrote it, which `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` shows.
   Once `x` is lost, nothing tells the two histories apart. The test is `known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied`.

@@ -1,6 +1,7 @@
 //! The backup as a whole: it routes inputs to its parts, and passes one part's results to another.
 
 use crate::catalog::Catalog;
+use crate::comparisons::Comparisons;
 use crate::dead_logs::DeadLogs;
 use crate::directories::Directories;
 use crate::head::DiskState;
@@ -20,6 +21,7 @@ use crate::spares::Spares;
 use crate::{Config, Identity};
 use scatterback_format::replica::{BLOCKS_BYTES, Block, IDENTITY_FILE, Key, Unread};
 use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, Durability, FileName};
 use scatterback_protocol::fence::FencedLogs;
 use scatterback_protocol::halves::{BackupOrder, BackupStatus, DiskStats};
@@ -46,6 +48,7 @@ pub struct Backup {
     startup: Startup,
     catalog: Catalog,
     seals: Seals,
+    comparisons: Comparisons,
     fenced: FencedLogs,
     heads: Heads,
     journal: Journal,
@@ -77,6 +80,7 @@ impl Backup {
             startup: Startup::new(config.durability, timing.disk_retry()),
             catalog: Catalog::default(),
             seals: Seals::default(),
+            comparisons: Comparisons::default(),
             fenced: FencedLogs::default(),
             heads: Heads::new(&config),
             journal: Journal::new(config.journal_bytes, config.seed),
@@ -143,6 +147,8 @@ impl Backup {
             } => self.identity.admit(cluster, incarnation),
             BackupOrder::RememberCounter(counter) => self.identity.remember_counter(counter),
             BackupOrder::Fence(logs) => self.fenced = logs,
+            BackupOrder::CompareHeads(is_needed) => self.comparisons.set_needed(is_needed),
+            BackupOrder::CompareWith(inventory) => self.comparisons.heard(&inventory),
             BackupOrder::GiveWayToReplay => self.copies.give_way_to_replay(now),
             BackupOrder::SetDiskRate(rate) => self.scheduler.set_rate(now, rate),
             BackupOrder::Stop => self.stop(now),
@@ -201,7 +207,8 @@ impl Backup {
             }
             ToBackup::Seal { log } => {
                 self.seal(now, log);
-                let inventory = inventory::take(now, log, me, &self.seals, &mut self.catalog);
+                let mut inventory = inventory::take(now, log, me, &self.seals, &mut self.catalog);
+                self.comparisons.hold_back(&mut inventory);
                 out.send(from, ToCoordinator::Inventory(inventory));
             }
             ToBackup::ReadDigest { log, segment } => {
@@ -287,6 +294,7 @@ impl Backup {
         let deadlines = [
             self.heads.start_batches(now, files, scheduler, out),
             self.dead_logs.poll(scheduler, now, out),
+            self.compare_heads(now, map, out),
             self.poll_reads(now, out),
             self.fetch_copies(now, out),
             self.fill_background_lane(now, out),
@@ -312,6 +320,11 @@ impl Backup {
     fn is_synced(&self) -> bool {
         let is_writing = self.housekeeping.is_running() || self.heads.is_writing();
         !is_writing && !self.checkpoints.has_requests()
+    }
+
+    fn compare_heads(&mut self, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {
+        let parts = (&mut self.reads, &mut self.inventories);
+        (self.comparisons).poll((now, self.config.timing), (&self.catalog, map), parts, out)
     }
 
     fn watch_disk(&mut self, now: Time, out: &mut Outbox) -> Time {
@@ -399,7 +412,8 @@ impl Backup {
             let Some(log) = self.inventories.take_due(now) else {
                 break;
             };
-            let inventory = inventory::take(now, log, me, &self.seals, &mut self.catalog);
+            let mut inventory = inventory::take(now, log, me, &self.seals, &mut self.catalog);
+            self.comparisons.hold_back(&mut inventory);
             if let Some(master) = map.master_of(log).filter(|_| inventory.sealed.is_none()) {
                 out.send(master.profile.peer_addr, ToMaster::Inventory(inventory));
             } else if Mutant::FreeWhenMapLacksLog.is_on() {
@@ -608,6 +622,14 @@ impl Backup {
             }
             Finished::Read(Subject::Identify { key, whole }, read) => {
                 self.identify(now, key, whole, read, out)
+            }
+            Finished::Read(Subject::Prefix(key), read) => {
+                if self
+                    .comparisons
+                    .read(key, read.ok().map(|it| checksum(&it)))
+                {
+                    self.mark_damaged(key);
+                }
             }
             Finished::Scrub(key, scrub, read) => {
                 let (catalog, directories) = (&mut self.catalog, &mut self.directories);

@@ -22,6 +22,7 @@
 mod backup;
 mod batch;
 mod catalog;
+mod comparisons;
 mod dead_logs;
 mod directories;
 mod disk_watch;

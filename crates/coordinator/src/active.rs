@@ -221,6 +221,7 @@ impl Active {
         if is_tick {
             self.tick(turn);
         }
+        (self.clocks).keep_in_step(is_tick, &self.store.committed().map, &self.detector, turn);
         self.clocks.poll(is_tick, self.store.committed(), turn);
         for log in self.detector.verdicts(self.store.committed(), turn) {
             self.membership.declare_dead(log, &mut self.store);

@@ -30,6 +30,14 @@ impl ClusterTime {
         }
     }
 
+    /// Whether there is a correction, and it agrees with this time of an earlier moment.
+    pub fn is_corrected_to(&self, then: Clock) -> bool {
+        let elapsed_ms = (self.last.now - then.now).as_millis() as u64;
+        let told_ms = then.wall_ms.saturating_add(elapsed_ms);
+        let kept_ms = self.cluster_ms().filter(|&it| it != self.last.wall_ms);
+        kept_ms.is_some_and(|it| it.abs_diff(told_ms) <= TOLERANCE_MS)
+    }
+
     pub fn forget(&mut self) {
         (self.correction_ms, self.news, self.has_jumped) = (None, None, false);
         self.is_jump_unjudged = false;

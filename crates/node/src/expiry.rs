@@ -124,8 +124,13 @@ impl ExpiryClock {
         self.asked.insert(asker, asked_at);
     }
 
-    pub fn told(&mut self, then: Clock) {
-        self.time.told(then);
+    /// Unless the coordinator `tells_all`, its word only keeps a correction in step, and only one that
+    /// no panel can judge.
+    pub fn told(&mut self, then: Clock, tells_all: bool) {
+        let is_alone = self.panel.as_ref().is_some_and(|it| !it.can_judge());
+        if tells_all || is_alone && self.time.is_corrected_to(then) {
+            self.time.told(then);
+        }
     }
 
     /// Tells the coordinator of a jump, and answers those who have asked. The clocks must have been

@@ -14,6 +14,7 @@ use crate::fence::FencedLogs;
 use crate::machine::Input;
 use crate::map::MapChange;
 use crate::message::{CounterDoubt, Message};
+use crate::segment::Inventory;
 use crate::{ClusterId, LogId, NodeId};
 use std::time::Duration;
 
@@ -40,6 +41,10 @@ pub enum BackupOrder {
     RememberCounter(u64),
     /// Ignore the masters of these logs, and no others.
     Fence(FencedLogs),
+    /// Whether the active coordinator may be one that takes the longest replica of a head unchecked.
+    CompareHeads(bool),
+    /// Another backup has answered this one's seal.
+    CompareWith(Inventory),
     GiveWayToReplay,
     SetDiskRate(u64),
     /// Confirm nothing more, and sync all that was confirmed.

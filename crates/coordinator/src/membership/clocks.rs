@@ -91,6 +91,49 @@ impl Clocks {
         }
     }
 
+    /// Beside an old node no time is told, but a node may have kept a correction, which goes wrong as
+    /// its clock is slewed. So it is shown this coordinator's clock, if most machines report the like.
+    /// This comes before [`Self::poll`].
+    pub fn keep_in_step(
+        &self,
+        is_tick: bool,
+        map: &ClusterMap,
+        detector: &Detector,
+        turn: &mut Turn,
+    ) {
+        let own = own_offset(turn);
+        if !detector
+            .usual_clock_offset()
+            .is_some_and(|it| agree(it, own))
+        {
+            return;
+        }
+        for reading in &self.arrived {
+            if let Some(member) = map.master_of(reading.log)
+                && let Some(at) = moment_of_reading(reading, turn.now, turn.config.timing)
+                && let Ok(cluster_ms) = u64::try_from(own.saturating_add(millis(at)))
+            {
+                let (log, read_at) = (reading.log, reading.read_at);
+                let message = ToNode::TellTime {
+                    log,
+                    read_at,
+                    cluster_ms,
+                };
+                turn.out.send(member.profile.peer_addr, message);
+            }
+        }
+        if is_tick && turn.is_due(Timing::heartbeat) {
+            let has_correction = |it: &&Member| {
+                detector
+                    .health(it.id)
+                    .is_some_and(|it| it.clock_ahead_ms != 0)
+            };
+            map.up()
+                .filter(has_correction)
+                .for_each(|it| ask(it.profile.peer_addr, turn));
+        }
+    }
+
     pub fn poll(&mut self, is_tick: bool, state: &State, turn: &mut Turn) {
         let (map, mut misled) = (&state.map, Vec::new());
         for reading in std::mem::take(&mut self.arrived) {

@@ -165,6 +165,11 @@ impl Detector {
         Some(wrong.saturating_sub(usual))
     }
 
+    /// The offset that most machines report, while no time is told.
+    pub fn usual_clock_offset(&self) -> Option<i64> {
+        self.clocks.usual
+    }
+
     pub fn clock_offset(&self, node: NodeId) -> Option<i64> {
         self.contacts.get(&node)?.clock_offset
     }

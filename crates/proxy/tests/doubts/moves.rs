@@ -88,6 +88,12 @@ fn for_each<T: Send>(cases: impl IntoIterator<Item = T>, test: impl Fn(T) + Sync
 /// The proxy dies when it has sent a command's write with this number, which runs only afterwards,
 /// or never. Another proxy is started.
 fn die_during(command: &str, write: usize, is_run: bool) -> Rig {
+    let mut rig = die_alone_during(command, write, is_run);
+    (rig.proxy, rig.proxy_life) = start_proxy(rig.node.addr, TIMEOUT, None);
+    rig
+}
+
+fn die_alone_during(command: &str, write: usize, is_run: bool) -> Rig {
     let (gate, writes) = (Gate::default(), AtomicUsize::new(0));
     let at_node = gate.clone();
     let rig = Rig::new(LONG_TIMEOUT, move |request, _| {
@@ -106,7 +112,6 @@ fn die_during(command: &str, write: usize, is_run: bool) -> Rig {
     let runs = rig.node.port.writes();
     gate.open();
     eventually(|| !is_run || rig.node.port.writes() > runs);
-    (rig.proxy, rig.proxy_life) = start_proxy(rig.node.addr, TIMEOUT, None);
     rig
 }
 
@@ -120,6 +125,21 @@ fn an_element_ends_in_one_list_wherever_its_proxy_dies_during_the_move() {
         let found = die_during(command, write, is_run).settled();
         assert_eq!(found, expected, "write {write}, run: {is_run}");
     });
+}
+
+/// Deleting the source's ledger stands for an accepted loss that takes it, and spares the transit list.
+#[test]
+#[should_panic(expected = "the element is left in transit")]
+fn known_bug_an_element_stays_in_transit_if_a_loss_takes_its_note() {
+    let mut rig = die_alone_during(MOVE, 2, false);
+    let ledger = scatterback_client::Slot::of(b"jobs").some_key() + "-moving-";
+    assert_eq!(rig.node.port.ask(&format!("DEL {ledger}")), ":1");
+    (rig.proxy, rig.proxy_life) = start_proxy(rig.node.addr, TIMEOUT, None);
+    let writes = rig.node.port.writes();
+    // The settling makes two writes, of which the second would put the element back.
+    eventually(|| rig.node.port.writes() >= writes + 2);
+    let left = rig.node.port.ask("KEYS *-moving-*");
+    assert_eq!(left, "*0", "the element is left in transit");
 }
 
 #[test]

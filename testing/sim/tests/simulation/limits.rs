@@ -366,6 +366,14 @@ pub fn one_key_is_overwritten_for_long(world: &mut World) {
 
 /// A full cluster still has room for the keys of two masters (rule: room-for-failures).
 pub fn cluster_is_filled_and_loses_two_masters(world: &mut World) {
+    let cold = fill_until_refused(world);
+    (0..2).for_each(|node| world.kill(node));
+    world.read_keys(|_| true);
+    cold.into_iter().for_each(|key| world.delete(key));
+}
+
+/// Tries to enlarge every cold key, and returns them.
+pub fn fill_until_refused(world: &mut World) -> Vec<usize> {
     let cold = world.keys(|key| key.kind == KeyKind::Cold);
     let mut refused = 0;
     for &key in &cold {
@@ -383,7 +391,5 @@ pub fn cluster_is_filled_and_loses_two_masters(world: &mut World) {
         world.run_for(SECOND / 50);
     }
     assert!(refused > 0);
-    (0..2).for_each(|node| world.kill(node));
-    world.read_keys(|_| true);
-    cold.into_iter().for_each(|key| world.delete(key));
+    cold
 }

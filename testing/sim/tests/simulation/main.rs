@@ -21,6 +21,7 @@ mod history;
 mod limits;
 mod losses;
 mod messages;
+mod misplaced;
 mod mutants;
 mod old_stores;
 mod on_demand;

@@ -1,7 +1,7 @@
 //! The feature level: when it can be raised, and what it keeps out afterwards.
 
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
-use crate::{clocks, ends, failed_disks, races};
+use crate::{clocks, failed_disks, limits, races};
 use scatterback_protocol::admin::{AdminReply, AdminRequest};
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode, decode};
@@ -92,7 +92,7 @@ fn old_builds_stop_with_a_reason_once_the_level_is_raised() {
 }
 
 /// Every process runs the new build, but nobody has raised the level.
-fn play_before_the_level_is_raised(setup: fn(u64) -> Setup, script: impl Fn(&mut World)) {
+pub fn play_before_the_level_is_raised(setup: fn(u64) -> Setup, script: impl Fn(&mut World)) {
     let setup = |seed| Setup {
         mixed_builds: true,
         ..setup(seed)
@@ -107,7 +107,7 @@ fn play_before_the_level_is_raised(setup: fn(u64) -> Setup, script: impl Fn(&mut
     });
 }
 
-fn roll_back(world: &mut World, ids: impl IntoIterator<Item = Id>) {
+pub fn roll_back(world: &mut World, ids: impl IntoIterator<Item = Id>) {
     ids.into_iter()
         .for_each(|id| restart(world, id, Builds::Old));
 }
@@ -353,7 +353,7 @@ fn the_deadlines_of_a_slow_clock_do_not_pass_once_an_upgrade_ends() {
 }
 
 /// Rolls back every node but the expiring key's master and so many others.
-fn leave_new(world: &mut World, others: usize) {
+pub fn leave_new(world: &mut World, others: usize) {
     let master = clocks::expiring_subject(world).master;
     for id in world.nodes().filter(|&id| id != master).skip(others) {
         roll_back(world, [id]);
@@ -362,7 +362,7 @@ fn leave_new(world: &mut World, others: usize) {
     assert_eq!(clocks::expiring_subject(world).master, master);
 }
 
-fn five_nodes(seed: u64) -> Setup {
+pub fn five_nodes(seed: u64) -> Setup {
     Setup {
         slots_used: 1,
         ..Setup::plain(seed, 5)
@@ -561,6 +561,9 @@ fn status_names_a_node_whose_correction_has_gone_wrong() {
         clocks::stray(world, master, -10_000);
         world.run_for(SECOND * 2);
         leave_new(world, 0);
+        world.obstruct(Fate::Lost, FOREVER, |it| {
+            matches!(it.message, Message::Node(ToNode::TellTime { .. }))
+        });
         for error_ms in (-10_000..=0).step_by(250) {
             clocks::stray(world, master, error_ms);
             world.run_for(SECOND / 4);
@@ -574,7 +577,7 @@ fn status_names_a_node_whose_correction_has_gone_wrong() {
     });
 }
 
-fn has_slots(world: &World, node: Id) -> bool {
+pub fn has_slots(world: &World, node: Id) -> bool {
     let log = world.observer.log_of(node);
     (world.observer.map.assignments()).any(|it| Some(it.log) == log)
 }
@@ -638,11 +641,15 @@ fn a_crash_is_recovered_beside_an_old_node_although_all_clocks_differ() {
 }
 
 /// As a time daemon would, in steps too small to pass for jumps. The clock was 30 s slow.
-fn slew_the_masters_clock(world: &mut World, new_others: usize) {
+fn slew_the_masters_clock(world: &mut World, new_others: usize, are_coordinators_old: bool) {
     let Subject { key, master, .. } = clocks::expiring_subject(world);
     clocks::stray(world, master, -30_000);
     world.run_for(SECOND * 2);
     leave_new(world, new_others);
+    if are_coordinators_old {
+        roll_back(world, world.coordinators());
+        world.operator().demand_recovery(false);
+    }
     clocks::set_expiring(world, key, SECOND * 40);
     for error_ms in (-30_000..=0).step_by(250) {
         clocks::stray(world, master, error_ms);
@@ -653,13 +660,59 @@ fn slew_the_masters_clock(world: &mut World, new_others: usize) {
 
 #[test]
 fn three_new_nodes_among_old_ones_keep_the_time_while_a_clock_is_slewed() {
-    play_before_the_level_is_raised(races::setup, |world| slew_the_masters_clock(world, 2));
+    play_before_the_level_is_raised(races::setup, |world| {
+        slew_the_masters_clock(world, 2, false)
+    });
+}
+
+#[test]
+fn the_last_new_nodes_keep_the_time_while_a_clock_is_slewed() {
+    for new_others in [0, 1] {
+        play_before_the_level_is_raised(five_nodes, |world| {
+            slew_the_masters_clock(world, new_others, false)
+        });
+    }
 }
 
 #[test]
 #[should_panic(expected = "expired early")]
-fn known_bug_the_last_new_node_keeps_its_correction_while_its_clock_is_slewed() {
-    play_before_the_level_is_raised(five_nodes, |world| slew_the_masters_clock(world, 0));
+fn known_bug_under_a_coordinator_of_8b5a952_the_last_new_node_goes_wrong_as_its_clock_is_slewed() {
+    play_before_the_level_is_raised(five_nodes, |world| slew_the_masters_clock(world, 0, true));
+}
+
+/// The old node is the only one with room, and is given no slots until its clock is mended.
+#[test]
+#[should_panic(expected = "the recovery has waited for the clock")]
+fn known_bug_a_full_cluster_waits_for_the_wrong_clock_of_an_old_node() {
+    let setup = |seed| Setup {
+        nodes: 5,
+        machines: 5,
+        masters: 4,
+        absorb: 1,
+        ..limits::small_memories(seed)
+    };
+    play_before_the_level_is_raised(setup, |world| {
+        world.kill(4);
+        world.run_for(SECOND * 3);
+        clocks::stray(world, 4, 2 * clocks::HOUR_MS);
+        roll_back(world, [4]);
+        world.run_for(SECOND * 3);
+        let cold = limits::fill_until_refused(world);
+        let dead = world.observer.log_of(0).expect("it is up");
+        let is_recovered = |world: &World| {
+            let mut assignments = world.observer.map.assignments();
+            assignments.all(|it| it.log != dead && it.sources.is_empty())
+        };
+        world.kill(0);
+        let was_in_time = world.run_until(SECOND * 10, is_recovered);
+        clocks::stray(world, 4, 0);
+        assert!(
+            world.run_until(SECOND * 20, is_recovered),
+            "there is no room at all"
+        );
+        assert!(was_in_time, "the recovery has waited for the clock");
+        cold.into_iter().for_each(|key| world.delete(key));
+    });
 }
 
 #[test]
@@ -764,71 +817,4 @@ fn known_bug_beside_a_process_of_8b5a952_a_hung_disk_counts_as_a_copy() {
         world.operator().demand_recovery(false);
         failed_disks::two_disks_hang_and_later_two_servers_die(world);
     });
-}
-
-/// `old` says which processes come back as old builds, given the backup with the faulty disk.
-fn a_record_is_misplaced(old: fn(&World, Id) -> Vec<Id>) {
-    play_before_the_level_is_raised(
-        |seed| Setup::plain(seed, 9),
-        |world| {
-            let faulty = ends::misplace_a_record_and_stop_everything(world);
-            roll_back(world, old(world, faulty));
-            world.end_faults();
-            world.operator().demand_recovery(false);
-        },
-    );
-}
-
-#[test]
-fn a_misplaced_record_is_outvoted_before_the_level_is_raised() {
-    a_record_is_misplaced(|_, _| Vec::new());
-}
-
-#[test]
-fn a_misplaced_record_is_outvoted_by_old_backups() {
-    a_record_is_misplaced(|world, faulty| world.nodes().filter(|&id| id != faulty).collect());
-}
-
-/// The answers never arrive, so the end cannot be proven until the backups are rolled back.
-#[test]
-fn a_rollback_leaves_no_recovery_waiting_for_the_check_of_a_prefix() {
-    play_before_the_level_is_raised(
-        |seed| Setup::plain(seed, 9),
-        |world| {
-            let subject = ends::subject_with_room(world);
-            world.set(subject.key);
-            world.coordinators().for_each(|id| world.kill(id));
-            world.obstruct(Fate::Lost, SECOND, move |it| {
-                it.from == subject.master && it.to != subject.backups[0]
-            });
-            let write = world.new_value(subject.key);
-            world.begin_at(subject.master, write);
-            world.run_for(SECOND / 10);
-            world.nodes().for_each(|id| world.kill(id));
-            world.run_for(SECOND);
-            let is_answer = |it: &Message| {
-                matches!(
-                    it,
-                    Message::Coordinator(ToCoordinator::PrefixChecked { .. })
-                )
-            };
-            world.obstruct(Fate::Lost, FOREVER, move |it| is_answer(&it.message));
-            world.everyone().for_each(|id| world.start(id));
-            world.await_sent(|it| is_answer(&it.message));
-            roll_back(world, subject.backups);
-            world.operator().demand_recovery(false);
-        },
-    );
-}
-
-#[test]
-fn a_misplaced_record_is_outvoted_on_a_backup_of_8b5a952() {
-    a_record_is_misplaced(|_, faulty| vec![faulty]);
-    a_record_is_misplaced(|world, _| world.nodes().collect());
-}
-
-#[test]
-#[should_panic(expected = "no order explains")]
-fn known_bug_a_misplaced_record_wins_under_a_coordinator_of_8b5a952() {
-    a_record_is_misplaced(|world, _| world.coordinators().collect());
 }

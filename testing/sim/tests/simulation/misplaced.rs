@@ -1,0 +1,139 @@
+//! A record that one disk has misplaced, in a cluster that is being upgraded (rule: proof-of-end).
+
+use crate::ends;
+use crate::stage::{FOREVER, SECOND, Stage};
+use crate::upgrades::{play_before_the_level_is_raised, roll_back};
+use scatterback_protocol::admin::IncompleteLog;
+use scatterback_protocol::message::{Message, ToBackup, ToCoordinator};
+use scatterback_protocol::segment::ReplicaState;
+use scatterback_sim::world::Id;
+use scatterback_sim::world::network::Fate;
+use scatterback_sim::{Setup, World};
+
+/// `old` says which processes come back as old builds, given the backup with the faulty disk.
+fn a_record_is_misplaced(old: fn(&World, Id) -> Vec<Id>) {
+    play_before_the_level_is_raised(
+        |seed| Setup::plain(seed, 9),
+        |world| {
+            let faulty = ends::misplace_a_record_and_stop_everything(world);
+            roll_back(world, old(world, faulty));
+            world.end_faults();
+            world.operator().demand_recovery(false);
+        },
+    );
+}
+
+#[test]
+fn a_misplaced_record_is_outvoted_before_the_level_is_raised() {
+    a_record_is_misplaced(|_, _| Vec::new());
+}
+
+#[test]
+fn a_misplaced_record_is_outvoted_by_old_backups() {
+    a_record_is_misplaced(|world, faulty| world.nodes().filter(|&id| id != faulty).collect());
+}
+
+/// The answers never arrive, so the end cannot be proven until the backups are rolled back.
+#[test]
+fn a_rollback_leaves_no_recovery_waiting_for_the_check_of_a_prefix() {
+    play_before_the_level_is_raised(
+        |seed| Setup::plain(seed, 9),
+        |world| {
+            let subject = ends::subject_with_room(world);
+            world.set(subject.key);
+            world.coordinators().for_each(|id| world.kill(id));
+            world.obstruct(Fate::Lost, SECOND, move |it| {
+                it.from == subject.master && it.to != subject.backups[0]
+            });
+            let write = world.new_value(subject.key);
+            world.begin_at(subject.master, write);
+            world.run_for(SECOND / 10);
+            world.nodes().for_each(|id| world.kill(id));
+            world.run_for(SECOND);
+            let is_answer = |it: &Message| {
+                matches!(
+                    it,
+                    Message::Coordinator(ToCoordinator::PrefixChecked { .. })
+                )
+            };
+            world.obstruct(Fate::Lost, FOREVER, move |it| is_answer(&it.message));
+            world.everyone().for_each(|id| world.start(id));
+            world.await_sent(|it| is_answer(&it.message));
+            roll_back(world, subject.backups);
+            world.operator().demand_recovery(false);
+        },
+    );
+}
+
+#[test]
+fn a_misplaced_record_is_outvoted_on_a_backup_of_8b5a952() {
+    a_record_is_misplaced(|_, faulty| vec![faulty]);
+    a_record_is_misplaced(|world, _| world.nodes().collect());
+}
+
+#[test]
+fn a_misplaced_record_is_outvoted_under_a_coordinator_of_8b5a952() {
+    a_record_is_misplaced(|world, _| world.coordinators().collect());
+    a_record_is_misplaced(|world, faulty| world.everyone().filter(|&id| id != faulty).collect());
+}
+
+/// The coordinator of this build is kept from its check, and then rolled back.
+#[test]
+fn a_misplaced_record_is_outvoted_although_a_coordinator_of_8b5a952_takes_over() {
+    play_before_the_level_is_raised(
+        |seed| Setup::plain(seed, 9),
+        |world| {
+            ends::misplace_a_record_and_stop_everything(world);
+            world.heal_network();
+            let is_check =
+                |it: &Message| matches!(it, Message::Backup(ToBackup::CheckPrefix { .. }));
+            world.obstruct(Fate::Lost, FOREVER, move |it| is_check(&it.message));
+            world.everyone().for_each(|id| world.start(id));
+            world.await_sent(|it| is_check(&it.message));
+            world.run_for(SECOND);
+            roll_back(world, world.coordinators());
+        },
+    );
+}
+
+/// Nothing is misplaced. For a while, the backups hear nothing of each other's replicas, and then the
+/// coordinator misses what they have found.
+#[test]
+fn a_comparison_among_backups_outlasts_lost_messages() {
+    play_before_the_level_is_raised(
+        |seed| Setup::plain(seed, 9),
+        |world| {
+            world.add_traffic();
+            world.run_for(SECOND);
+            world.cut_all_power();
+            world.end_load();
+            let nodes = world.nodes();
+            world.obstruct(Fate::Lost, SECOND * 4, move |it| match &it.message {
+                Message::Coordinator(ToCoordinator::Inventory(_)) => nodes.contains(&it.to),
+                _ => false,
+            });
+            world.obstruct(Fate::Lost, SECOND * 6, |it| match &it.message {
+                Message::Coordinator(ToCoordinator::Inventory(inventory)) => (inventory.replicas)
+                    .iter()
+                    .any(|it| matches!(it.state, ReplicaState::Open(_)) && it.segment.length > 0),
+                _ => false,
+            });
+            roll_back(world, world.coordinators());
+            world.nodes().for_each(|id| world.start(id));
+            world.run_for(SECOND * 10);
+            let status = world.operator().status().expect("one is active");
+            let is_proven = |it: &IncompleteLog| it.end_proven || it.awaits_confirmation;
+            assert!(
+                status.incomplete.iter().all(is_proven),
+                "{:?}",
+                status.incomplete
+            );
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "no order explains")]
+fn known_bug_a_misplaced_record_wins_if_its_backup_and_the_coordinator_are_of_8b5a952() {
+    a_record_is_misplaced(|world, faulty| world.coordinators().chain([faulty]).collect());
+}
