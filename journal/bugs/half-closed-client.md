@@ -56,9 +56,18 @@ They part only if the server reads all that was sent, for which no amount of mem
 So a server that never runs the write late in the second history must refuse it in the first, whenever a deep pipeline has waited at all, and that would end backpressure.
 A late write does no harm if it runs before the newer one, and after a wait of 100 ms [a node now sees to that](precedence.md). The proxy promises not to refuse, so it goes on with the writes that have begun.
 After 100 ms of silence, later writes to their keys through that proxy wait for them (`no_write_overtakes_one_that_has_begun_if_its_clients_close_may_be_stuck`, which fails without that). That costs others a wait for one batch of a deep pipeline, on the same key and only during a stall.
-It leaves out a write that spans slots or names no key, for which healthy keys would wait on a dead master. For the same reason it leaves out the queued writes, which are held back only after a second of silence. We have not tried to shorten that second, which would add to the silence by which half-closing loaders are judged.
+It leaves out a write that spans slots or names no key, for which healthy keys would wait on a dead master. For the same reason it leaves out the queued writes, which are held back until a reply has shown that the client is still there.
 The tests are `known_bug_a_write_runs_late_if_a_close_stays_on_the_clients_machine_for_under_100_ms` and `known_bug_a_write_is_sent_again_while_the_close_is_still_on_the_clients_machine`.
 A close that comes at once looks like a half-close, whose requests must be served. So does any close to a server whose own process was paused. A reset or a withdrawal takes time to arrive.
+
+**A shorter silence at the proxy.** The queued writes were held back only after a second of silence. On real processes, with a master paused for 230 ms, a stuck close then had 20 of 20 newer values replaced.
+To hold them back after 100 ms for every deep pipeline prevented that, but did harm. Of 40 clients that half-closed 50 to 90 ms after a pause of 170 ms, all were stopped, and none had been before.
+When the hold did not count as silence, none was stopped. But 40 clients that closed at that moment, and went on at another proxy, then all had their values replaced. We kept neither version.
+The hold now begins after 100 ms only if unread input takes half of the socket's memory, and the client wants replies. A close cannot be stuck behind a closed window before that, and none can arrive while the socket is full.
+With that, none of 40 values was replaced, and of 80 clients of each other kind, none was stopped or lost its value. The test is `nor_does_one_after_an_outage_of_less_than_a_second`, which fails without the fix.
+It costs such a pipeline a pause of 100 ms after each stall of 100 ms. `redis-cli --pipe`, `CLIENT REPLY OFF` and half-closing loaders of up to 150,000 writes got no error and lost no write, with no fault, repeated pauses and crashes. Side by side on a busy machine, they took about as long as before.
+A client that half-closes during that pause, while its socket is between half full and full, can still be stopped by it. We did not try TLS.
+A proxy that stalled for the whole silence could also hold back the oldest write, and so wait for ever for a reply. We found that by reading (`a_write_whose_turn_has_come_does_not_wait_for_a_doubt_that_only_its_reply_can_end`).
 
 None of this breaks linearizability, under which a request without an answer may take effect at any later time. Valkey does the same: when we stopped its process, closed a client with 110 kB of `SET`s and wrote the key over another connection, the closed client's value was the one that stayed. Under `CLIENT PAUSE`, during which it reads on, the new one stayed.
 

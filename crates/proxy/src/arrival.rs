@@ -1,4 +1,4 @@
-//! When a client's input reached this machine, by the kernel's record of it.
+//! What the kernel knows of a client's input that has reached this machine.
 
 use scatterback_runtime::last_traffic;
 use std::io;
@@ -64,4 +64,27 @@ fn of_unread(socket: RawFd) -> Option<SystemTime> {
         (header.cmsg_level, header.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS);
     (has_data && is_time)
         .then(|| SystemTime::UNIX_EPOCH + Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+/// Whether unread input takes half of a TCP socket's memory. The kernel closes its window only then.
+#[expect(unsafe_code)]
+pub fn is_backed_up(socket: RawFd) -> bool {
+    // The first two numbers of `SO_MEMINFO`, which stay so if the call fails.
+    let mut info = [0, u32::MAX];
+    let (value, mut length) = (
+        info.as_mut_ptr().cast(),
+        size_of_val(&info) as libc::socklen_t,
+    );
+    // SAFETY: the call writes at most `length` bytes.
+    unsafe {
+        libc::getsockopt(
+            socket,
+            libc::SOL_SOCKET,
+            libc::SO_MEMINFO,
+            value,
+            &raw mut length,
+        )
+    };
+    let [used, size] = info;
+    used >= size / 2
 }

@@ -170,10 +170,15 @@ impl Client {
         !self.has_given_up.is_set() && !*self.may_have_left.borrow()
     }
 
-    /// Returns once it is known whether the client has given up.
-    pub async fn await_certainty(&self) {
-        if *self.may_have_left.borrow() {
-            drop(self.may_have_left.subscribe().wait_for(|&it| !it).await);
+    /// Ends when the doubt does that there is at this call, if any. A later one must not hold up the
+    /// oldest write, since only a reply can end it.
+    pub fn certainty(&self) -> impl Future<Output = ()> + use<> {
+        let is_in_doubt = *self.may_have_left.borrow();
+        let doubt = is_in_doubt.then(|| self.may_have_left.subscribe());
+        async {
+            if let Some(mut doubt) = doubt {
+                drop(doubt.changed().await);
+            }
         }
     }
 

@@ -291,8 +291,8 @@ impl Output {
             || state.is_slow() && others > SHALLOW_MAX
     }
 
-    pub fn is_oldest(&self, Place(place): Place) -> bool {
-        place == self.answered()
+    pub fn oldest(&self) -> Place {
+        Place(self.answered())
     }
 
     /// How many requests come before the oldest that is unanswered.

@@ -39,7 +39,7 @@ use tokio::time::Instant;
 /// About what a request takes beyond its own bytes, for each of its slots.
 const OVERHEAD_BYTES: usize = 512;
 /// A client that is not being read may have given up after so long without a reply.
-const SILENCE_MIN: Duration = Duration::from_millis(100);
+pub const SILENCE_MIN: Duration = Duration::from_millis(100);
 
 pub struct Pipeline {
     pub output: Output,
@@ -357,7 +357,7 @@ impl Pipeline {
             let mut claims = turns.waiting.iter_mut().filter_map(Work::claim);
             let (place, _, first) = claims.next().expect("it has stayed in line");
             first.before = 0;
-            first.is_probe = self.output.is_oldest(place);
+            first.is_probe = place == self.output.oldest();
             first.is_out_of_time = matches!(end, End::OutOfTime);
             if let End::Overtakes = end {
                 self.output.put_in_doubt(place);
@@ -514,10 +514,11 @@ impl Pipeline {
                 let (Some(job), pipeline) = (Rc::into_inner(job), self.clone()) else {
                     return;
                 };
+                let certainty = self.output.client().certainty();
                 spawn_local(async move {
                     let client = pipeline.output.client();
                     if !job.is_probe.get() {
-                        client.await_certainty().await;
+                        certainty.await;
                     }
                     for &slot in &job.slots {
                         pipeline.change_turns(slot, |turns| turns.is_job_to_come = false);
@@ -616,11 +617,11 @@ impl Pipeline {
         first_attempt: Option<(Node, Error)>,
         needs_certainty: bool,
     ) {
-        let pipeline = self.clone();
+        let (pipeline, certainty) = (self.clone(), self.output.client().certainty());
         spawn_local(async move {
             let slot = batch.slot;
             if needs_certainty {
-                pipeline.output.client().await_certainty().await;
+                certainty.await;
             }
             batch
                 .finish(first_attempt, &pipeline.cluster, &pipeline.output)
@@ -800,6 +801,23 @@ mod tests {
         }
         judge_hang_up(&pipeline, (raw, Some(raw)), Duration::MAX, false);
         assert!(!pipeline.output.client().is_suspected.is_set());
+    }
+
+    #[tokio::test]
+    async fn a_write_whose_turn_has_come_does_not_wait_for_a_doubt_that_only_its_reply_can_end() {
+        let test = async {
+            let writer = Writer::new(&cluster());
+            writer.write();
+            writer
+                .pipeline
+                .output
+                .client()
+                .may_have_left
+                .send_replace(true);
+            settle().await;
+            assert!(writer.has_begun.is_set());
+        };
+        LocalSet::new().run_until(test).await
     }
 
     #[tokio::test]

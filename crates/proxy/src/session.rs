@@ -21,10 +21,10 @@ use crate::input::Input;
 use crate::left_behind::{Scope, Scopes};
 use crate::look_ahead::Position;
 use crate::output::{Output, Wanted};
-use crate::pipeline::Pipeline;
+use crate::pipeline::{Pipeline, SILENCE_MIN};
 use crate::replies::{self, OK, mistake};
 use crate::request::{Kind, Origin, Request};
-use crate::{Proxy, any_node};
+use crate::{Proxy, any_node, arrival};
 use futures_util::FutureExt;
 use futures_util::future::FusedFuture;
 use scatterback_client::routing::Stream;
@@ -52,7 +52,8 @@ pub const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(10);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a connection that has ended is checked for replies that have not arrived.
 const LINGER_POLL: Duration = Duration::from_millis(20);
-/// After so long without a reply, a close that is behind unread requests is looked for.
+/// After so long without a reply, a close that is behind unread requests is looked for. That is done
+/// after [`SILENCE_MIN`] only if the socket is backed up, since the pause can stop a client that half-closes.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// How long a reset may take to come back.
 const RESET_WAIT: Duration = Duration::from_millis(100);
@@ -297,7 +298,11 @@ impl Session {
                 sleep(RESET_WAIT).await;
                 if has_gone(self.socket) {
                     self.pipeline.give_up();
+                } else if has_hung_up(self.socket) {
+                    self.note_hang_up(output.whole_silence());
                 }
+                // This pause must not count as the next silence.
+                output.restart_silence(output.oldest());
                 self.client.may_have_left.send_replace(false);
                 answered_before_doubt = None;
             }
@@ -308,7 +313,11 @@ impl Session {
                 self.note_hang_up(waited);
             } else if self.tcp.is_some() && !output.has_room() {
                 self.pipeline.list_begun_writes();
-                if output.whole_silence() >= SILENCE_MAX {
+                let silence = output.whole_silence();
+                let is_likely = || output.is_awaited() && arrival::is_backed_up(self.socket);
+                if answered_before_doubt.is_none()
+                    && (silence >= SILENCE_MAX || silence >= SILENCE_MIN && is_likely())
+                {
                     self.client.may_have_left.send_replace(true);
                     answered_before_doubt = Some(output.answered());
                 }

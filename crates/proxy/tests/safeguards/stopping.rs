@@ -137,7 +137,7 @@ fn nor_are_more_writes_than_the_proxy_reads_ahead() {
 
 /// A client sends more than the sockets take, and closes, while its first write is refused again and
 /// again. Returns how many requests with this text the node gets once that has ended.
-fn requests_after_hidden_close(text: &str) -> usize {
+fn requests_after_hidden_close(text: &str, patience: Duration) -> usize {
     let is_back = Arc::new(AtomicBool::new(false));
     let is_ready = is_back.clone();
     let rig = Rig::with(
@@ -151,11 +151,14 @@ fn requests_after_hidden_close(text: &str) -> usize {
     let mut client = rig.connect();
     client.ask("SET k first", 0);
     rig.await_request("first", 0);
-    let patience = Some(Duration::from_secs(2));
-    client.0.set_write_timeout(patience).unwrap();
+    client.0.set_write_timeout(Some(patience)).unwrap();
     while (client.0.write_all(&b"SET k later\r\n".repeat(10_000))).is_ok() {}
     drop(client);
-    sleep(Duration::from_millis(500));
+    // A busy proxy has a turn between the steps.
+    for _ in 0..5 {
+        sleep(patience.min(Duration::from_millis(100)));
+        rig.stats();
+    }
     let before = rig.seen(text).len();
     is_back.store(true, SeqCst);
     let began = std::time::Instant::now();
@@ -168,13 +171,20 @@ fn requests_after_hidden_close(text: &str) -> usize {
 
 #[test]
 fn no_further_write_begins_if_the_close_is_still_on_the_clients_machine() {
-    assert_eq!(requests_after_hidden_close("later"), 0);
+    let count = requests_after_hidden_close("later", Duration::from_secs(2));
+    assert_eq!(count, 0);
+}
+
+#[test]
+fn nor_does_one_after_an_outage_of_less_than_a_second() {
+    let count = requests_after_hidden_close("later", Duration::from_millis(80));
+    assert_eq!(count, 0);
 }
 
 #[test]
 #[should_panic(expected = "a closed client's write was sent again")]
 fn known_bug_a_write_is_sent_again_while_the_close_is_still_on_the_clients_machine() {
-    let count = requests_after_hidden_close("first");
+    let count = requests_after_hidden_close("first", Duration::from_secs(2));
     assert!(count == 0, "a closed client's write was sent again");
 }
 
