@@ -46,8 +46,9 @@ pub struct Connection {
     has_input_ended: bool,
     /// The client has left replies unread, so its close would come at once, as a reset.
     is_socket_full: bool,
-    /// The front request's, once it has been run.
-    rank: Option<u64>,
+    /// The front request's, which it has once it has been run and is not deferred. An `Option` is larger.
+    rank: u64,
+    has_rank: bool,
     /// It hung up as a user that may only read, and later writes have gone ahead of it.
     has_given_way: bool,
 }
@@ -314,7 +315,9 @@ impl Connection {
             Cause::Reset => self.input.note_put_off(false, now),
             Cause::Precedence => {
                 self.input.note_put_off(may_hide_close, now);
-                precedence.add_waiter(client, slot, self.rank.unwrap_or_default());
+                if self.has_rank {
+                    precedence.add_waiter(client, slot, self.rank);
+                }
             }
             _ => self.input.note_wait(now),
         }
@@ -324,6 +327,8 @@ impl Connection {
             // A client that outlasts the wait for a reset has not gone. The others hold no write.
             Cause::Reset | Cause::OldMap | Cause::Announcing => precedence.release(client),
             _ if has_hung_up => {}
+            // A claim would put a deferred request ahead of the closes that it is waiting to hear of.
+            _ if !self.has_rank => {}
             _ if may_hide_close || precedence.number_of(client).is_some() => {
                 precedence.claim_slot(client, slot)
             }
@@ -365,7 +370,7 @@ impl Connection {
                 .consider(args, &self.session, began, context.clock);
         }
         (self.session.requests, self.session.wait) = (self.session.requests + 1, None);
-        (self.session.listing, self.rank) = (None, None);
+        (self.session.listing, self.has_rank) = (None, false);
         if !self.session.has_hung_up {
             (context.shared.precedence).release(self.session.origin.client);
         }
@@ -431,6 +436,12 @@ impl Connection {
             self.input.note_neglect();
         }
         may_hide_close && !self.session.quitting
+    }
+
+    /// Returns whether the front request may have been waiting for that.
+    pub fn end_deferral(&mut self, bytes: usize) -> bool {
+        self.input.end_deferral(bytes);
+        !self.has_rank
     }
 
     pub fn end_input(&mut self) {
@@ -526,11 +537,11 @@ impl Connection {
         let precedence = &context.shared.precedence;
         let input_rank = self.input.rank(precedence.next_rank());
         let own_claim = precedence.number_of(self.session.origin.client);
-        let rank = self
-            .rank
-            .unwrap_or(input_rank)
-            .min(own_claim.unwrap_or(u64::MAX));
-        self.rank = Some(rank);
+        // All the input of a client that has hung up came before its claim.
+        let rank = (self.has_rank.then_some(self.rank).or(input_rank))
+            .or(own_claim.filter(|_| self.session.has_hung_up))
+            .map(|it| it.min(own_claim.unwrap_or(u64::MAX)));
+        (self.rank, self.has_rank) = (rank.unwrap_or_default(), rank.is_some());
         let is_first_in_line =
             self.output.first_gate().is_none() || Mutant::SavedReadPassesOwnWrite.is_on();
         let mut request = Request {
@@ -575,7 +586,7 @@ impl Connection {
             arena: context.arena,
             is_first_in_line: false,
             writing: Writing::Allowed,
-            rank: 0,
+            rank: Some(0),
             scope: None,
             tally: Tally::default(),
         };

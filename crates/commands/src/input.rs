@@ -42,6 +42,8 @@ pub struct Input {
     arrivals: Option<Box<Arrivals>>,
     /// The stream had reached this offset before the claim with that number was made.
     ranked: (usize, u64),
+    /// So many bytes at the end of the stream cannot be given a rank yet.
+    deferred: usize,
 }
 
 /// The stream had reached each offset by that time.
@@ -252,11 +254,23 @@ impl Input {
         stamps[0].1
     }
 
-    /// The front request's rank (see [`crate::precedence`]). Input that is new since the last call gets
-    /// `next_rank`.
+    pub fn defer(&mut self, bytes: usize) {
+        self.deferred += bytes;
+    }
+
+    pub fn end_deferral(&mut self, bytes: usize) {
+        self.deferred = self.deferred.saturating_sub(bytes);
+    }
+
+    /// The front request's rank (see [`crate::precedence`]), unless it is deferred. Input that is new since
+    /// the last call gets `next_rank`.
     #[inline]
-    pub fn rank(&mut self, next_rank: u64) -> u64 {
-        let (front_end, end) = (self.offset + self.parser.extent(), self.offset + self.len());
+    pub fn rank(&mut self, next_rank: u64) -> Option<u64> {
+        let front_end = self.offset + self.parser.extent();
+        let end = (self.offset + self.len()).saturating_sub(self.deferred);
+        if end < front_end {
+            return None;
+        }
         if self.ranked.0 < end {
             let earlier = std::mem::replace(&mut self.ranked, (end, next_rank));
             if earlier.0 >= front_end && earlier.1 != next_rank {
@@ -267,7 +281,7 @@ impl Input {
             while arrivals.ranks.pop_front_if(|it| it.0 < front_end).is_some() {}
             arrivals.ranks.front().copied()
         });
-        earlier.unwrap_or(self.ranked).1
+        Some(earlier.unwrap_or(self.ranked).1)
     }
 
     /// The next [`Self::waiting`] takes all input as new.

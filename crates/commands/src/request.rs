@@ -31,8 +31,9 @@ pub struct Request<'a> {
     /// No earlier reply on its connection is waiting to be saved.
     pub is_first_in_line: bool,
     pub writing: Writing,
-    /// Its writes wait for the claims with lower numbers. See [`crate::precedence`].
-    pub rank: u64,
+    /// Its writes wait for the claims with lower numbers. See [`crate::precedence`]. Without a rank,
+    /// they wait until they have one.
+    pub rank: Option<u64>,
     /// The slots to which `INSLOTS` confines it.
     pub scope: Option<SlotRange>,
     pub tally: Tally,
@@ -408,7 +409,7 @@ impl<'a> Request<'a> {
             Writing::Held => return Err(Stop::Held(slot, Cause::Reset)),
             Writing::Refused => return Err(refused("TRYAGAIN writes were backed up")),
         }
-        if self.shared.precedence.holds(slot, self.rank) {
+        if (self.rank).is_none_or(|rank| self.shared.precedence.holds(slot, rank)) {
             return Err(Stop::Held(slot, Cause::Precedence));
         }
         let log = self.host.log();

@@ -205,7 +205,7 @@ fn run<T>(
         arena: context.arena,
         is_first_in_line: true,
         writing: Writing::Allowed,
-        rank: 0,
+        rank: Some(0),
         scope: None,
         tally: Tally::default(),
     };

@@ -89,6 +89,13 @@ pub trait ClientPort {
 
     fn receive(&mut self, client: ClientId, bytes: &[u8]);
 
+    /// The last so many `bytes` that were received may have come after a close that the port has not been
+    /// told of. Their writes wait. What is received after them must be deferred too.
+    fn defer(&mut self, client: ClientId, bytes: usize);
+
+    /// The first so many of the deferred `bytes` need wait no longer.
+    fn end_deferral(&mut self, client: ClientId, bytes: usize);
+
     /// The client has shut down its sending side, but some of what it sent may be unread. Before that, it
     /// had `waited` at least so long without a reply.
     fn hang_up(&mut self, client: ClientId, waited: std::time::Duration);

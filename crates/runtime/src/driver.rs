@@ -276,7 +276,7 @@ impl<M: Machine> Driver<M> {
             .receive(Lane::Bulk, now, &mut self.scratch, &mut self.inputs);
         self.hand_over();
         if let Some((clients, port)) = &mut self.clients {
-            clients.receive(now, &mut self.scratch, port(&mut self.machine));
+            clients.receive(now, looked, &mut self.scratch, port(&mut self.machine));
         }
 
         let mut due = self.poll_machine()?;

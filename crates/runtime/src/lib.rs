@@ -18,6 +18,7 @@ mod live;
 mod mailbox;
 mod network;
 mod notes;
+mod order;
 mod patience;
 mod peers;
 mod readiness;

@@ -23,6 +23,7 @@ pub struct Listener {
     socket: TcpListener,
     /// When there may be a connection to accept.
     due: Time,
+    accepted: u64,
 }
 
 impl AsRawFd for Listener {
@@ -48,6 +49,7 @@ impl Listener {
         Ok(Listener {
             socket,
             due: Time::NEVER,
+            accepted: 0,
         })
     }
 
@@ -66,6 +68,16 @@ impl Listener {
         self.due
     }
 
+    /// How many connections it has ever accepted.
+    pub fn accepted(&self) -> u64 {
+        self.accepted
+    }
+
+    /// The same, with those that are waiting. They are accepted in the order in which they came.
+    pub fn arrived(&self) -> u64 {
+        self.accepted + crate::sys::tcp_info(self.as_raw_fd()).unaccepted
+    }
+
     pub fn accept(&mut self, now: Time) -> Vec<TcpStream> {
         let mut streams = Vec::new();
         while self.due <= now && streams.len() < ACCEPTS_PER_TURN_MAX {
@@ -80,6 +92,7 @@ impl Listener {
                 }
             }
         }
+        self.accepted += streams.len() as u64;
         streams
     }
 }

@@ -113,6 +113,74 @@ pub fn bind_address_only(socket: &Socket) -> io::Result<()> {
     }
 }
 
+/// When data reached this machine, by its calendar clock. It is zero if the kernel does not tell.
+pub type Arrival = std::time::Duration;
+
+/// Has the kernel note when the data of a listener's connections arrives, also before they are accepted.
+#[expect(unsafe_code)]
+pub fn note_arrivals(listener: std::os::fd::RawFd) {
+    let on: libc::c_int = 1;
+    let (value, length) = ((&raw const on).cast(), size_of_val(&on) as libc::socklen_t);
+    // SAFETY: `value` points to `length` bytes that outlive the call.
+    unsafe {
+        libc::setsockopt(
+            listener,
+            libc::SOL_SOCKET,
+            libc::SO_TIMESTAMPNS,
+            value,
+            length,
+        )
+    };
+}
+
+/// Reads from a TCP socket, and sets `arrival` to that of the last byte. See [`note_arrivals`].
+pub fn read_with_arrival(
+    socket: std::os::fd::RawFd,
+    buffer: &mut [u8],
+    arrival: &mut Arrival,
+) -> io::Result<usize> {
+    receive(socket, Some(buffer), arrival)
+}
+
+/// Sets `arrival` to that of a TCP socket's last unread byte, if it has one. Like a read, this takes the
+/// error of a socket that has failed, and no later call will return that.
+pub fn peek_at_arrival(socket: std::os::fd::RawFd, arrival: &mut Arrival) -> io::Result<usize> {
+    receive(socket, None, arrival)
+}
+
+#[expect(unsafe_code)]
+fn receive(
+    socket: std::os::fd::RawFd,
+    buffer: Option<&mut [u8]>,
+    arrival: &mut Arrival,
+) -> io::Result<usize> {
+    #[repr(C)]
+    struct Control(libc::cmsghdr, libc::timespec);
+    let (iov_base, iov_len, flags) = match buffer {
+        Some(buffer) => (buffer.as_mut_ptr().cast(), buffer.len(), 0),
+        // With these flags, TCP goes through all that is unread and copies none of it.
+        None => (
+            std::ptr::null_mut(),
+            1 << 30,
+            libc::MSG_PEEK | libc::MSG_TRUNC,
+        ),
+    };
+    let mut part = libc::iovec { iov_base, iov_len };
+    // SAFETY: all zeros is valid for both structures. The call writes only to them and to the buffer,
+    // which outlive it and whose sizes it is told.
+    let (length, Control(header, time)) = unsafe {
+        let (mut message, mut control): (libc::msghdr, Control) = std::mem::zeroed();
+        (message.msg_iov, message.msg_iovlen) = (&raw mut part, 1);
+        message.msg_control = (&raw mut control).cast();
+        message.msg_controllen = size_of::<Control>() as _;
+        (libc::recvmsg(socket, &raw mut message, flags), control)
+    };
+    if (header.cmsg_level, header.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) {
+        *arrival = Arrival::new(time.tv_sec as u64, time.tv_nsec as u32);
+    }
+    usize::try_from(length).map_err(|_| io::Error::last_os_error())
+}
+
 /// Starts writing the file's dirty pages, without waiting. The sync that follows reports any error.
 #[expect(unsafe_code)]
 pub fn start_writeback(file: &File) {
@@ -224,6 +292,8 @@ pub struct TcpInfo {
     /// The shortest that was measured.
     pub round_trip: std::time::Duration,
     pub has_unacknowledged: bool,
+    /// Of a listener, how many connections wait to be accepted.
+    pub unaccepted: u64,
     pub acknowledged_bytes: u64,
     /// How much the other side has room for, beyond what it has acknowledged.
     pub peer_window: u64,
@@ -247,6 +317,7 @@ pub fn tcp_info(socket: std::os::fd::RawFd) -> TcpInfo {
         since_packet: Duration::from_millis(word(56)),
         round_trip: Duration::from_micros(if is_measured { min_rtt } else { 0 }),
         has_unacknowledged: unacked + notsent_bytes > 0,
+        unaccepted: unacked,
         acknowledged_bytes: u64::from_ne_bytes(std::array::from_fn(|it| info[120 + it])),
         peer_window: word(228),
     }

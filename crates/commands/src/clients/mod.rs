@@ -678,6 +678,21 @@ impl ClientPort for Clients {
         }
     }
 
+    fn defer(&mut self, client: ClientId, bytes: usize) {
+        if let Some(connection) = self.connections.get_mut(client) {
+            connection.input.defer(bytes);
+        }
+    }
+
+    fn end_deferral(&mut self, client: ClientId, bytes: usize) {
+        if (self.connections.get_mut(client)).is_some_and(|it| it.end_deferral(bytes))
+            && self.scheduler.held_until(client).is_some()
+        {
+            self.has_news = true;
+            self.schedule(client);
+        }
+    }
+
     fn hang_up(&mut self, client: ClientId, waited: Duration) {
         self.has_news = true;
         self.shared.waiters.remove(client);

@@ -232,3 +232,41 @@ fn known_bug_a_loader_is_refused_if_its_node_is_paused_just_before_it_sees_the_c
     let is_served = rig.ask("GET n") == "$4 1000";
     assert!(is_served, "a loader that has not waited is refused");
 }
+
+/// The driver has read these requests, and has yet to accept the connections that were waiting then.
+fn receive_deferred(rig: &mut Rig, client: usize, requests: &str) {
+    rig.clients.receive(ClientId(client), requests.as_bytes());
+    rig.clients.defer(ClientId(client), requests.len());
+    rig.serve();
+}
+
+#[test]
+fn a_deferred_write_waits_for_a_close_that_is_told_later_and_a_read_does_not() {
+    let mut rig = Rig::new();
+    let (first, second) = ("GET k\r\nRPUSH q b\r\n", "RPUSH q c\r\n");
+    receive_deferred(&mut rig, 0, first);
+    receive_deferred(&mut rig, 0, second);
+    assert_eq!((rig.save(), rig.read(0)), (0, "$-1".into()));
+    hang_up_behind(&mut rig, 1, "PING\r\n");
+    rig.clients.end_deferral(ClientId(0), first.len());
+    rig.serve();
+    rig.send(1, "RPUSH q a");
+    rig.clients.end_input(ClientId(1));
+    rig.serve();
+    rig.save();
+    assert_eq!(rig.read(0), ":2");
+    rig.clients.end_deferral(ClientId(0), second.len());
+    assert_eq!(rig.ask("LRANGE q 0 -1"), ":3 *3 $1 a $1 b $1 c");
+}
+
+#[test]
+fn a_deferred_deep_pipeline_that_is_held_makes_no_claim_ahead_of_that_close() {
+    let (mut rig, requests) = (Rig::new(), "SET k new\r\n".repeat(7000));
+    rig.host.writes = Writes::Backlogged;
+    receive_deferred(&mut rig, 0, &requests);
+    rig.host.writes = Writes::Open;
+    hang_up_behind(&mut rig, 1, "PING\r\n");
+    rig.clients.end_deferral(ClientId(0), requests.len());
+    rig.serve();
+    assert_eq!(rig.save(), 0);
+}

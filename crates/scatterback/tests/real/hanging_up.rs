@@ -343,8 +343,6 @@ fn clients_that_hang_up_during_one_pause_write_in_the_order_of_their_closes() {
 }
 
 #[test]
-#[should_panic(expected = "a closed client's write has replaced a later one")]
-fn known_bug_at_a_node_a_client_that_half_closes_overtakes_a_connection_that_is_not_yet_accepted() {
-    let is_kept = value_after_two_hang_ups(false) == "new";
-    assert!(is_kept, "a closed client's write has replaced a later one");
+fn so_they_do_if_the_first_was_not_yet_accepted() {
+    assert_eq!(value_after_two_hang_ups(false), "new");
 }

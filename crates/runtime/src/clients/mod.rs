@@ -1,12 +1,14 @@
 //! Moves bytes between clients' sockets and a node's [`ClientPort`].
 
+use crate::clock;
 use crate::driver::Source;
 use crate::listener::{Listener, TURNS_FOR_BACKLOG};
+use crate::order::{News, Order};
 use crate::patience::{LARGE_READ_BYTES, NEGLECT_MIN, Patience};
 use crate::readiness::Readiness;
 use crate::send_thread::SendThread;
 use crate::stream::Stream;
-use crate::sys::{HangUps, has_hung_up};
+use crate::sys::{Arrival, HangUps, has_hung_up, note_arrivals, peek_at_arrival};
 use crate::tls::Acceptor;
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -14,15 +16,17 @@ use scatterback_protocol::Time;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use slab::Slab;
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Write};
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
 
 // A turn must stay far shorter than a lease, however many clients there are. The rest wait for the
 // next.
 const READS_PER_TURN_MAX: usize = 256;
-/// A turn can accept 384 connections. It must read more, or those of a flood would pile up.
+/// A turn can accept 256 connections. It must read more, or those of a flood would pile up.
 const READS_PER_CROWDED_TURN_MAX: usize = 1024;
+/// After a pause, writes wait for at most so many turns while new connections are accepted and read.
+const CATCH_UP_TURNS_MAX: usize = 32;
 const WRITES_PER_TURN_MAX: usize = 512;
 const BYTES_PER_TURN_MAX: usize = 2 << 20;
 const READ_BYTES_MAX: usize = 64 << 10;
@@ -45,22 +49,36 @@ pub struct Clients {
     sockets_max: usize,
     to_read: VecDeque<usize>,
     to_write: VecDeque<usize>,
-    /// The port is told of these in their order, and before it runs any input that came later.
     hang_ups: HangUps,
+    order: Order,
+    /// How many sockets there have ever been.
+    admitted: u64,
+    /// How many there had been when the hang-ups were last collected.
+    admitted_before: u64,
     /// An event or a new connection suggests that those have one to report.
     expects_hang_up: bool,
-    /// So many turns have read nothing because of a crowd, and have not been made up for.
+    /// So many turns have left connections waiting, and have not been made up for.
     crowded_turns: usize,
-    /// When the last turn that read began.
+    /// See [`Clients::is_catching_up`].
+    catch_up_turns: usize,
+    /// Input that the next events tell of may have been waiting since then.
     received_at: Time,
+    /// The same for that of the next connections.
+    accepted_at: Time,
 }
 
 struct Socket {
     stream: Stream,
+    /// Its place among all that were admitted.
+    number: u64,
+    /// That of the last data that was read or looked at.
+    arrival: Arrival,
     readiness: Readiness,
     broken: bool,
     /// Since when input may have been waiting, if none has been read since an event told of it.
     unread_since: Option<Time>,
+    /// When it was last found to have been neglected.
+    neglected_at: Time,
     patience: Patience,
     /// Whether its key is in the queue of that name already.
     in_to_read: bool,
@@ -75,6 +93,7 @@ impl Clients {
     ) -> io::Result<Clients> {
         let hang_ups = HangUps::new()?;
         hang_ups.add_listener(listener.as_raw_fd(), LISTENER)?;
+        note_arrivals(listener.as_raw_fd());
         Ok(Clients {
             listener,
             tls: None,
@@ -85,8 +104,13 @@ impl Clients {
             to_write: VecDeque::new(),
             hang_ups,
             expects_hang_up: false,
+            order: Order::default(),
+            admitted: 0,
+            admitted_before: 0,
             crowded_turns: 0,
+            catch_up_turns: 0,
             received_at: Time(0),
+            accepted_at: Time(0),
         })
     }
 
@@ -107,22 +131,25 @@ impl Clients {
         self.plan_read(key);
     }
 
-    pub fn receive(&mut self, now: Time, scratch: &mut [u8], port: &mut dyn ClientPort) {
-        for stream in self.listener.accept(now) {
-            self.admit(stream, now, port);
-        }
+    /// The driver last looked for events after `looked`.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        looked: Time,
+        scratch: &mut [u8],
+        port: &mut dyn ClientPort,
+    ) {
+        self.accept(now, port);
         // A large read would hide how long its client has waited.
         if self.expects_hang_up {
-            self.tell_hang_ups(now, port);
+            self.collect_hang_ups();
         }
-        // One that is not yet accepted may have hung up before the input came. A flood has short
-        // lulls, so each turn without a crowd makes up for only one without reads.
-        if self.listener.due() > now {
-            self.crowded_turns = self.crowded_turns.saturating_sub(1);
-        } else if self.crowded_turns < TURNS_FOR_BACKLOG {
-            self.crowded_turns += 1;
-            return;
-        }
+        // A flood has short lulls, so each turn without a crowd makes up for only one with.
+        let is_crowded = self.listener.due() <= now;
+        self.crowded_turns = match is_crowded {
+            true => TURNS_FOR_BACKLOG.min(self.crowded_turns + 1),
+            false => self.crowded_turns.saturating_sub(1),
+        };
         let mut bytes = 0;
         let reads_max = match self.crowded_turns {
             0 => READS_PER_TURN_MAX,
@@ -132,36 +159,88 @@ impl Clients {
             let Some(key) = self.to_read.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else {
                 break;
             };
-            bytes += self.read(key, now, &mut scratch[..READ_BYTES_MAX], port);
+            bytes += self.read(key, &mut scratch[..READ_BYTES_MAX], port);
         }
         // What was just read may have come after a close that came after this turn's events.
-        if bytes > 0 {
-            self.tell_hang_ups(now, port);
+        if !self.order.is_empty() {
+            self.collect_hang_ups();
         }
-        self.received_at = now;
+        if !self.is_catching_up(now, looked, is_crowded) && !self.order.is_empty() {
+            self.tell_news(now, port);
+        }
+        if self.listener.due() > now {
+            self.accepted_at = self.received_at;
+        }
     }
 
-    fn tell_hang_ups(&mut self, now: Time, port: &mut dyn ClientPort) {
+    /// After a pause, a close may be stuck behind input that no event has told of yet, or behind that of
+    /// a connection that is not yet accepted. Writes wait until that input has been read.
+    fn is_catching_up(&mut self, now: Time, looked: Time, is_crowded: bool) -> bool {
+        let read_until = clock::now();
+        let are_events_old = read_until - looked >= NEGLECT_MIN;
+        let was_paused = now - self.received_at >= NEGLECT_MIN;
+        self.received_at = if are_events_old { looked } else { now };
+        self.catch_up_turns = match self.catch_up_turns {
+            0 if are_events_old || was_paused && is_crowded => CATCH_UP_TURNS_MAX,
+            turns @ 1.. if is_crowded => turns - 1,
+            _ => 0,
+        };
+        self.catch_up_turns > 0
+    }
+
+    fn collect_hang_ups(&mut self) {
+        let mut latest = Arrival::ZERO;
         let mut keys = Vec::new();
         self.hang_ups.take(|key| keys.push(key));
-        if keys.contains(&LISTENER) {
-            self.listener.notice();
-            for stream in self.listener.accept(now) {
-                self.admit(stream, now, port);
+        for key in keys {
+            if key == LISTENER {
+                self.listener.notice();
+                continue;
             }
-            self.hang_ups.take(|key| keys.push(key));
-        }
-        self.expects_hang_up = false;
-        for key in keys.into_iter().map(|it| it as usize) {
             // The key may be that of an earlier socket, which the send thread has yet to let go of.
-            if let Some(socket) = self.sockets.get_mut(key)
-                && has_hung_up(socket.stream.socket.as_raw_fd())
+            if let Some(socket) = self.sockets.get_mut(key as usize)
+                && let file = socket.stream.socket.as_raw_fd()
+                && has_hung_up(file)
             {
                 (socket.readiness.ending, socket.readiness.readable) = (true, true);
-                let waited = socket.patience.waited(socket.stream.socket.as_raw_fd());
-                port.hang_up(ClientId(key), waited);
-                self.plan_read(key);
+                let news = News::HangUp(socket.patience.waited(file));
+                socket.broken |= peek_at_arrival(file, &mut socket.arrival)
+                    .is_err_and(|it| it.kind() != ErrorKind::WouldBlock);
+                // Those that were being watched come in the order of their closes, whatever the clock did.
+                if socket.number < self.admitted_before {
+                    latest = latest.max(socket.arrival);
+                    socket.arrival = latest;
+                }
+                (self.order).add(socket.arrival, (key as usize, socket.number), news);
+                self.plan_read(key as usize);
             }
+        }
+        (self.expects_hang_up, self.admitted_before) = (false, self.admitted);
+    }
+
+    /// Tells the port of all that no connection which is still waiting can have come before.
+    fn tell_news(&mut self, now: Time, port: &mut dyn ClientPort) {
+        if self.listener.due() <= now {
+            self.order.seal(self.listener.arrived());
+            self.accept(now, port);
+            self.collect_hang_ups();
+        }
+        let tell = |(key, number), news| {
+            let Some(socket) = self.sockets.get(key).filter(|it| it.number == number) else {
+                return;
+            };
+            match news {
+                News::HangUp(waited) => port.hang_up(ClientId(key), waited),
+                News::Neglect if socket.readiness.ending => {}
+                News::Neglect => port.note_neglect(ClientId(key)),
+                News::Input(bytes) => port.end_deferral(ClientId(key), bytes),
+                News::End => port.end_input(ClientId(key)),
+            }
+        };
+        // A listener that has failed counts as empty, or writes would wait for as long as that lasts.
+        match self.listener.due() > now {
+            true => self.order.tell_all(tell),
+            false => self.order.tell_due(self.listener.accepted(), tell),
         }
     }
 
@@ -204,11 +283,17 @@ impl Clients {
             self.plan_next(key, port);
         }
         let is_idle = !poll_again && self.to_read.is_empty() && self.to_write.is_empty();
-        if is_idle {
+        if is_idle && self.order.is_empty() {
             // A longer gap between turns then shows a pause, whatever the failure timeout.
             self.listener.due().min(self.received_at + NEGLECT_MIN / 2)
         } else {
             Time(0)
+        }
+    }
+
+    fn accept(&mut self, now: Time, port: &mut dyn ClientPort) {
+        for stream in self.listener.accept(now) {
+            self.admit(stream, now, port);
         }
     }
 
@@ -217,10 +302,14 @@ impl Clients {
             drop(stream.write(b"-ERR max number of clients reached\r\n"));
             return;
         }
+        // One that has been reset has no address, and none of its requests is to run.
+        let Ok(addr) = stream.peer_addr() else {
+            return;
+        };
         let Ok(session) = self.tls.as_ref().map(Acceptor::accept).transpose() else {
             return;
         };
-        let (key, addr) = (self.sockets.vacant_key(), stream.peer_addr());
+        let key = self.sockets.vacant_key();
         if let Ok(stream) = self
             .send_thread
             .register(stream, Source::Client(key).into())
@@ -229,34 +318,30 @@ impl Clients {
             // Its first event comes only with the next turn, after others' later requests have run.
             self.expects_hang_up = true;
             let readiness = Readiness {
-                readable: now >= self.received_at + NEGLECT_MIN,
+                readable: now >= self.accepted_at + NEGLECT_MIN,
                 ..Readiness::default()
             };
             self.sockets.insert(Socket {
                 stream: Stream::new(stream, session.map(Into::into)),
+                number: self.admitted,
+                arrival: Arrival::ZERO,
                 readiness,
                 broken: false,
-                unread_since: Some(self.received_at),
+                unread_since: Some(self.accepted_at),
+                neglected_at: Time(0),
                 patience: Patience::default(),
                 in_to_read: false,
                 in_to_write: false,
             });
             port.open(ClientId(key));
-            if let Ok(addr) = addr {
-                port.set_address(ClientId(key), addr);
-            }
+            port.set_address(ClientId(key), addr);
+            self.admitted += 1;
             self.plan_read(key);
         }
     }
 
     /// Makes one read, and returns how many bytes that counts as in this turn.
-    fn read(
-        &mut self,
-        key: usize,
-        now: Time,
-        buffer: &mut [u8],
-        port: &mut dyn ClientPort,
-    ) -> usize {
+    fn read(&mut self, key: usize, buffer: &mut [u8], port: &mut dyn ClientPort) -> usize {
         let Some(socket) = self.sockets.get_mut(key) else {
             return 0;
         };
@@ -266,8 +351,8 @@ impl Clients {
         if !socket.broken && !port.wants_input(ClientId(key)) {
             return 0;
         }
-        let is_neglected = unread_since.is_some_and(|it| now >= it + NEGLECT_MIN);
-        let result = socket.stream.read(buffer);
+        let result = socket.stream.read_with_arrival(buffer, &mut socket.arrival);
+        let (arrival, id) = (socket.arrival, (key, socket.number));
         let tls_work = socket.stream.take_tls_work();
         match result {
             Ok(length @ 1..) if !socket.broken => {
@@ -276,13 +361,23 @@ impl Clients {
                     .after_read(length == buffer.len() || socket.stream.stopped_early());
                 socket.patience.after_read(length);
                 port.receive(ClientId(key), &buffer[..length]);
-                if is_neglected && length >= LARGE_READ_BYTES {
-                    port.note_neglect(ClientId(key));
+                port.defer(ClientId(key), length);
+                self.order.add(arrival, id, News::Input(length));
+                // The node may have been paused since the turn began.
+                if let Some(since) = unread_since.filter(|_| length >= LARGE_READ_BYTES)
+                    && let now = clock::now()
+                    && now >= since.max(socket.neglected_at) + NEGLECT_MIN
+                {
+                    socket.neglected_at = now;
+                    self.order.add(arrival, id, News::Neglect);
                 }
                 self.plan_read(key);
                 return length + tls_work;
             }
-            Ok(0) if !socket.broken => port.end_input(ClientId(key)),
+            Ok(0) if !socket.broken => {
+                socket.readiness.readable = false;
+                self.order.add(arrival, id, News::End);
+            }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 socket.readiness.readable = false
             }
@@ -354,146 +449,4 @@ impl Clients {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use mio::{Events, Poll};
-    use scatterback_protocol::Addr;
-    use std::net::Shutdown;
-    use std::time::Duration;
-
-    #[derive(Default)]
-    struct Record {
-        input: Vec<u8>,
-        hang_ups: usize,
-    }
-
-    impl ClientPort for Record {
-        fn receive(&mut self, _: ClientId, bytes: &[u8]) {
-            self.input.extend(bytes);
-        }
-        fn hang_up(&mut self, _: ClientId, _: Duration) {
-            self.hang_ups += 1;
-        }
-        fn wants_input(&self, _: ClientId) -> bool {
-            true
-        }
-        fn next_ready(&mut self) -> Option<ClientId> {
-            None
-        }
-        fn output(&self, _: ClientId) -> &[u8] {
-            &[]
-        }
-        fn advance(&mut self, _: ClientId, _: usize) -> bool {
-            false
-        }
-        fn is_finished(&self, _: ClientId) -> bool {
-            false
-        }
-        fn open(&mut self, _: ClientId) {}
-        fn set_address(&mut self, _: ClientId, _: Addr) {}
-        fn note_neglect(&mut self, _: ClientId) {}
-        fn note_socket_full(&mut self, _: ClientId) {}
-        fn end_input(&mut self, _: ClientId) {}
-        fn close(&mut self, _: ClientId) {}
-    }
-
-    /// With a time to linger, dropping the socket waits until the other end has acknowledged the close.
-    fn hang_up(socket: std::net::TcpStream) {
-        let linger = Some(Duration::from_secs(60));
-        socket2::SockRef::from(&socket).set_linger(linger).unwrap();
-        socket.shutdown(Shutdown::Write).unwrap();
-    }
-
-    #[test]
-    fn a_close_between_the_poll_and_a_read_is_told_with_what_came_after_it() {
-        for is_accepted in [true, false] {
-            let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(8));
-            let (any, token) = (([127, 0, 0, 1], 0).into(), Source::ClientListener.into());
-            let listener = Listener::bind(any, poll.registry(), token).unwrap();
-            let addr = listener.addr();
-            let send_thread = SendThread::new(poll.registry().try_clone().unwrap());
-            let mut clients = Clients::new(listener, send_thread, 100).unwrap();
-            let (mut port, mut scratch) = (Record::default(), vec![0; READ_BYTES_MAX]);
-            let connect = || std::net::TcpStream::connect(addr).unwrap();
-            let (mut new, old) = (connect(), is_accepted.then(connect));
-            while clients.sockets.len() < 1 + usize::from(is_accepted) {
-                clients.listener.notice();
-                clients.receive(Time(0), &mut scratch, &mut port);
-            }
-            new.write_all(b"PING").unwrap();
-            while clients.to_read.is_empty() {
-                poll.poll(&mut events, None).unwrap();
-                let is_of_new = |it: &&Event| it.token() == Source::Client(0).into();
-                (events.iter().filter(is_of_new)).for_each(|it| clients.notice(0, it));
-            }
-
-            let old = old.unwrap_or_else(connect);
-            hang_up(old);
-            new.write_all(b"SET").unwrap();
-            while port.input != b"PINGSET" {
-                clients.sockets[0].readiness.readable = true;
-                clients.plan_read(0);
-                clients.receive(Time(0), &mut scratch, &mut port);
-            }
-            assert_eq!(port.hang_ups, 1, "{is_accepted}");
-        }
-    }
-
-    #[test]
-    fn a_close_behind_a_crowd_of_new_connections_is_told_with_what_came_after_it() {
-        let (poll, files_max) = (Poll::new().unwrap(), crate::sys::raise_file_limit());
-        let (any, token) = (([127, 0, 0, 1], 0).into(), Source::ClientListener.into());
-        let listener = Listener::bind(any, poll.registry(), token).unwrap();
-        let addr = listener.addr();
-        let send_thread = SendThread::new(poll.registry().try_clone().unwrap());
-        let mut clients = Clients::new(listener, send_thread, files_max).unwrap();
-        let (mut port, mut scratch) = (Record::default(), vec![0; READ_BYTES_MAX]);
-        let connect = || std::net::TcpStream::connect(addr).unwrap();
-        let mut new = connect();
-        while clients.sockets.is_empty() {
-            clients.listener.notice();
-            clients.receive(Time(0), &mut scratch, &mut port);
-        }
-
-        let _crowd = Vec::from_iter((0..400).map(|_| connect()));
-        hang_up(connect());
-        new.write_all(b"SET").unwrap();
-        clients.listener.notice();
-        while port.input.is_empty() {
-            clients.sockets[0].readiness.readable = true;
-            clients.plan_read(0);
-            clients.receive(Time(0), &mut scratch, &mut port);
-        }
-        assert_eq!(port.hang_ups, 1);
-    }
-
-    #[test]
-    fn the_reads_keep_up_with_a_flood_of_connections_that_has_lulls() {
-        let (poll, files_max) = (Poll::new().unwrap(), crate::sys::raise_file_limit());
-        let (any, token) = (([127, 0, 0, 1], 0).into(), Source::ClientListener.into());
-        let listener = Listener::bind(any, poll.registry(), token).unwrap();
-        let addr = listener.addr();
-        let send_thread = SendThread::new(poll.registry().try_clone().unwrap());
-        let mut clients = Clients::new(listener, send_thread, files_max).unwrap();
-        let (mut port, mut scratch) = (Record::default(), vec![0; READ_BYTES_MAX]);
-        clients.crowded_turns = TURNS_FOR_BACKLOG;
-        clients.receive(Time(0), &mut scratch, &mut port);
-
-        let _crowd = Vec::from_iter((0..400).map(|_| std::net::TcpStream::connect(addr).unwrap()));
-        clients.listener.notice();
-        clients.receive(Time(1), &mut scratch, &mut port);
-        clients.receive(Time(2), &mut scratch, &mut port);
-        assert_eq!(clients.received_at, Time(2), "neither turn has read");
-
-        while clients.sockets.len() < 400 {
-            clients.listener.notice();
-            clients.receive(Time(2), &mut scratch, &mut port);
-        }
-        for key in 0..400 {
-            clients.sockets[key].readiness.readable = true;
-            clients.plan_read(key);
-        }
-        clients.receive(Time(3), &mut scratch, &mut port);
-        assert_eq!(clients.to_read.len(), 0, "a turn can accept more");
-    }
-}
+mod tests;
