@@ -173,8 +173,10 @@ impl Connection {
             && self.session.role == Some(Role::ReadOnly)
             && context.shared.precedence.has_waiters();
         self.session.is_late |= self.has_given_way && self.session.role != Some(Role::ReadOnly);
-        if is_stuck || self.session.quitting || self.session.is_late || self.has_given_way {
+        if self.session.quitting || self.session.is_late || self.has_given_way {
             (context.shared.precedence).release(self.session.origin.client);
+        } else if is_stuck {
+            (context.shared.precedence).give_way(self.session.origin.client);
         }
         step
     }
@@ -324,8 +326,10 @@ impl Connection {
         match cause {
             // One that has read all its replies closes without a reset, so its writes may yet run.
             Cause::Reset if has_hung_up => {}
-            // A client that outlasts the wait for a reset has not gone. The others hold no write.
-            Cause::Reset | Cause::OldMap | Cause::Announcing => precedence.release(client),
+            // A client that outlasts the wait for a reset has not gone.
+            Cause::Reset => precedence.release(client),
+            // These hold no write.
+            Cause::OldMap | Cause::Announcing => precedence.give_way(client),
             _ if has_hung_up => {}
             // A claim would put a deferred request ahead of the closes that it is waiting to hear of.
             _ if !self.has_rank => {}

@@ -4,27 +4,57 @@
 //! input must have its requests run. A node need not tell them apart: both are served rightly if their
 //! remaining writes run before any that arrive later. So such a connection makes a *claim*. Claims are
 //! numbered, and a write waits for those that were made before it arrived.
+//!
+//! A claim lapses, or one client could stop all others' writes. The keys that later writes then change are
+//! noted, and the claimant may no longer write to those.
 
+use scatterback_log::{Kind, Write};
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{Slot, Time};
+use siphasher::sip::SipHasher13;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
-/// A claim on all slots lapses after so long, or one client could stop all others' writes.
+/// A claim on all slots lapses after so long.
 const CLAIM_MAX: Duration = Duration::from_secs(1);
+/// Those that have hung up too wait so much longer, since they cannot send a refused write again.
+const LAPSED_MAX: Duration = Duration::from_secs(9);
 /// A longer gap between turns counts as only this, since the claimants could not use it.
 const GAP_MAX: Duration = Duration::from_millis(100);
+/// So many take about 30 MB.
+const CHANGED_KEYS_MAX: usize = 1 << 20;
+
+/// Which later writes wait for a claim.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Claim {
+    /// All do, for a client whose close may be hidden.
+    Neglected,
+    /// Those to this slot do, for such a client.
+    Slot(Slot),
+    /// All do.
+    HungUp,
+    /// Those of clients that have hung up too.
+    Lapsed,
+    /// None does.
+    Passed,
+}
 
 #[derive(Default)]
 pub struct Precedence {
     next_number: u64,
-    /// Each claim's slot, which is None for all slots, and its number.
-    by_client: BTreeMap<ClientId, (Option<Slot>, u64)>,
-    /// The same, with who made each and when.
-    claims: BTreeMap<(Option<Slot>, u64), (ClientId, Duration)>,
+    /// Each claim and its number.
+    by_client: BTreeMap<ClientId, (Claim, u64)>,
+    /// The same, with who made each and when it last changed.
+    claims: BTreeMap<(Claim, u64), (ClientId, Duration)>,
     /// The writes that are held, with their slots and ranks.
     waiting: BTreeMap<ClientId, (Slot, u64)>,
     has_released: bool,
+    /// The hashes of the keys that were written ahead of a claim, each with the highest rank that did so.
+    changed: BTreeMap<u64, u64>,
+    highest_changed: u64,
+    /// There were too many of those, so any key may have been written ahead of the claims below this.
+    all_changed_below: u64,
     /// The time without the node's pauses, and when it was last advanced.
     elapsed: Duration,
     advanced_at: Time,
@@ -37,26 +67,37 @@ impl Precedence {
     }
 
     /// Replaces the client's claim, if it has one, and returns the number of the new one.
-    pub fn claim(&mut self, client: ClientId, slot: Option<Slot>) -> u64 {
+    pub fn claim(&mut self, client: ClientId, claim: Claim) -> u64 {
         let number = self.next_number;
         self.next_number += 1;
-        self.put(client, slot, number);
+        self.put(client, claim, number);
         number
     }
 
     /// Only the client's front request needs to go first. A claim that it has already keeps its number.
     pub fn claim_slot(&mut self, client: ClientId, slot: Slot) {
         match self.by_client.get(&client) {
-            Some(&(old, _)) if old == Some(slot) => {}
-            Some(&(_, number)) => self.put(client, Some(slot), number),
-            None => drop(self.claim(client, Some(slot))),
+            Some(&(old, _)) if old == Claim::Slot(slot) => {}
+            Some(&(_, number)) => self.put(client, Claim::Slot(slot), number),
+            None => drop(self.claim(client, Claim::Slot(slot))),
         }
     }
 
-    fn put(&mut self, client: ClientId, slot: Option<Slot>, number: u64) {
+    fn put(&mut self, client: ClientId, claim: Claim, number: u64) {
         self.release(client);
-        self.by_client.insert(client, (slot, number));
-        self.claims.insert((slot, number), (client, self.elapsed));
+        self.by_client.insert(client, (claim, number));
+        self.claims.insert((claim, number), (client, self.elapsed));
+    }
+
+    /// No write waits for the client any more. If it has hung up, it cannot replace what they write.
+    pub fn give_way(&mut self, client: ClientId) {
+        match self.by_client.get(&client) {
+            Some(&(Claim::HungUp | Claim::Lapsed, number)) => {
+                self.put(client, Claim::Passed, number)
+            }
+            Some((Claim::Neglected | Claim::Slot(_), _)) => self.release(client),
+            Some((Claim::Passed, _)) | None => {}
+        }
     }
 
     #[inline]
@@ -73,14 +114,52 @@ impl Precedence {
     }
 
     #[inline]
-    pub fn holds(&self, slot: Slot, rank: u64) -> bool {
-        let is_claimed = |scope| {
-            self.claims
-                .range((scope, 0)..(scope, rank))
-                .next()
-                .is_some()
+    pub fn holds(&self, client: ClientId, slot: Slot, rank: u64) -> bool {
+        if self.claims.is_empty() {
+            return false;
+        }
+        let has_hung_up = || (self.by_client.get(&client)).is_some_and(|it| it.0 >= Claim::HungUp);
+        let claims = [Claim::Neglected, Claim::Slot(slot), Claim::HungUp];
+        claims.into_iter().any(|it| self.has(it, 0..rank))
+            || self.has(Claim::Lapsed, 0..rank) && has_hung_up()
+    }
+
+    fn has(&self, claim: Claim, numbers: Range<u64>) -> bool {
+        let range = (claim, numbers.start)..(claim, numbers.end);
+        !numbers.is_empty() && self.claims.range(range).next().is_some()
+    }
+
+    /// Whether a write of this rank goes ahead of a client that may still write.
+    fn overtakes(&self, rank: u64) -> bool {
+        let numbers = self.all_changed_below..rank;
+        self.has(Claim::Lapsed, numbers.clone()) || self.has(Claim::Passed, numbers)
+    }
+
+    /// These were made with that rank.
+    #[inline]
+    pub fn note_writes(&mut self, writes: &[Write], rank: u64) {
+        if self.claims.is_empty() || !self.overtakes(rank) {
+            return;
+        }
+        for hash in hashes(writes) {
+            let highest = self.changed.entry(hash).or_default();
+            *highest = rank.max(*highest);
+        }
+        self.highest_changed = self.highest_changed.max(rank);
+        if self.changed.len() > CHANGED_KEYS_MAX {
+            self.changed.clear();
+            self.all_changed_below = self.highest_changed;
+        }
+    }
+
+    /// Whether the client's writes could replace any that arrived after it had hung up.
+    #[inline]
+    pub fn is_overtaken(&self, client: ClientId, writes: &[Write]) -> bool {
+        let Some(&(Claim::Lapsed | Claim::Passed, number)) = self.by_client.get(&client) else {
+            return false;
         };
-        !self.claims.is_empty() && (is_claimed(None) || is_claimed(Some(slot)))
+        let is_changed = |hash| self.changed.get(&hash).is_some_and(|&rank| rank > number);
+        number < self.all_changed_below || hashes(writes).any(is_changed)
     }
 
     pub fn add_waiter(&mut self, client: ClientId, slot: Slot, rank: u64) {
@@ -94,13 +173,32 @@ impl Precedence {
     /// Ends the claims that have lapsed, and returns when to be called again.
     pub fn advance(&mut self, now: Time) -> Time {
         self.elapsed += (now - std::mem::replace(&mut self.advanced_at, now)).min(GAP_MAX);
-        while let Some((&(None, _), &(client, made))) = self.claims.first_key_value() {
-            if self.elapsed < made + CLAIM_MAX {
-                return now + GAP_MAX;
-            }
-            self.release(client);
+        if self.claims.is_empty() && self.changed.is_empty() {
+            return Time::NEVER;
         }
-        Time::NEVER
+        let mut wake = Time::NEVER;
+        for (claim, lasts, next) in [
+            (Claim::Neglected, CLAIM_MAX, None),
+            (Claim::HungUp, CLAIM_MAX, Some(Claim::Lapsed)),
+            (Claim::Lapsed, LAPSED_MAX, Some(Claim::Passed)),
+        ] {
+            while let Some((&(_, number), &(client, since))) =
+                self.claims.range((claim, 0)..(claim, u64::MAX)).next()
+            {
+                if self.elapsed < since + lasts {
+                    wake = now + GAP_MAX;
+                    break;
+                }
+                match next {
+                    Some(next) => self.put(client, next, number),
+                    None => self.release(client),
+                }
+            }
+        }
+        if !self.overtakes(self.highest_changed) {
+            self.changed.clear();
+        }
+        wake
     }
 
     /// The clients whose writes need wait no longer. Some of them may have gone.
@@ -108,9 +206,49 @@ impl Precedence {
         if !std::mem::take(&mut self.has_released) {
             return BTreeSet::new();
         }
-        let is_free = |(_, (slot, rank)): &(&ClientId, &(Slot, u64))| !self.holds(*slot, *rank);
+        let is_free = |(client, (slot, rank)): &(&ClientId, &(Slot, u64))| {
+            !self.holds(**client, *slot, *rank)
+        };
         let freed = BTreeSet::from_iter(self.waiting.iter().filter(is_free).map(|it| *it.0));
         self.waiting.retain(|client, _| !freed.contains(client));
         freed
+    }
+}
+
+/// Those of the keys that clients see. Two keys with one hash can only cause a needless refusal.
+fn hashes(writes: &[Write]) -> impl Iterator<Item = u64> {
+    let is_seen = |it: &&Write| {
+        matches!(
+            it.kind,
+            Kind::Tombstone | Kind::String | Kind::Collection | Kind::Root
+        )
+    };
+    (writes.iter().filter(is_seen)).map(|it| SipHasher13::new().hash(it.key))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn write(key: &[u8]) -> [Write<'_>; 1] {
+        [Write::tombstone(key)]
+    }
+
+    #[test]
+    fn after_too_many_keys_all_count_as_changed_but_only_for_the_claims_that_were_overtaken() {
+        let (mut precedence, [first, second]) = (Precedence::default(), [1, 2].map(ClientId));
+        precedence.claim(first, Claim::HungUp);
+        precedence.give_way(first);
+        let rank = precedence.claim(second, Claim::HungUp);
+        precedence.give_way(second);
+        precedence
+            .changed
+            .extend((1..CHANGED_KEYS_MAX as u64).map(|it| (it, rank)));
+        for (key, is_overtaken) in [(b"a", false), (b"b", true), (b"c", true)] {
+            precedence.note_writes(&write(key), rank);
+            assert_eq!(precedence.is_overtaken(first, &write(b"k")), is_overtaken);
+            assert!(!precedence.is_overtaken(second, &write(key)));
+        }
+        assert!(precedence.changed.is_empty());
     }
 }

@@ -409,8 +409,14 @@ impl<'a> Request<'a> {
             Writing::Held => return Err(Stop::Held(slot, Cause::Reset)),
             Writing::Refused => return Err(refused("TRYAGAIN writes were backed up")),
         }
-        if (self.rank).is_none_or(|rank| self.shared.precedence.holds(slot, rank)) {
+        let (precedence, client) = (&self.shared.precedence, self.session.origin.client);
+        let Some(rank) = self.rank.filter(|&it| !precedence.holds(client, slot, it)) else {
             return Err(Stop::Held(slot, Cause::Precedence));
+        };
+        if precedence.is_overtaken(client, writes) {
+            return Err(try_again(
+                "a write that came after this connection's close has gone first",
+            ));
         }
         let log = self.host.log();
         let unsaved_before = log.unsaved_bytes();
@@ -435,6 +441,9 @@ impl<'a> Request<'a> {
             }
         })?;
         self.tally.appended_bytes += self.host.log().unsaved_bytes() - unsaved_before;
+        if effects.only_expiries.is_none() {
+            self.shared.precedence.note_writes(writes, rank);
+        }
         self.shared.watches.note(writes);
         self.shared.waiters.note(writes);
         self.shared.new_keys.note(writes, self.clock.now);

@@ -12,6 +12,7 @@ use crate::host::{Access, Conditions, Host};
 use crate::latency::Latencies;
 use crate::next_map::MapWaiters;
 use crate::output::Output;
+use crate::precedence::Claim;
 use crate::pubsub::{Peers, Scope, Subscribed};
 use crate::shared::{Config, Shared};
 use crate::sweeper::Sweeper;
@@ -697,7 +698,7 @@ impl ClientPort for Clients {
         self.has_news = true;
         self.shared.waiters.remove(client);
         if (self.connections.get(client)).is_some_and(|it| !it.session.has_hung_up) {
-            self.shared.precedence.claim(client, None);
+            self.shared.precedence.claim(client, Claim::HungUp);
         }
         self.update(client, |connection| connection.hang_up(waited));
         self.schedule(client);
@@ -705,7 +706,7 @@ impl ClientPort for Clients {
 
     fn note_neglect(&mut self, client: ClientId) {
         if (self.connections.get_mut(client)).is_some_and(Connection::note_neglect) {
-            self.shared.precedence.claim(client, None);
+            self.shared.precedence.claim(client, Claim::Neglected);
             self.schedule(client);
         }
     }

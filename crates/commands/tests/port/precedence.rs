@@ -79,16 +79,85 @@ fn a_pause_of_the_node_does_not_use_up_the_time_for_which_writes_wait() {
 
 /// A second's worth of input stands for any that takes longer.
 #[test]
-#[should_panic(expected = "a closed client's write has replaced a later one")]
-fn known_bug_a_write_overtakes_a_closed_clients_input_that_takes_over_a_second() {
+fn a_closed_clients_input_that_takes_over_a_second_replaces_no_later_write() {
     let mut rig = Rig::new();
     hang_up_behind(&mut rig, 1, "PING\r\n");
     rig.send(0, "SET k new");
     rig.wait_ms(1000);
     rig.send(1, "SET k old");
     rig.clients.end_input(ClientId(1));
-    let is_kept = rig.ask("GET k") == "+OK $3 new";
-    assert!(is_kept, "a closed client's write has replaced a later one");
+    assert_eq!(rig.ask("GET k"), "+OK $3 new");
+    assert!(rig.read(1).starts_with("+PONG -TRYAGAIN"));
+}
+
+#[test]
+fn nor_a_later_change_of_any_kind_and_its_other_writes_run() {
+    let fields: String = (0..2000).map(|it| format!(" field-{it} value")).collect();
+    for (newer, older) in [
+        ("DEL k", "SET k old"),
+        ("PEXPIRE k 100000", "PERSIST k"),
+        ("HSET h field-7 newer", "HSET h field-7 older"),
+        ("HSET h field-7 newer", "DEL h"),
+        ("SET k new", "EVAL \"redis.call('set', 'k', 'old')\" 0"),
+        ("SET k new", "MSET {k}2 old k old"),
+        ("FLUSHALL", "SET k old"),
+    ] {
+        let mut rig = Rig::new();
+        rig.ask(&format!("SET k first;HSET h{fields}"));
+        hang_up_behind(&mut rig, 1, "INCR n\r\n");
+        rig.serve();
+        rig.wait_ms(1000);
+        rig.ask(newer);
+        rig.send(1, &format!("{older};INCR {{k}}n;INCR {{k}}n"));
+        rig.save();
+        let replies = rig.read(1);
+        let is_right = replies.starts_with(":1 -TRYAGAIN") && replies.ends_with(":1 :2");
+        assert!(is_right, "{newer}, {older}: {replies}");
+    }
+}
+
+#[test]
+fn nor_does_the_input_of_a_client_that_reads_its_replies_late() {
+    let mut rig = Rig::new();
+    rig.ask(&format!("SET large {}", "v".repeat(60_000)));
+    hang_up_behind(
+        &mut rig,
+        1,
+        &("GET large\r\n".repeat(200) + "SET k old\r\n"),
+    );
+    assert_eq!(rig.ask("SET k new"), "+OK");
+    rig.discard_output(1);
+    assert_eq!(rig.ask("GET k"), "$3 new");
+    assert!(rig.read(1).contains("-TRYAGAIN"));
+}
+
+#[test]
+fn a_client_that_has_hung_up_too_waits_ten_seconds_so_that_no_write_is_refused() {
+    for (wait_ms, replies) in [(9900, "+PONG :1"), (10_000, "+PONG -TRYAGAIN")] {
+        let mut rig = Rig::new();
+        hang_up_behind(&mut rig, 1, "PING\r\n");
+        hang_up_behind(&mut rig, 2, "INCR n\r\n");
+        rig.serve();
+        rig.wait_ms(wait_ms);
+        rig.send(1, "INCR n");
+        rig.clients.end_input(ClientId(1));
+        rig.serve();
+        rig.save();
+        assert!(rig.read(1).starts_with(replies) && rig.read(2).starts_with(':'));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a slow loader's write is refused")]
+fn known_bug_a_slow_loaders_write_is_refused_if_another_client_has_since_changed_its_key() {
+    let mut rig = Rig::new();
+    hang_up_behind(&mut rig, 1, "PING\r\n");
+    rig.send(0, "INCR n");
+    rig.wait_ms(1000);
+    rig.send(1, "INCR n");
+    rig.clients.end_input(ClientId(1));
+    let is_served = rig.ask("GET n").ends_with("$1 2");
+    assert!(is_served, "a slow loader's write is refused");
 }
 
 /// The first reply brings a reset, which the driver reports as a close.
