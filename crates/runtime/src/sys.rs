@@ -139,29 +139,34 @@ pub fn read_with_arrival(
     buffer: &mut [u8],
     arrival: &mut Arrival,
 ) -> io::Result<usize> {
-    receive(socket, Some(buffer), arrival)
+    receive(socket, Target::Buffer(buffer), arrival)
 }
 
-/// Sets `arrival` to that of a TCP socket's last unread byte, if it has one. Like a read, this takes the
-/// error of a socket that has failed, and no later call will return that.
-pub fn peek_at_arrival(socket: std::os::fd::RawFd, arrival: &mut Arrival) -> io::Result<usize> {
-    receive(socket, None, arrival)
+/// Goes through a TCP socket's unread bytes, up to so many, and sets `arrival` to that of the last. Like a
+/// read, this takes the error of a socket that has failed, and no later call will return that.
+pub fn peek_at_arrival(
+    socket: std::os::fd::RawFd,
+    bytes: usize,
+    arrival: &mut Arrival,
+) -> io::Result<usize> {
+    receive(socket, Target::Peek(bytes.min(1 << 30)), arrival)
+}
+
+enum Target<'a> {
+    Buffer(&'a mut [u8]),
+    Peek(usize),
 }
 
 #[expect(unsafe_code)]
-fn receive(
-    socket: std::os::fd::RawFd,
-    buffer: Option<&mut [u8]>,
-    arrival: &mut Arrival,
-) -> io::Result<usize> {
+fn receive(socket: std::os::fd::RawFd, target: Target, arrival: &mut Arrival) -> io::Result<usize> {
     #[repr(C)]
     struct Control(libc::cmsghdr, libc::timespec);
-    let (iov_base, iov_len, flags) = match buffer {
-        Some(buffer) => (buffer.as_mut_ptr().cast(), buffer.len(), 0),
-        // With these flags, TCP goes through all that is unread and copies none of it.
-        None => (
+    let (iov_base, iov_len, flags) = match target {
+        Target::Buffer(buffer) => (buffer.as_mut_ptr().cast(), buffer.len(), 0),
+        // With the second flag, TCP copies nothing.
+        Target::Peek(bytes) => (
             std::ptr::null_mut(),
-            1 << 30,
+            bytes,
             libc::MSG_PEEK | libc::MSG_TRUNC,
         ),
     };

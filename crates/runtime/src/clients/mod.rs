@@ -25,8 +25,6 @@ use std::rc::Rc;
 const READS_PER_TURN_MAX: usize = 256;
 /// A turn can accept 256 connections. It must read more, or those of a flood would pile up.
 const READS_PER_CROWDED_TURN_MAX: usize = 1024;
-/// After a pause, writes wait for at most so many turns while new connections are accepted and read.
-const CATCH_UP_TURNS_MAX: usize = 32;
 const WRITES_PER_TURN_MAX: usize = 512;
 const BYTES_PER_TURN_MAX: usize = 2 << 20;
 const READ_BYTES_MAX: usize = 64 << 10;
@@ -59,8 +57,10 @@ pub struct Clients {
     expects_hang_up: bool,
     /// So many turns have left connections waiting, and have not been made up for.
     crowded_turns: usize,
-    /// See [`Clients::is_catching_up`].
-    catch_up_turns: usize,
+    /// So many of `to_read` have had no read since a pause.
+    reads_owed: usize,
+    /// See [`Clients::catch_up`].
+    is_catching_up: bool,
     /// Input that the next events tell of may have been waiting since then.
     received_at: Time,
     /// The same for that of the next connections.
@@ -108,7 +108,8 @@ impl Clients {
             admitted: 0,
             admitted_before: 0,
             crowded_turns: 0,
-            catch_up_turns: 0,
+            reads_owed: 0,
+            is_catching_up: false,
             received_at: Time(0),
             accepted_at: Time(0),
         })
@@ -145,11 +146,13 @@ impl Clients {
             self.collect_hang_ups();
         }
         // A flood has short lulls, so each turn without a crowd makes up for only one with.
-        let is_crowded = self.listener.due() <= now;
-        self.crowded_turns = match is_crowded {
+        self.crowded_turns = match self.listener.due() <= now {
             true => TURNS_FOR_BACKLOG.min(self.crowded_turns + 1),
             false => self.crowded_turns.saturating_sub(1),
         };
+        if self.reads_owed == 0 && now - self.received_at >= NEGLECT_MIN {
+            self.reads_owed = self.to_read.len();
+        }
         let mut bytes = 0;
         let reads_max = match self.crowded_turns {
             0 => READS_PER_TURN_MAX,
@@ -159,13 +162,15 @@ impl Clients {
             let Some(key) = self.to_read.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else {
                 break;
             };
+            self.reads_owed = self.reads_owed.saturating_sub(1);
             bytes += self.read(key, &mut scratch[..READ_BYTES_MAX], port);
         }
         // What was just read may have come after a close that came after this turn's events.
         if !self.order.is_empty() {
             self.collect_hang_ups();
         }
-        if !self.is_catching_up(now, looked, is_crowded) && !self.order.is_empty() {
+        self.catch_up(now, looked);
+        if !self.is_catching_up && !self.order.is_empty() {
             self.tell_news(now, port);
         }
         if self.listener.due() > now {
@@ -173,19 +178,12 @@ impl Clients {
         }
     }
 
-    /// After a pause, a close may be stuck behind input that no event has told of yet, or behind that of
-    /// a connection that is not yet accepted. Writes wait until that input has been read.
-    fn is_catching_up(&mut self, now: Time, looked: Time, is_crowded: bool) -> bool {
-        let read_until = clock::now();
-        let are_events_old = read_until - looked >= NEGLECT_MIN;
-        let was_paused = now - self.received_at >= NEGLECT_MIN;
+    /// After a pause, a close may be stuck behind any input, so writes wait until each socket has had a
+    /// read. If the pause came after the poll, only the next one tells which sockets have input.
+    fn catch_up(&mut self, now: Time, looked: Time) {
+        let are_events_old = clock::now() - looked >= NEGLECT_MIN;
         self.received_at = if are_events_old { looked } else { now };
-        self.catch_up_turns = match self.catch_up_turns {
-            0 if are_events_old || was_paused && is_crowded => CATCH_UP_TURNS_MAX,
-            turns @ 1.. if is_crowded => turns - 1,
-            _ => 0,
-        };
-        self.catch_up_turns > 0
+        self.is_catching_up = self.reads_owed > 0 || are_events_old && !self.is_catching_up;
     }
 
     fn collect_hang_ups(&mut self) {
@@ -204,7 +202,7 @@ impl Clients {
             {
                 (socket.readiness.ending, socket.readiness.readable) = (true, true);
                 let news = News::HangUp(socket.patience.waited(file));
-                socket.broken |= peek_at_arrival(file, &mut socket.arrival)
+                socket.broken |= peek_at_arrival(file, usize::MAX, &mut socket.arrival)
                     .is_err_and(|it| it.kind() != ErrorKind::WouldBlock);
                 // Those that were being watched come in the order of their closes, whatever the clock did.
                 if socket.number < self.admitted_before {
@@ -306,6 +304,14 @@ impl Clients {
         let Ok(addr) = stream.peer_addr() else {
             return;
         };
+        // It may have waited for long, and later writes can be due before it is read.
+        let (is_late, mut arrival) = (now >= self.accepted_at + NEGLECT_MIN, Arrival::ZERO);
+        let peek = || peek_at_arrival(stream.as_raw_fd(), LARGE_READ_BYTES, &mut arrival);
+        let is_neglected = match is_late.then(peek) {
+            Some(Ok(length)) => length == LARGE_READ_BYTES,
+            Some(Err(error)) if error.kind() != ErrorKind::WouldBlock => return,
+            _ => false,
+        };
         let Ok(session) = self.tls.as_ref().map(Acceptor::accept).transpose() else {
             return;
         };
@@ -318,23 +324,26 @@ impl Clients {
             // Its first event comes only with the next turn, after others' later requests have run.
             self.expects_hang_up = true;
             let readiness = Readiness {
-                readable: now >= self.accepted_at + NEGLECT_MIN,
+                readable: is_late,
                 ..Readiness::default()
             };
             self.sockets.insert(Socket {
                 stream: Stream::new(stream, session.map(Into::into)),
                 number: self.admitted,
-                arrival: Arrival::ZERO,
+                arrival,
                 readiness,
                 broken: false,
                 unread_since: Some(self.accepted_at),
-                neglected_at: Time(0),
+                neglected_at: if is_neglected { clock::now() } else { Time(0) },
                 patience: Patience::default(),
                 in_to_read: false,
                 in_to_write: false,
             });
             port.open(ClientId(key));
             port.set_address(ClientId(key), addr);
+            if is_neglected {
+                (self.order).add(arrival, (key, self.admitted), News::Neglect);
+            }
             self.admitted += 1;
             self.plan_read(key);
         }

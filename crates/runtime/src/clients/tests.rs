@@ -239,24 +239,54 @@ fn a_flood_delays_no_read_and_a_write_only_for_the_connections_that_came_before_
     assert!(rig.place_of((&caller, INPUT)).is_some());
 }
 
+/// Only `new` has an event at the poll. The crowd comes ahead of `old`, and is accepted if that is.
+fn is_stuck_close_told_first(is_old_accepted: bool, crowd: usize, is_mid_turn: bool) -> bool {
+    let mut rig = Rig::new();
+    let mut new = rig.accepted();
+    let connect_all = |rig: &Rig| rig.crowd(crowd + 1);
+    let callers = is_old_accepted.then(|| connect_all(&rig));
+    rig.turn_until(|rig| rig.clients.listener.arrived() == rig.clients.admitted);
+    send(&mut new, b"PING");
+    let looked = clock::now();
+    rig.poll();
+    let mut callers = callers.unwrap_or_else(|| connect_all(&rig));
+    callers.iter_mut().for_each(|it| send(it, b"PING"));
+    send(&mut callers[crowd], &[0; LARGE_READ_BYTES]);
+    std::thread::sleep(NEGLECT_MIN);
+    send(&mut new, b"SET");
+    rig.now = clock::now();
+    if is_mid_turn {
+        rig.receive(looked);
+    }
+    rig.is_told_before((&callers[crowd], NEGLECT), (&new, INPUT))
+}
+
 #[test]
 fn a_close_that_may_be_stuck_is_told_first_after_a_pause_in_the_middle_of_a_turn() {
-    for (is_old_accepted, crowd) in [(true, 0), (false, 0), (false, 400)] {
-        let mut rig = Rig::new();
-        let (mut new, old) = (rig.accepted(), is_old_accepted.then(|| rig.accepted()));
-        send(&mut new, b"PING");
-        let looked = clock::now();
-        rig.poll();
-        let _crowd = rig.crowd(crowd);
-        let mut old = old.unwrap_or_else(|| rig.connect());
-        send(&mut old, &[0; LARGE_READ_BYTES]);
-        std::thread::sleep(NEGLECT_MIN);
-        send(&mut new, b"SET");
-        rig.now = clock::now();
-        rig.receive(looked);
-        let is_in_order = rig.is_told_before((&old, NEGLECT), (&new, INPUT));
-        assert!(is_in_order, "{is_old_accepted} {crowd}");
+    assert!(is_stuck_close_told_first(true, 0, true));
+    assert!(is_stuck_close_told_first(false, 0, true));
+}
+
+#[test]
+fn so_it_is_behind_more_connections_than_a_turn_reads_or_accepts() {
+    for is_mid_turn in [false, true] {
+        assert!(is_stuck_close_told_first(true, 300, is_mid_turn));
+        assert!(is_stuck_close_told_first(false, 450, is_mid_turn));
     }
+}
+
+#[test]
+#[should_panic(expected = "a write waits for connections that have sent nothing")]
+fn known_bug_a_write_waits_until_the_crowd_of_connections_ahead_of_it_is_accepted() {
+    let mut rig = Rig::new();
+    let (mut caller, _crowd) = (rig.accepted(), rig.crowd(300));
+    send(&mut caller, b"SET");
+    rig.turn();
+    let may_run = rig.place_of((&caller, INPUT)).is_some();
+    assert!(
+        may_run,
+        "a write waits for connections that have sent nothing"
+    );
 }
 
 #[test]
