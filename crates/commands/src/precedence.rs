@@ -47,8 +47,8 @@ pub struct Precedence {
     by_client: BTreeMap<ClientId, (Claim, u64)>,
     /// The same, with who made each and when it last changed.
     claims: BTreeMap<(Claim, u64), (ClientId, Duration)>,
-    /// The writes that are held, with their slots and ranks.
-    waiting: BTreeMap<ClientId, (Slot, u64)>,
+    /// The writes that are held, by whether their clients have hung up and by their ranks.
+    waiting: BTreeMap<(bool, u64, ClientId), Slot>,
     has_released: bool,
     /// The hashes of the keys that were written ahead of a claim, each with the highest rank that did so.
     changed: BTreeMap<u64, u64>,
@@ -118,10 +118,18 @@ impl Precedence {
         if self.claims.is_empty() {
             return false;
         }
-        let has_hung_up = || (self.by_client.get(&client)).is_some_and(|it| it.0 >= Claim::HungUp);
         let claims = [Claim::Neglected, Claim::Slot(slot), Claim::HungUp];
         claims.into_iter().any(|it| self.has(it, 0..rank))
-            || self.has(Claim::Lapsed, 0..rank) && has_hung_up()
+            || self.has(Claim::Lapsed, 0..rank) && self.has_hung_up(client)
+    }
+
+    fn has_hung_up(&self, client: ClientId) -> bool {
+        (self.by_client.get(&client)).is_some_and(|it| it.0 >= Claim::HungUp)
+    }
+
+    fn lowest(&self, claim: Claim) -> u64 {
+        let first = self.claims.range((claim, 0)..(claim, u64::MAX)).next();
+        first.map_or(u64::MAX, |it| it.0.1)
     }
 
     fn has(&self, claim: Claim, numbers: Range<u64>) -> bool {
@@ -163,7 +171,8 @@ impl Precedence {
     }
 
     pub fn add_waiter(&mut self, client: ClientId, slot: Slot, rank: u64) {
-        self.waiting.insert(client, (slot, rank));
+        self.waiting
+            .insert((self.has_hung_up(client), rank, client), slot);
     }
 
     pub fn has_waiters(&self) -> bool {
@@ -206,11 +215,23 @@ impl Precedence {
         if !std::mem::take(&mut self.has_released) {
             return BTreeSet::new();
         }
-        let is_free = |(client, (slot, rank)): &(&ClientId, &(Slot, u64))| {
-            !self.holds(**client, *slot, *rank)
-        };
-        let freed = BTreeSet::from_iter(self.waiting.iter().filter(is_free).map(|it| *it.0));
-        self.waiting.retain(|client, _| !freed.contains(client));
+        // Thousands may be waiting in line, and only the first few need a look.
+        let for_all = self
+            .lowest(Claim::Neglected)
+            .min(self.lowest(Claim::HungUp));
+        let for_hung_up = for_all.min(self.lowest(Claim::Lapsed));
+        let mut freed = BTreeSet::new();
+        for (has_hung_up, rank_max) in [(false, for_all), (true, for_hung_up)] {
+            let range =
+                (has_hung_up, 0, ClientId(0))..=(has_hung_up, rank_max, ClientId(usize::MAX));
+            let is_free = |(key, slot): &(&(bool, u64, ClientId), &Slot)| {
+                !self.has(Claim::Slot(**slot), 0..key.1)
+            };
+            for key in Vec::from_iter(self.waiting.range(range).filter(is_free).map(|it| *it.0)) {
+                self.waiting.remove(&key);
+                freed.insert(key.2);
+            }
+        }
         freed
     }
 }

@@ -451,7 +451,7 @@ impl Clients {
     /// Nobody hears an answer until this returns, so a flood gets only one turn while there are
     /// others. Returns when the first request that was held is to be run again.
     fn take_turns(&mut self, clock: Clock, host: &mut dyn Host) -> Time {
-        let (waiting, mut work, mut wake) = (self.scheduler.runnable().len(), 0, Time::NEVER);
+        let (mut waiting, mut work, mut wake) = (self.scheduler.runnable().len(), 0, Time::NEVER);
         for turn in 0.. {
             wake = wake.min(self.resume_blocked(clock, host, &mut work));
             let is_round_over = turn >= waiting && !self.scheduler.has_lone_client(clock.now);
@@ -468,6 +468,16 @@ impl Clients {
                 work += self.run_requests(client, TURN_WORK, clock, host);
             }
             wake = wake.min(self.scheduler.held_until(client).unwrap_or(Time::NEVER));
+            // At one in each turn, a long line of claims would lapse.
+            for freed in self.shared.precedence.take_freed() {
+                if self.shared.waiters.has(freed) {
+                    self.scheduler.make_due(freed);
+                    wake = clock.now;
+                } else if self.scheduler.held_until(freed).is_some() {
+                    self.scheduler.schedule(freed);
+                    waiting += 1;
+                }
+            }
         }
         self.work += work as u64;
         // So that requests cannot add to the tables faster than they are emptied.

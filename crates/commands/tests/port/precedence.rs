@@ -42,6 +42,22 @@ fn clients_that_hang_up_write_in_turn_and_lose_nothing_by_waiting() {
 }
 
 #[test]
+fn a_line_of_clients_that_have_hung_up_does_not_take_a_turn_each() {
+    let mut rig = Rig::new();
+    (1..=100).for_each(|it| rig.clients.open(ClientId(it)));
+    (1..=100).for_each(|it| rig.clients.receive(ClientId(it), b"INCR n\r\n"));
+    (1..=100)
+        .rev()
+        .for_each(|it| rig.clients.end_input(ClientId(it)));
+    for _ in 0..10 {
+        rig.clients.serve(rig.clock, &mut rig.host);
+    }
+    rig.host.writes = Writes::Backlogged;
+    rig.save();
+    assert_eq!([rig.read(100), rig.read(1)], [":1", ":100"]);
+}
+
+#[test]
 fn a_write_does_not_wait_for_a_client_that_hung_up_after_it() {
     let mut rig = Rig::new();
     hang_up_behind(&mut rig, 1, "PING\r\n");
@@ -188,6 +204,17 @@ fn one_write_goes_first_and_the_rest_wait_for_a_reset_if_a_close_may_be_hidden()
 #[should_panic(expected = "a closed client's write has replaced a later one")]
 fn known_bug_a_write_runs_late_if_a_close_stays_on_the_clients_machine_for_under_100_ms() {
     let is_kept = is_newer_value_kept_behind_a_hidden_close(99);
+    assert!(is_kept, "a closed client's write has replaced a later one");
+}
+
+/// The network has delayed all its packets, or the kernel has dropped them while the listener's queue was full.
+#[test]
+#[should_panic(expected = "a closed client's write has replaced a later one")]
+fn known_bug_a_closed_clients_write_that_reaches_a_node_late_replaces_a_newer_one() {
+    let mut rig = Rig::new();
+    rig.ask("SET k new");
+    hang_up_behind(&mut rig, 1, "SET k old\r\n");
+    let is_kept = rig.ask("GET k") == "$3 new";
     assert!(is_kept, "a closed client's write has replaced a later one");
 }
 
