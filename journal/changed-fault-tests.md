@@ -597,3 +597,11 @@ Not yet reviewed.
 It has the same requests and times, and still demands that the loader waits and loses nothing. It now demands that the other write comes last.
 
 **Not yet reviewed.**
+
+## Three tests of the driver that took a read for a write that runs
+
+The driver now reads during a crowd of connections, and [defers the writes](bugs/precedence.md). `a_close_between_the_poll_and_a_read_is_told_with_what_came_after_it` and `a_close_behind_a_crowd_of_new_connections_is_told_with_what_came_after_it`
+demanded that the close be told in the turn of the read. They now demand that it be told before the deferral ends, with the same connections. `a_deferred_write_waits_for_a_close_that_is_told_later_and_a_read_does_not` shows that no write runs before that.
+`the_reads_keep_up_with_a_flood_of_connections_that_has_lulls` demanded a read in one of two turns of a crowd. `a_flood_delays_no_read_and_a_write_only_for_the_connections_that_came_before_it` now demands one in the first. The rest of it is unchanged.
+
+**Not yet reviewed.**

@@ -17,22 +17,41 @@ or if [the kernel could not tell](busy-node-misses-a-wait.md) that the client ha
 **Tests.** The port's [`precedence.rs`](../../crates/commands/tests/port/precedence.rs) and `nor_if_the_close_stays_on_the_clients_machine_for_under_a_second`, which was an expected failure. On real processes, the three that begin with `a_newer_value_stays` fail without the fix,
 and `a_loader_that_has_filled_a_paused_nodes_socket_loses_no_write` guards the loaders. All cases of [`master/paused_node`](../../testing/reproductions/master/paused_node.py) behave, with and without TLS, and so do `ops/half_closed_client` and the audit's `gone-clients`.
 
-**Cost.** All writes at a node, whatever their keys, wait while it runs the rest of the input of a client that has hung up, for a second at most. Reads do not wait. A direct client's deep pipeline pauses for 100 ms after each stall of 100 ms, which on very slow disks can halve its rate.
+**Cost.** All writes at a node, whatever their keys, wait while it runs the rest of the input of a client that has hung up, for a second at most, or 10 s if their own clients have hung up. Reads do not wait. A direct client's deep pipeline pauses for 100 ms after each stall of 100 ms, which on very slow disks can halve its rate.
 While such a pipeline is held, later writes to the slot of its first request wait too. Accepting a connection takes one more system call, and an idle node wakes every 50 ms whatever its failure timeout.
 On a very busy machine, 16 loaders each half-closed behind 20,000 `INCR`s. Another client's longest write took 163 ms, and 12 ms on `be3a1d5`. No loader lost a write in that run or four others, of up to 500,000 each, nor when the node was paused for 150 ms again and again.
 
 **What would not do.** We first asked the kernel when the last data had come, to learn that a full socket had lain unread. But the sender's window probe brings more data after about 250 ms. The driver now goes by the gap between its own turns.
 
+**Connections that are not yet accepted.** The kernel does not tell when one was closed, so it went behind the accepted ones. With random mixes of both kinds at a paused node, 322 of 400 chains of four closes ran out of order.
+In [`master/connection_flood`](../../testing/reproductions/master/connection_flood.py), a third to a half of the newer values were replaced. Both numbers are now zero ([`order.rs`](../../crates/runtime/src/order.rs)).
+
+- The kernel does tell when a socket's last data came, to the nanosecond (`SO_TIMESTAMPNS`). A newer write comes after the older close, so that orders the closes rightly. Among accepted connections, the order of the closes still counts first.
+- A write waits until the connections that were waiting when it was read are accepted, however long a flood lasts. Reads go on. A connection that was reset while it waited is dropped at once.
+- After a pause, writes also wait until each socket with input has had a read, and for one more poll if the pause came in the middle of a turn. That finds the closes that may be hidden.
+
+The tests are in the driver's [`tests.rs`](../../crates/runtime/src/clients/tests.rs), with the port's two on deferred input, and `so_they_do_if_the_first_was_not_yet_accepted` on real processes, which was the expected failure.
+Each read is now a `recvmsg`, and the kernel stamps every packet of the machine. We did not measure that. A kernel that gives no stamps leaves the order of acceptance, and so may a clock that is stepped back between two closes.
+On a very busy machine, a flood delayed a `GET` by 30 ms at most, and by 400 ms before. A write's median wait rose from about 20 ms to 60 ms if the flood reset its connections, and to 400 ms if it closed them. The longest fell from 825 to 540 ms.
+Beside 1,100 pipelining clients, it fell from 1.5 s to 0.5 s, as on `be3a1d5`.
+
+**Input that takes over a second.** In one history, client X hangs up behind a minute of scripts, and then writes a key that the last of them writes too. In the other, X is a loader and the write is another client's. The node sees the same.
+It cannot wait only for the same key, since a script's keys are known only by running it. So later writes still go ahead after a second, but the node notes their keys, and refuses X's writes to those.
+The same holds for a client that has left 8 MiB of replies unread, for which nobody waits. The tests are `a_closed_clients_input_that_takes_over_a_second_replaces_no_later_write`, which was the expected failure, and the three after it.
+
+The notes take up to 30 MB. After a million keys they are dropped, and all of X's remaining writes are refused. So that loaders with the same keys do not refuse each other's writes, a client that has hung up waits for X for 10 s.
+At first a line of claims moved by one in each turn. A later `INCR` then overtook 1,942 of 3,000 clients that had hung up at a paused node, and theirs were refused (`a_line_of_clients_that_have_hung_up_does_not_take_a_turn_each`).
+
 **What remains, and why.**
 
-- *Input that takes over a second.* In one history, client X hangs up behind a minute of scripts, and then writes a key that the last of them writes too. In the other, X is a loader and the write is another client's. The node sees the same.
-  It must run the scripts, for the loader's sake. So it either runs the write before them, or makes it wait for as long as any client likes. It cannot wait only for the same key, since a script's keys are known only by running it.
-  The test is `known_bug_a_write_overtakes_a_closed_clients_input_that_takes_over_a_second`.
 - *A hidden close after a wait of under 100 ms.* Any client with unread input may have closed just now, and only a reply's round trip shows that it has not. To cover that, each write at the node would have to wait for a round trip to every such client, and so for the slowest one's network.
   The test is `known_bug_a_write_runs_late_if_a_close_stays_on_the_clients_machine_for_under_100_ms`.
-- *A connection that is not yet accepted.* The kernel does not tell when it was closed, so it goes behind the accepted ones that hung up during the same pause. The other order would harm the commoner client, which gives up a connection and makes a new one.
-  The test is `known_bug_at_a_node_a_client_that_half_closes_overtakes_a_connection_that_is_not_yet_accepted`.
-- *A hidden close, and a pause between the node's poll and its reads.* The driver then sees the pause one turn late, which is as if the wait had been short. We found this only by reading.
+- *Packets that arrive after the newer write.* The node sees just what it would if that client had written later, so no fix is possible. A full queue of new connections has this effect: it replaced 1 of 28 values in the flood, when the client did not wait for its close to be acknowledged.
+  The test is `known_bug_a_closed_clients_write_that_reaches_a_node_late_replaces_a_newer_one`.
+- *A slow loader's write is refused* if another client has changed its key, by the two histories above. The test is `known_bug_a_slow_loaders_write_is_refused_if_another_client_has_since_changed_its_key`.
+- *A write waits for a flood's connections,* since only accepting one shows whether it was closed. The test is `known_bug_a_write_waits_until_the_crowd_of_connections_ahead_of_it_is_accepted`.
+
+The attacks below were made before the last two fixes.
 
 **Attacked.** Four faults were found and fixed. Each has a test that fails without its fix.
 
@@ -50,8 +69,8 @@ Eighteen loaders of 1 to 200,000 writes half-closed behind another client's slow
 By reading, a claim on all slots always lapses, one on a single slot ends with its request, and no claim delays a lease or a replay.
 
 **Attacked again.** One fault was found and fixed. A node accepts at most 256 connections before it reads, so it did not see the close of one that was further back. With 300 to 3,000 connections waiting at a paused node,
-a client that wrote and closed at once had its newer value replaced in 4 of 4 tries, and now in none. A node now reads nothing until it has accepted those that wait (`a_close_behind_a_crowd_of_new_connections_is_told_with_what_came_after_it`, which fails without that).
-The cost is that requests wait while a crowd is accepted, for at most 129 turns. By reading, the order is not kept in a flood that lasts longer, nor if the whole crowd comes between a turn's accepts and its reads.
+a client that wrote and closed at once had its newer value replaced in 4 of 4 tries, and now in none. Writes now wait until it has accepted those that wait (`a_close_behind_a_crowd_of_new_connections_is_told_with_what_came_after_it`, which fails without that).
+At first the node read nothing meanwhile, for at most 129 turns, which did not keep the order in a longer flood.
 
 - 10,000 clients each sent an `INCR` and hung up, in a random order, at a paused node and at a running one. All were served, and a later write came last, after at most 0.8 s.
   They ran in the order of their closes in 31 of 32 rounds. In the other, 70 replies were out of place, and we did not find why. A packet that the busy kernel delayed would have that effect.
@@ -60,8 +79,7 @@ The cost is that requests wait while a crowd is accepted, for at most 129 turns.
 
 **A flood of connections starved the other clients** (60c476cf). Four processes opened and reset about 140,000 connections a second at a real node. Another client got 10 to 35 replies in 3 s, where `be3a1d5` gave it 1,200 to 2,900.
 A turn could accept more connections than it read, so about 10,000 dead ones stayed queued ahead of that client. A node that has met a crowd now reads up to 1,024 in a turn.
-Also, one turn without a crowd renewed all 129 turns without reads. It now renews one, which did not help by itself. The test is `the_reads_keep_up_with_a_flood_of_connections_that_has_lulls`, which fails without either change.
-That client now gets 500 to 800 replies. Its longest wait is still about 330 ms, against 13 ms on `be3a1d5`. By reading, the order is now also not kept just after a flood, or in one that has short lulls.
+The test is `the_reads_keep_up_with_a_flood_of_connections_that_has_lulls`. That client then got 500 to 800 replies. Its longest wait was about 330 ms, against 13 ms on `be3a1d5`.
 No build gave that client an error or had a node declared dead, also beside 12,000 idle connections. A node that was out of files, and whose accepts failed, answered it within 7 ms. We did not reach the limit on clients.
 
 **The longer turns (f1c3988f) were attacked** with 1,100 clients that pipelined `GET`s, `INCR`s or scripts during a flood of 3 s, on two cores of a very busy machine. No node was declared dead, and another client got no error. By reading, a turn still reads at most 2 MiB, and runs no more requests than before.
