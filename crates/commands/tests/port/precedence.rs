@@ -214,6 +214,8 @@ fn known_bug_a_closed_clients_write_that_reaches_a_node_late_replaces_a_newer_on
     let mut rig = Rig::new();
     rig.ask("SET k new");
     hang_up_behind(&mut rig, 1, "SET k old\r\n");
+    rig.serve();
+    rig.save();
     let is_kept = rig.ask("GET k") == "$3 new";
     assert!(is_kept, "a closed client's write has replaced a later one");
 }
