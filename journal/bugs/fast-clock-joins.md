@@ -53,6 +53,9 @@ While an old process remains, this costs each new node up to 16 small messages i
 **A slewed clock under a new coordinator.** Once in a heartbeat, the coordinator now asks each node that reports a correction for its clock, and answers with its own if most machines' reports agree with that. A node takes this only if it has no panel that can judge, and only if it is within 2 s of the time that it has.
 So a late message or a hidden pause of the coordinator cannot make its time jump. `the_last_new_nodes_keep_the_time_while_a_clock_is_slewed` was an expected failure, and fails without this. It costs three small messages in a heartbeat for each such node. We did not slew a real clock.
 
+**Tried for the other cases, and dropped.** A new coordinator told every new node its own time, if most machines' reports agreed with that, and the node went by it and not by its panel. That mended a jump among two upgraded machines, and two fast clocks among three.
+But in three tests, nodes no longer followed a correction of all clocks in time, and keys outlived their expiry. It also rested on one more clock: when the coordinator's was wrong, a jump expired keys as before. It cannot help under an old coordinator.
+
 **What we did not do.** With only new processes, giving such a node no slots would not cover a jump, and would lose its memory to the cluster.
 
 **Attacked.** Two ways remained for wrong clocks to delete keys early, and each now has a test that fails without its fix.

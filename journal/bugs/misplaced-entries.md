@@ -28,8 +28,13 @@ It had the saved one in all six with this build, on all nodes or on the faulty o
 That costs such a recovery a round trip among the backups and up to five more inventories from each, since the coordinator does not ask again (`a_comparison_among_backups_outlasts_lost_messages`). In those runs all keys were back after 0.3 to 0.6 s, against 0.2 to 0.6 s.
 Under that coordinator, such an end now also waits while the head's backups cannot reach each other.
 
-**What is left.** The longest replica still wins unchecked if its backup runs an earlier release and the coordinator runs `8b5a952` (`known_bug_a_misplaced_record_wins_if_its_backup_and_the_coordinator_are_of_8b5a952`). So it does with a backup of `8b5a952` under a coordinator of `be3a1d5`.
-No message makes such a backup withdraw a file that passes its own checks, so no upgraded process can have it outvoted. By reading, a new backup also misses the comparison if an old coordinator takes over and its seal arrives before any of its pings.
+**If the faulty backup is old too,** no message makes it withdraw a file that passes its own checks. But a new backup with a shorter replica fetches the bytes beyond its own, as the coordinator does, and lists its head as closed for as long as they do not fit.
+The keys then stay unavailable until a coordinator is upgraded, which outvotes the record (`a_misplaced_record_does_not_win_if_its_backup_and_the_coordinator_are_of_8b5a952`, which was an expected failure). On real processes with one new backup, the key got `-UNAVAILABLE`, and a sound tail of 700 kB passed.
+That costs the network the unsaved tail once for each shorter replica. And if the misplaced record is in that shorter replica, the keys also wait for the upgrade, although the old coordinator would have chosen rightly.
+
+**What is left.** The longest replica still wins unchecked if the coordinator runs `8b5a952` and none of the head's backups runs this build (`known_bug_a_misplaced_record_wins_if_all_its_backups_and_the_coordinator_are_of_8b5a952`). Only old code then takes part in the proof.
+Under a coordinator of `be3a1d5`, backups do not compare, so it wins if its own backup runs `8b5a952`. Its seal looks like that of this build, whose recoveries must not wait for an absent backup once an operator has vouched for the disks.
+For the same reason, a backup that has had pings from a later coordinator does not compare until it gets one from the old. If that holds for every new backup of the head, the record wins (`known_bug_a_misplaced_record_wins_if_the_only_new_backup_misses_an_old_coordinators_pings`).
 
 **What else was tried.** The order of the numbers alone misses a later or foreign entry in the last place. Taking the shorter of two replicas would trust a disk that has gone back.
 

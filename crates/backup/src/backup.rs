@@ -195,6 +195,8 @@ impl Backup {
             ToBackup::Copy(order) => self.order_copy(now, from, &order, out),
             ToBackup::Fetch(fetch) => self.reads.serve_fetch(&self.catalog, from, fetch, out),
             ToBackup::Fetched { fetch, bytes } => {
+                let again_at = now + self.config.timing.heartbeat();
+                self.comparisons.fetched(again_at, fetch, bytes.as_deref());
                 let directories = &mut self.directories;
                 let ended = self.copies.fetched(from, fetch, bytes, directories, out);
                 self.end_copies(ended, out);

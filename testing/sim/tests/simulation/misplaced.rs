@@ -2,10 +2,11 @@
 
 use crate::ends;
 use crate::stage::{FOREVER, SECOND, Stage};
-use crate::upgrades::{play_before_the_level_is_raised, roll_back};
+use crate::upgrades::{play_before_the_level_is_raised, restart, roll_back};
 use scatterback_protocol::admin::IncompleteLog;
-use scatterback_protocol::message::{Message, ToBackup, ToCoordinator};
+use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToNode};
 use scatterback_protocol::segment::ReplicaState;
+use scatterback_sim::upgrade::Builds;
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Setup, World};
@@ -78,22 +79,40 @@ fn a_misplaced_record_is_outvoted_under_a_coordinator_of_8b5a952() {
 }
 
 /// The coordinator of this build is kept from its check, and then rolled back.
-#[test]
-fn a_misplaced_record_is_outvoted_although_a_coordinator_of_8b5a952_takes_over() {
+fn an_old_coordinator_takes_over(are_pings_lost: bool, are_others_old: bool) {
     play_before_the_level_is_raised(
         |seed| Setup::plain(seed, 9),
         |world| {
-            ends::misplace_a_record_and_stop_everything(world);
+            let faulty = ends::misplace_a_record_and_stop_everything(world);
             world.heal_network();
             let is_check =
                 |it: &Message| matches!(it, Message::Backup(ToBackup::CheckPrefix { .. }));
             world.obstruct(Fate::Lost, FOREVER, move |it| is_check(&it.message));
+            if are_others_old {
+                roll_back(world, world.nodes().filter(|&id| id != faulty));
+            }
             world.everyone().for_each(|id| world.start(id));
             world.await_sent(|it| is_check(&it.message));
             world.run_for(SECOND);
             roll_back(world, world.coordinators());
+            if are_pings_lost {
+                world.obstruct(Fate::Lost, SECOND * 5, move |it| {
+                    it.to == faulty && matches!(it.message, Message::Node(ToNode::Ping { .. }))
+                });
+                world.run_for(SECOND * 5);
+            }
         },
     );
+}
+
+#[test]
+fn a_misplaced_record_is_outvoted_although_a_coordinator_of_8b5a952_takes_over() {
+    an_old_coordinator_takes_over(false, false);
+}
+
+#[test]
+fn so_it_is_if_the_seal_of_that_coordinator_comes_before_its_pings() {
+    an_old_coordinator_takes_over(true, false);
 }
 
 /// Nothing is misplaced. For a while, the backups hear nothing of each other's replicas, and then the
@@ -132,8 +151,35 @@ fn a_comparison_among_backups_outlasts_lost_messages() {
     );
 }
 
+/// The sound backups can only keep the end from being proven, until a coordinator is upgraded.
+#[test]
+fn a_misplaced_record_does_not_win_if_its_backup_and_the_coordinator_are_of_8b5a952() {
+    play_before_the_level_is_raised(
+        |seed| Setup::plain(seed, 9),
+        |world| {
+            let faulty = ends::misplace_a_record_and_stop_everything(world);
+            roll_back(world, world.coordinators().chain([faulty]));
+            world.end_faults();
+            world.run_for(SECOND * 5);
+            let status = world.operator().status().expect("one is active");
+            let is_held_back = |it: &IncompleteLog| !it.end_proven && !it.awaits_confirmation;
+            assert!(
+                status.incomplete.iter().any(is_held_back),
+                "the end can be proven"
+            );
+            (world.coordinators()).for_each(|id| restart(world, id, Builds::New));
+        },
+    );
+}
+
 #[test]
 #[should_panic(expected = "no order explains")]
-fn known_bug_a_misplaced_record_wins_if_its_backup_and_the_coordinator_are_of_8b5a952() {
-    a_record_is_misplaced(|world, faulty| world.coordinators().chain([faulty]).collect());
+fn known_bug_a_misplaced_record_wins_if_all_its_backups_and_the_coordinator_are_of_8b5a952() {
+    a_record_is_misplaced(|world, _| world.everyone().collect());
+}
+
+#[test]
+#[should_panic(expected = "no order explains")]
+fn known_bug_a_misplaced_record_wins_if_the_only_new_backup_misses_an_old_coordinators_pings() {
+    an_old_coordinator_takes_over(true, true);
 }

@@ -22,7 +22,7 @@ fn mixed(seed: u64) -> Setup {
     }
 }
 
-fn restart(world: &mut World, id: Id, builds: Builds) {
+pub fn restart(world: &mut World, id: Id, builds: Builds) {
     world.kill(id);
     world.builds = builds;
     world.start(id);
