@@ -173,6 +173,7 @@ Each of these still has a test that is expected to fail.
 - [transaction-count](transaction-count.md): At the proxy, `PUBLISH` in a transaction left out the proxy's own subscribers
 - [trim-deletes-new-items](trim-deletes-new-items.md): After `accept-loss`, a trim deleted new items outside its range
 - [two-silent-machines](two-silent-machines.md): Two machines that fell silent together froze keys for 2.7 s
+- [undeclared-write](undeclared-write.md): The Rust client sent a script again as if it were a read
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount
 - [unread-close](unread-close.md): A write overtook those of a closed client at the same proxy, which was not reading that connection
 - [unreadable-disk-returns](unreadable-disk-returns.md): A disk that could write but not read was taken to work again, and counted as a copy

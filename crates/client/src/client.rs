@@ -235,6 +235,7 @@ fn multi_and_exec(slot: Slot, commands: &[Command]) -> Result<(Vec<Command>, Com
     }
     let mut exec = Command::keyless("EXEC");
     (exec.slot, exec.writes) = (slot, commands.iter().any(|command| command.writes));
+    exec.is_read = !commands.iter().any(Command::may_have_effect);
     Ok(([&[Command::keyless("MULTI")], commands].concat(), exec))
 }
 

@@ -8,6 +8,8 @@ use crate::Slot;
 pub struct Command {
     pub(crate) slot: Slot,
     pub(crate) writes: bool,
+    /// Its caller has said that it changes nothing.
+    pub(crate) is_read: bool,
     word_count: usize,
     /// Each already a RESP bulk string.
     words: Vec<u8>,
@@ -18,6 +20,7 @@ impl Command {
     pub fn read(name: &str, key: impl AsRef<[u8]>) -> Command {
         Command {
             slot: Slot::of(key.as_ref()),
+            is_read: true,
             ..Command::keyless(name).arg(key)
         }
     }
@@ -26,27 +29,35 @@ impl Command {
     pub fn write(name: &str, key: impl AsRef<[u8]>) -> Command {
         Command {
             writes: true,
+            is_read: false,
             ..Command::read(name, key)
         }
     }
 
     /// A command about a node and not a key, for [`Client::call_node`](crate::Client::call_node).
+    ///
+    /// If its answer is lost, it ends in [`Error::Unknown`](crate::Error::Unknown), unless it is a
+    /// well-known question such as `INFO`. For a script that is to run exactly once, use
+    /// [`write`](Self::write) and [`routed_by`](Self::routed_by).
     pub fn keyless(name: &str) -> Command {
         Command {
             slot: Slot::default(),
             writes: false,
+            is_read: false,
             word_count: 0,
             words: Vec::with_capacity(64),
         }
         .arg(name)
     }
 
-    /// A command from all its words, the name among them, for [`routing`](crate::routing).
+    /// A command from all its words, the name among them, for [`routing`](crate::routing). A
+    /// client treats it as [`keyless`](Self::keyless).
     pub fn from_words(words: &[&[u8]]) -> Command {
         let room = words.iter().map(|word| word.len() + HEADER_BYTES_MAX).sum();
         let empty = Command {
             slot: Slot::default(),
             writes: false,
+            is_read: false,
             word_count: 0,
             words: Vec::with_capacity(room),
         };
@@ -63,32 +74,32 @@ impl Command {
         }
     }
 
-    /// Whether it may have had an effect if its answer is lost. Some commands that name no key do,
-    /// and their bytes may still reach the node after the connection has been given up.
+    /// Whether it may have had an effect if its answer is lost. Its bytes may still reach the node
+    /// after the connection has been given up.
     pub(crate) fn may_have_effect(&self) -> bool {
         if self.writes {
             return true;
         }
-        // Enough for the words that matter, none of which has a line's end in it.
-        let start = &self.words[..self.words.len().min(64)];
-        let mut words = start.split(|&byte| byte == b'\n').skip(1).step_by(2);
-        let mut next = || {
-            words
-                .next()
-                .map(|word| word.trim_ascii_end().to_ascii_lowercase())
-        };
-        let mut name = next();
-        if name.as_deref() == Some(b"inslots") {
-            name = [next(), next(), next()].into_iter().last().flatten();
+        // No name is longer.
+        let lowered = |word: &[u8]| word[..word.len().min(32)].to_ascii_lowercase();
+        let mut words = self.each_word().map(lowered);
+        let mut name = words.next().unwrap_or_default();
+        if name == b"inslots" {
+            name = words.nth(2).unwrap_or_default();
         }
-        matches!(
-            (name.as_deref(), next().as_deref()),
-            (Some(b"flushall" | b"flushdb" | b"publish" | b"spublish"), _)
-                | (Some(b"config"), Some(b"set" | b"resetstat"))
-                | (Some(b"script"), Some(b"flush"))
-                | (Some(b"slowlog"), Some(b"reset"))
-                | (Some(b"client"), Some(b"kill" | b"unblock"))
-        )
+        match (&name[..], &words.next().unwrap_or_default()[..]) {
+            (b"flushall" | b"flushdb" | b"publish" | b"spublish", _)
+            | (b"config", b"set" | b"resetstat")
+            | (b"script", b"flush")
+            | (b"slowlog", b"reset")
+            | (b"client", b"kill" | b"unblock") => true,
+            (b"ping" | b"echo" | b"info" | b"time" | b"command" | b"pubsub", _)
+            | (b"dbsize" | b"scan" | b"keys" | b"randomkey" | b"eval_ro" | b"evalsha_ro", _)
+            | (b"cluster", b"info" | b"slots" | b"shards" | b"nodes" | b"keyslot")
+            | (b"config" | b"slowlog", b"get")
+            | (b"script", b"exists" | b"load") => false,
+            _ => !self.is_read,
+        }
     }
 
     /// Whether it is an `EVAL` or an `EVALSHA`.

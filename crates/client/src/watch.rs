@@ -81,7 +81,7 @@ impl<'a> Watch<'a> {
         if outcome.is_answered() {
             self.map.keep_spare(node, link);
         }
-        let result = result_of(outcome, exec.command.writes);
+        let result = result_of(outcome, exec.command.may_have_effect());
         let result = result.map_err(|failure| exec.attempts.unless_postdated(failure));
         match (result, exec.attempts.ticket) {
             (Ok(reply), _) => Ok(Verdict::of(reply)),

@@ -102,6 +102,53 @@ async fn a_flush_whose_answer_is_lost_stays_in_doubt() {
 }
 
 #[tokio::test]
+async fn a_command_that_is_not_known_to_be_a_read_is_never_run_twice() {
+    let mut commands = vec![Command::keyless("EVAL").arg("return 1").number(0)];
+    for name in ["evalsha", "FCALL", "LMPOP", "MSET", "DEL", "NEW"] {
+        commands.push(Command::keyless(name).arg("1").routed_by("a"));
+        commands.push(Command::from_words(&[name.as_bytes(), b"1"]));
+    }
+    commands.push(Command::read("PUBLISH", "a").arg("1"));
+    for command in commands {
+        for way in ["call", "try_call", "call_node", "transaction", "watch"] {
+            let routed = || vec![command.clone().routed_by("a")];
+            let send = async |client: Client| match way {
+                "call" => client.call(command.clone()).await.map(drop),
+                "try_call" => client.try_call(command.clone()).await.map(drop),
+                "call_node" => {
+                    (client.call_node(client.nodes()[0], command.clone()).await).map(drop)
+                }
+                "transaction" => client.transaction(&routed()).await.map(drop),
+                _ => (client.watch(&["a"], || async { Ok(routed()) }).await).map(drop),
+            };
+            let (result, seen) = against(Options::default(), &[HANG_UP, "*0"], send).await;
+            let sent = seen.iter().filter(|words| words[0] != b"WATCH").count();
+            assert!(
+                matches!(result, Err(Error::Unknown(_))) && sent == 1,
+                "{way} of {command:?} was sent {sent} times: {result:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_question_whose_answer_is_lost_is_asked_again() {
+    for command in [
+        Command::read("GET", "a"),
+        Command::keyless("TIME"),
+        Command::keyless("config").arg("get").arg("a"),
+        Command::from_words(&[b"INSLOTS", b"0", b"9", b"SCAN", b"0"]),
+    ] {
+        let call = async |client: Client| client.call(command).await;
+        let (result, _) = against(Options::default(), &[HANG_UP, ":1"], call).await;
+        assert_eq!(result, Ok(Reply::Integer(1)));
+    }
+    let reads = async |client: Client| client.transaction(&[Command::read("GET", "a")]).await;
+    let (result, _) = against(Options::default(), &[HANG_UP, "*0"], reads).await;
+    assert_eq!(result, Ok(Vec::new()));
+}
+
+#[tokio::test]
 async fn a_wrapped_write_whose_answer_is_lost_is_sent_again_unchanged() {
     let (result, seen) = increment(true, &[HANG_UP, ":1"]).await;
     assert_eq!((result, &seen[0][0][..]), (Ok(1), &b"ONCE"[..]));
