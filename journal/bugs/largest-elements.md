@@ -12,11 +12,27 @@
 
 **The cost.** The error's text is longer, and begins as before.
 
-## What is still open
+## Members of a sorted set with huge prefixes
 
-A branch of a sorted set holds the prefixes that tell its children apart, and takes four children however long those are. If members with one score share a prefix of about a third of the limit, the branch can be too large for the log.
-Twelve members of 300,000 bytes that differed in their last byte were all taken. Of 400,000 bytes three were taken, of 600,000 two, and of the largest size one. Sets took all twelve.
-A removal can join branches, and was refused too: 291 times in 60 random sets with segments of 64 KiB. `DEL` worked on each of those sets.
+**How it showed.** Of twelve members with one score that differed in their last byte, three were taken at 400,000 bytes, and two at 600,000. A removal was refused too: 291 times in 60 random sets with segments of 64 KiB.
 
-The tests are `known_bug_a_sorted_set_refuses_members_that_share_a_score_and_a_huge_prefix` and `known_bug_a_sorted_set_refuses_a_removal_among_members_with_huge_prefixes`.
-No fix has been tried. One would be to cut a branch by its true size, down to two children.
+**The cause.** A branch holds the prefixes that tell its children apart, and took four children however long those were. So it could be too large for a value of the log. A removal could join two branches into such a one.
+
+**The fix.** A branch is cut until its true size fits a value, down to two children. Branches are joined only if their prefixes take at most an eighth of a value ([`node.rs`](../../crates/keyspace/src/tree/node.rs)).
+The format has not changed, and earlier releases already write branches with one or two children.
+
+**The tests.** `a_sorted_set_takes_members_that_share_a_score_and_a_huge_prefix` and `a_sorted_set_allows_every_removal_among_members_with_huge_prefixes` were expected failures. `members_with_huge_prefixes_keep_their_order` checks ranks.
+
+**The cost.** Trees with such prefixes are deeper.
+
+**What remains.** A split can write such a prefix at every level, and one request may write only one segment. We added 150 members in rising, falling and random order, and removed them again. No removal was refused. So many were taken before the first refusal, in the worst order:
+
+| bytes of each member | with segments of 8 MiB | of 4 MiB |
+|---|---|---|
+| 400,000 | all | 31 |
+| 600,000 | 42 | 6 |
+| 1,048,400 | 8 | not tried |
+| 1,048,563 | 1, since the prefix and the branch's header exceed a value | not tried |
+
+A branch would have to refer to a long prefix in place of holding it, which earlier releases could not read.
+`known_bug_a_sorted_set_takes_only_so_many_members_that_share_a_score_and_a_huge_prefix` shows it.

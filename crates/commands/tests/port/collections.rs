@@ -327,8 +327,7 @@ fn the_largest_elements_are_those_that_the_documents_name() {
 }
 
 #[test]
-#[should_panic(expected = "request too large")]
-fn known_bug_a_sorted_set_refuses_members_that_share_a_score_and_a_huge_prefix() {
+fn a_sorted_set_takes_members_that_share_a_score_and_a_huge_prefix() {
     let mut rig = Rig::new();
     for last in 0..4 {
         let member = format!("{}{last}", "m".repeat(400_000));
@@ -337,10 +336,46 @@ fn known_bug_a_sorted_set_refuses_members_that_share_a_score_and_a_huge_prefix()
     }
 }
 
-/// A removal joins branches, which can bring long boundaries together.
+/// A branch has room for two such boundaries in the first round, and for one in the second.
+#[test]
+fn members_with_huge_prefixes_keep_their_order() {
+    for (prefix_bytes, count) in [(400_000, 24), (700_000, 8)] {
+        let (mut rig, mut rng) = (rig_with(8 << 20, 256 << 20), Rng::with_seed(1));
+        let member = |last: usize| format!("{}{last:02}", "m".repeat(prefix_bytes));
+        let (mut order, mut held) = (Vec::from_iter(0..count), BTreeSet::new());
+        for command in ["ZADD k 0", "ZREM k"] {
+            rng.shuffle(&mut order);
+            for &last in &order {
+                assert_eq!(ask(&mut rig, &format!("{command} {}", member(last))), ["1"]);
+                if !held.remove(&last) {
+                    held.insert(last);
+                }
+                if let Some((rank, &last)) = rng.choice(Vec::from_iter(held.iter().enumerate())) {
+                    let found = ask(&mut rig, &format!("ZRANK k {}", member(last)));
+                    assert_eq!(found, [rank.to_string()]);
+                    assert!(ask(&mut rig, &format!("ZRANGE k {rank} {rank}")) == [member(last)]);
+                }
+            }
+        }
+        assert_eq!(rig.ask("EXISTS k"), ":0");
+    }
+}
+
+/// A split writes a branch with such a prefix at every level, and all must fit one record.
 #[test]
 #[should_panic(expected = "request too large")]
-fn known_bug_a_sorted_set_refuses_a_removal_among_members_with_huge_prefixes() {
+fn known_bug_a_sorted_set_takes_only_so_many_members_that_share_a_score_and_a_huge_prefix() {
+    let mut rig = rig_with(64 << 10, 256 << 20);
+    for last in 0..100 {
+        let member = format!("{}{last:02}", "m".repeat(10_000));
+        rig.send_bytes(0, &encode(&["ZADD", "k", "0", &member]));
+        assert_eq!(rig.ask("PING"), ":1 +PONG");
+    }
+}
+
+/// A removal joins branches, which can bring long boundaries together.
+#[test]
+fn a_sorted_set_allows_every_removal_among_members_with_huge_prefixes() {
     for seed in 0..10 {
         let (mut rig, mut rng) = (rig_with(64 << 10, 256 << 20), Rng::with_seed(seed));
         let mut added = Vec::new();

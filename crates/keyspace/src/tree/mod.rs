@@ -184,7 +184,7 @@ impl Tree {
                 true => small_neighbour(keys, *pages, &step, &node, most)?,
                 false => None,
             };
-            if neighbour.is_none() && (1..=most).contains(&weight) {
+            if neighbour.is_none() && weight > 0 && node.fits(keys, most) {
                 put(keys, *pages, step.branch.page(step.child), &node);
                 self.add_page(pages, step.branch.page(step.child), &node);
                 for step in path.steps.iter().chain([&step]) {
@@ -264,7 +264,7 @@ impl Tree {
         growth: Growth,
     ) -> Outcome<Option<&'v [u8]>> {
         while let most = self.bytes_max(keys, node.level())
-            && node.weight(most) > most
+            && !node.fits(keys, most)
         {
             let level = node.level() + 1;
             node = Node::Branch(
@@ -487,7 +487,12 @@ fn small_neighbour<'log>(
         if found.is_none() {
             let page = pages.read(keys, parent.branch.page(index), node.level() > 0)?;
             let other = Node::of(keys, page);
-            let fits = node.weight(most) + other.weight(most) <= most - most / 8;
+            let between = parent.branch.boundary_after(index.min(parent.child));
+            let between = between.map_or(0, |it| it.rest.len());
+            let boundaries = node.boundary_bytes() + between + other.boundary_bytes();
+            // A removal may join branches at every level, and all must fit its record.
+            let fits = node.weight(most) + other.weight(most) <= most - most / 8
+                && (node.level() == 0 || boundaries <= keys.value_bytes_max() / 8);
             found = (fits && other.level() == node.level()).then_some((index, other));
         }
         Ok(())

@@ -8,6 +8,9 @@ use crate::view::View;
 
 /// About what a child takes in its branch, apart from the rest of its boundary.
 const CHILD_BYTES: usize = 8;
+/// The most that a branch and each of its children take, apart from the rests of the boundaries.
+const BRANCH_HEADER_BYTES: usize = 50;
+const CHILD_BYTES_MAX: usize = 32;
 /// What decoding, sorting and encoding one item or child costs, in bytes copied.
 const ENTRY_WORK: usize = 96;
 
@@ -61,6 +64,23 @@ impl<'v> Node<'v> {
         }
     }
 
+    /// Whether it needs no cutting.
+    pub fn fits(&self, keys: &View, most: usize) -> bool {
+        self.weight(most) <= most
+            && match self {
+                Node::Leaf(_) => true,
+                Node::Branch(_, children) => fits_a_value(keys, children),
+            }
+    }
+
+    /// The true length of the boundaries that it stores, which its weight does not show.
+    pub fn boundary_bytes(&self) -> usize {
+        match self {
+            Node::Leaf(_) => 0,
+            Node::Branch(_, children) => boundary_bytes(children),
+        }
+    }
+
     /// This node followed by its right neighbour, which must be of the same level.
     pub fn join<'a: 'v>(self, keys: &mut View<'a, '_>, boundary: SortKey<'v>, right: Self) -> Self {
         match (self, right) {
@@ -83,7 +103,7 @@ impl<'v> Node<'v> {
         most: usize,
         growth: Growth,
     ) -> Vec<Part<'v>> {
-        if self.weight(most) <= most {
+        if self.fits(keys, most) {
             let boundary = SortKey::default();
             return vec![Part {
                 boundary,
@@ -95,6 +115,10 @@ impl<'v> Node<'v> {
             Node::Branch(level, children) => {
                 keys.count_work(children.len() * ENTRY_WORK);
                 let weights: Vec<_> = children.iter().map(|it| child_weight(it, most)).collect();
+                let mut ends = Vec::new();
+                for end in part_ends(&weights, most, growth) {
+                    cut_to_values(keys, &children[..end], growth, &mut ends);
+                }
                 let mut start = 0;
                 let part = |end| {
                     let children = &children[std::mem::replace(&mut start, end)..end];
@@ -103,10 +127,7 @@ impl<'v> Node<'v> {
                         node: Node::Branch(level, children.to_vec()),
                     }
                 };
-                part_ends(&weights, most, growth)
-                    .into_iter()
-                    .map(part)
-                    .collect()
+                ends.into_iter().map(part).collect()
             }
         }
     }
@@ -117,7 +138,31 @@ pub fn children_of<'v>(keys: &mut View, branch: &Branch<'v>) -> Vec<Child<'v>> {
     branch.children()
 }
 
-/// However long its boundaries are, a branch has room for four children.
+fn boundary_bytes(children: &[Child]) -> usize {
+    let stored = children.iter().skip(1);
+    stored.map(|it| it.boundary.rest.len()).sum()
+}
+
+/// Whether the log takes a branch of these, whatever their counts become. Two are never parted, or
+/// a tree could get no root.
+fn fits_a_value(keys: &View, children: &[Child]) -> bool {
+    let bytes = boundary_bytes(children);
+    let most = BRANCH_HEADER_BYTES + children.len() * CHILD_BYTES_MAX + bytes;
+    children.len() <= 2 || bytes == 0 || most <= keys.value_bytes_max()
+}
+
+/// Adds the ends of parts that the log takes, for the children after the last of `ends`.
+fn cut_to_values(keys: &View, children: &[Child], growth: Growth, ends: &mut Vec<usize>) {
+    let start = ends.last().copied().unwrap_or(0);
+    if fits_a_value(keys, &children[start..]) {
+        return ends.push(children.len());
+    }
+    let middle = (start + children.len() + usize::from(growth != Growth::Front)) / 2;
+    cut_to_values(keys, &children[..middle], growth, ends);
+    cut_to_values(keys, children, growth, ends);
+}
+
+/// A branch has room for four children with long boundaries, if those fit a value of the log.
 fn child_weight(child: &Child, most: usize) -> usize {
     (CHILD_BYTES + child.boundary.rest.len()).min(most / 4)
 }
