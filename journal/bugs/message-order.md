@@ -10,7 +10,7 @@
 
 **The tests.** The simulator's `ordered_connections_keep_the_order_of_messages_through_two_nodes` and the tests beside it, and the last two of `messages.rs` in `crates/proxy/tests/safeguards`.
 
-**The cost.** A new message at feature level 4. Publishing through the proxy takes up to two more round trips between nodes. While a subscriber's node is silent, it waits for the verdict or for 600 ms. Scripts and transactions that publish have links of their own, so that other writes do not wait with them. Pipelined scripts and transactions that publish run one at a time.
+**The cost.** A new message of feature level 4. Publishing through the proxy takes up to two more round trips between nodes. While a subscriber's node is silent, it waits for the verdict or for 600 ms. Scripts and transactions that publish have links of their own, so that other writes do not wait with them. Pipelined scripts and transactions that publish run one at a time.
 
 **Late messages.** A node stops waiting after 600 ms, since one broken link would otherwise stop every transaction that publishes through it. A batch that was delayed for longer was overtaken. Now each batch says until when its sender waits,
 by the receiver's own monotonic clock, which the sender reads from the confirmations. If the receiver has delivered another node's message in the channel's slot after that time, it closes the late message's subscribers instead
@@ -41,8 +41,12 @@ A node of `be3a1d5` does not go by its lease, so the bound does not hold if it i
 `known_bug_the_last_message_of_a_dead_node_of_be3a1d5_comes_late_after_a_pause` shows the first, with a mutant in place of that release. Its message looks just like one that a living node awaits, so a receiver that has not heard of the death cannot drop it.
 In an attack, real proxies of `be3a1d5` and `8b5a952` followed the new answer through a drain, a clean stop and a crash. In both releases only the proxy sends `NEXTMAP`, and the Rust client does not.
 
-**What remains.** Below feature level 4, nodes confirm nothing, since those of release `8b5a952` cannot. Such a node neither waits before it answers nor tells when its message has arrived, so no proxy can know when the next may go.
-Refusing messages for the whole upgrade would be worse. `known_bug_below_feature_level_4_a_message_through_another_node_overtakes` shows it.
+**Before the level is raised.** Nodes confirmed nothing below feature level 4, even if none ran `8b5a952` any more. A node now asks for confirmations whenever its build and the receiver's support that level.
+`so_they_do_before_the_feature_level_is_raised` and the test after it failed before. Publishing through the proxy thus has its extra round trips during an upgrade too.
+
+**What remains.** A node of `8b5a952` answers before it sends a message, and does not say when it has arrived. To the receiver, that message looks like a concurrent one. As a receiver, such a node confirms nothing, and delivers a batch however late it is.
+The next message would have to wait for as long as a link is broken. A node of `be3a1d5` asks for no confirmations below level 4.
+Refusing messages for the whole upgrade would be worse. `known_bug_a_message_from_or_to_a_node_of_8b5a952_is_overtaken` shows it.
 
 **Attacked.** With a subscriber's node paused, plain writes to healthy masters waited up to 450 ms behind other clients' transactions that publish. With links of their own for those, they waited no longer than writes to masters without publishers (`a_write_does_not_wait_behind_another_clients_message`).
 A split transaction also sent its messages out of order: a `PUBLISH` came after a later script's message, and scripts ran in the order in which their slots were first named. Both are fixed (`the_commands_and_scripts_of_a_split_transaction_publish_in_order`).

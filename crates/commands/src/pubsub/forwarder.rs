@@ -54,6 +54,7 @@ struct Unsent {
     messages: Bytes,
     numbers: Vec<u64>,
     is_ordered: bool,
+    wants_confirmation: bool,
     /// Then its confirmation is waited for no longer.
     until: Time,
 }
@@ -272,7 +273,8 @@ impl Forwarder {
     ) {
         self.batches_sent += 1;
         let receiver = self.receivers.entry(to.id).or_default();
-        let is_awaited = peers.map.feature_level >= FeatureLevel::SAFEGUARDS;
+        let confirms = |it: &Member| it.profile.feature_levels.contains(FeatureLevel::SAFEGUARDS);
+        let is_awaited = confirms(peers.myself) && confirms(to);
         let until = match receiver.excused_until <= peers.now {
             true => peers.now + peers.timing.delivery(),
             false => peers.now,
@@ -291,6 +293,7 @@ impl Forwarder {
             messages,
             numbers,
             is_ordered: is_ordered && is_awaited,
+            wants_confirmation: is_awaited,
             until,
         };
         if batch.awaits_clock(receiver.clock, peers.now) {
@@ -336,7 +339,7 @@ impl Unsent {
             number: self.number,
             messages: self.messages,
             numbers: self.numbers,
-            wants_confirmation: peers.map.feature_level >= FeatureLevel::SAFEGUARDS,
+            wants_confirmation: self.wants_confirmation,
             awaited_until: self.is_ordered.then_some(awaited_until),
             dead: match self.is_ordered && receiver.map_version < peers.map.version {
                 true => peers.map.members.values().map(last_dead).collect(),

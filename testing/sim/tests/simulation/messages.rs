@@ -3,15 +3,17 @@
 use crate::exits::watched;
 use crate::races::setup;
 use crate::stage::{FOREVER, SECOND, Stage, play_with, try_play};
+use crate::upgrades::play_before_the_level_is_raised;
 use scatterback_probes::Mutant;
-use scatterback_protocol::Slot;
 use scatterback_protocol::message::{Message, ToBackup, ToNode};
 use scatterback_protocol::pubsub::PubSubMessage;
+use scatterback_protocol::{FeatureLevel, Slot};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::world::process::Step;
 use scatterback_sim::{Promise, Setup, World};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -102,12 +104,38 @@ fn ordered_connections_keep_the_order_of_messages_through_two_nodes() {
 }
 
 #[test]
-#[should_panic(expected = "a subscriber heard [\"2\", \"1\"]")]
-fn known_bug_below_feature_level_4_a_message_through_another_node_overtakes() {
-    let mixed = |seed| Setup {
+fn so_they_do_before_the_feature_level_is_raised() {
+    play_before_the_level_is_raised(setup, |world| {
+        publish_through_two_nodes(world, SECOND / 5, false)
+    });
+}
+
+fn mixed(seed: u64) -> Setup {
+    Setup {
         mixed_builds: true,
         ..setup(seed)
-    };
+    }
+}
+
+#[test]
+fn and_between_two_new_nodes_beside_old_ones() {
+    let tried = Cell::new(0);
+    play_with(mixed, |world| {
+        world.run_for(world.setup.timing.resubscription());
+        let is_new =
+            |id: Id| (world.processes[id].feature_levels()).contains(FeatureLevel::SAFEGUARDS);
+        let [_, subscriber, other] = cast(world);
+        if is_new(subscriber) && is_new(other) && !world.nodes().all(is_new) {
+            tried.set(tried.get() + 1);
+            publish_through_two_nodes(world, SECOND / 5, false);
+        }
+    });
+    assert!(tried.get() > 0);
+}
+
+#[test]
+#[should_panic(expected = "a subscriber heard [\"2\", \"1\"]")]
+fn known_bug_a_message_from_or_to_a_node_of_8b5a952_is_overtaken() {
     play_with(mixed, |world| {
         publish_through_two_nodes(world, SECOND / 5, false)
     });
