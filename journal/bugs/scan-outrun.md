@@ -6,7 +6,7 @@
 
 **Cause.** The masters that the job had cleaned were the emptiest, so the balancer moved slots to them from masters that it had yet to visit. Each step of a scan took the node's slots as they were at that moment.
 
-**Fix.** There are six parts ([`walks.rs`](../../crates/commands/src/walks.rs)).
+**Fix.** There are seven parts ([`walks.rs`](../../crates/commands/src/walks.rs)).
 
 1. A node tells the coordinator at once when a client uses `SCAN`, `KEYS` or `FLUSHALL` outside `INSLOTS`. Until 30 s after the last such step on any node, the coordinator makes no move for balance, and no failback.
    Drains, clean stops and recoveries go ahead. So does balancing while some node refuses writes for lack of memory, or a takeover has no room, because a client that scans for ever must not keep the cluster in that state.
@@ -17,15 +17,18 @@
    The coordinator answers a node's first report with a ping at once. A node waits for that for 500 ms at most, and not at all once pings have stopped.
 5. Such a node may have got slots that it does not know of, but then it has not asked for them either. So if a new owner has not asked within 250 ms, the old one gives the error until the move ends, and dates its loss from then. Its own first step waits for that verdict.
 6. Under a coordinator of `8b5a952`, which says nothing of walks, a node assumes that one is always under way.
+7. A master that has crashed and returned is asked for nothing by its heirs. So pings say up to which map all heirs of dead masters know their slots, and whether one was walked before it knew.
+   A node that has joined during a recovery gives the error until they know, and then once more if one was walked. Its first step waits up to 500 ms for that. It no longer refuses walks for as long as the recovery is stuck.
 
 **Tests.** `walks.rs` in the simulator's scripts, among them `a_drain_between_the_visits_to_two_masters_hides_no_keys_from_a_scan`, and `maps.rs` in the tests of the client port.
-The fifth part has `a_scan_misses_no_slots_that_have_just_moved_to_a_master_that_hears_no_coordinator` and the two after it, and the sixth `a_scan_misses_none_of_a_drained_masters_keys_under_a_coordinator_of_8b5a952`. Each fails without its part.
+The fifth part has `a_scan_misses_no_slots_that_have_just_moved_to_a_master_that_hears_no_coordinator` and the two after it, and the sixth `a_scan_misses_none_of_a_drained_masters_keys_under_a_coordinator_of_8b5a952`. The seventh has `a_scan_misses_no_slots_of_a_returned_master_at_an_heir_that_hears_no_coordinator` and the two after it, and the client port's `a_node_that_joins_during_a_recovery_under_an_old_coordinator_waits_for_its_end`. Each fails without its part.
 
 **Cost.** A direct client that scans more often than every 30 s keeps new and returned nodes empty, and busy slots where they are, until memory runs short. `status` says so. A scan gets an error
 for any change of the node's slots, even one that would have hidden nothing. After a loss, a scan that began later gets the error too, if walks have not paused since.
 A first step costs a round trip to the coordinator, or 500 ms on each node if that has just failed.
-A move whose new owner is late stops all direct scans of its old owner until it ends. Under an old coordinator, each address gets the error once after every start of a node and every loss of slots, however long ago.
-A node's report has three new fields, and the map's message and the ping have one each, all of which release `8b5a952` ignores.
+A move whose new owner is late stops all direct scans of its old owner until it ends. A node that has joined during a recovery cannot be walked until a coordinator has told it of the heirs. Under one of an earlier release, that lasts until no recovery is left, even if one is stuck.
+Under a coordinator of `8b5a952`, each address gets the error once after every start of a node and every loss of slots, however long ago.
+A node's report has three new fields, the map's message has one and the ping two, all of which earlier releases ignore if they do not know them.
 
 **What remains, and why.** Master B loses slots to A. In one history, client X is told so at B, begins again at A, and comes to B on a new connection. In the other, X is told and goes away, another process of its machine starts a scan at A,
 and that connection to B is from Y, of the same machine, which had finished A before the move. Every node sees the same requests from the same addresses. B must answer in the first history, or no scan could ever end, and so Y misses keys in the second.
@@ -38,9 +41,12 @@ A client that leaves a master out has asked all the others before the move, and 
 
 A client that pauses between A and B sends what two clients would, of which one scans A alone and the other begins at B much later. No slot moves during either of their scans, so both must be answered. An error for any move, however old, would fail the first scan or flush after every rebalancing of a healthy cluster.
 
-A master that has crashed and returned does not know which recovery is of its last log, and its heir asks it for nothing. It could give the error during every recovery that began before it joined, but one that is stuck would then stop its scans for good.
-We had the coordinator date a walk back to the oldest map that a new owner had not confirmed. That gave errors in a healthy cluster, and would have let a late heir skip the wait of the fourth part. A second version in the ping, for old owners alone and only for recoveries, has not been tried.
-Three more `known_bug_a_scan_…` tests show these cases. The proxy's `SCAN` follows the slots, and has no such limits.
+Two more `known_bug_a_scan_…` tests show these cases. The proxy's `SCAN` follows the slots, and has no such limits.
+
+A returned master of `be3a1d5` lacks the seventh part.
+
+**What failed.** For the seventh part, we first had the coordinator date a walk back to the oldest map that a new owner had not confirmed. That gave errors in a healthy cluster. So did a wait for all nodes to report the map of the master's return.
+A version that stopped waiting when the recovery ended missed keys once in 120 random schedules of lost maps, lost pings and dead coordinators. The present one missed none in 300, and a later scan always passed. Without the part, about a quarter missed keys.
 
 A process begins its cursors' numbers at random, so a cursor of an earlier process passes with a chance of one in 260 million for each slot in which the new one has given out a cursor. The third part covers that too, unless the client has paused.
 
@@ -54,7 +60,7 @@ Pings now say from which version on the cluster has been walked (`nor_does_one_t
 
 A third attack found that this refusal could last for ever. It went on while any recovery was stuck, and each try of the client renewed it. A job that deletes what it scans could thus not make the room that the recovery needed.
 A node now waits only for its own log's slots, and for the recoveries that have gone on since it joined, since it cannot tell which of them are of its last log (`a_recovery_of_other_slots_does_not_keep_a_master_from_being_scanned`).
-The fourth part came from that attack too (`a_scan_that_begins_just_as_slots_move_misses_no_keys`). We saw the tests of the third and fourth parts fail without them. We read the arguments for the other three cases, and found no hole.
+The fourth part came from that attack too (`a_scan_that_begins_just_as_slots_move_misses_no_keys`). We saw the tests of the third and fourth parts fail without them. We read the arguments for the other three cases twice, and found no hole.
 On seven real nodes, a client scanned each master through kills, pauses and a clean stop. It got no error before the first fault or after the last, and missed no key, also with three nodes of `8b5a952`. With that release's coordinator it missed keys once, as on that release alone.
 
 A fourth attack tried the wait of the first step on five real nodes: with the coordinator just killed, long dead or of `8b5a952`, during a takeover, and with the store down. `SCAN`, `KEYS`, `DBSIZE`, `FLUSHALL` and `snapshot` all worked, also in pipelines and through redis-py's cluster client.

@@ -9,12 +9,15 @@
 //! A move that was made before the coordinator knew of the walk gives no error. So a walk begins here
 //! only once the coordinator knows of it, and this node has the maps from before. A new owner that hears
 //! no coordinator cannot wait for that. So if one is slow to ask for its slots, their loss counts from
-//! the end of the move.
+//! the end of the move. The heirs of a master that has crashed and returned ask it for nothing. So its
+//! loss counts from when the coordinator says that they know, if one was walked before that.
 
 use crate::connection::Session;
 use crate::host::Host;
 use crate::outcome::{Outcome, error};
 use scatterback_log::PLACE_STEP;
+use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::message::Heirs;
 use scatterback_protocol::{AssignmentId, LogId, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -54,6 +57,14 @@ pub struct Walks {
     is_new_owner_late: bool,
     /// Recoveries have gone on ever since this log began, so one may be of this node's last log.
     may_be_recovering: bool,
+    /// How many slots of dead masters have no heir yet.
+    unowned_slots: usize,
+    /// The newest slot epoch that has been seen with a dead source.
+    last_inheritance: Option<AssignmentId>,
+    /// This version of the map, which came at this time, shows heirs that may not know of it.
+    awaited_map: Option<(u64, Time)>,
+    /// What the last ping said of them. An old coordinator says nothing, so the recoveries must end.
+    heirs: Option<Heirs>,
     /// The coordinator has known of walks from this version of the map on. That lapses at the time.
     in_cluster: Option<(u64, Time)>,
     /// What the coordinator's last ping said of that version, and when the next is overdue.
@@ -71,6 +82,17 @@ struct Loss {
     told_connections: BTreeSet<u64>,
 }
 
+impl Loss {
+    fn new(version: u64, last_connection: u64) -> Loss {
+        Loss {
+            version,
+            last_connection,
+            told_addresses: BTreeSet::new(),
+            told_connections: BTreeSet::new(),
+        }
+    }
+}
+
 /// The numbers that stand for slots in the cursors that were given out for the present slots. No
 /// number is used twice, so an older cursor is never taken for one of these.
 #[derive(Default)]
@@ -85,6 +107,7 @@ impl Walks {
     pub fn follow(&mut self, host: &dyn Host, last_connection: u64, now: Time) {
         self.unasked_since = (host.awaits_new_owner()).then(|| self.unasked_since.unwrap_or(now));
         self.is_new_owner_late |= (self.unasked_since).is_some_and(|it| now >= it + NEW_OWNER_WAIT);
+        self.follow_heirs(last_connection);
         let Some((map, myself)) = host.map().zip(host.myself()) else {
             return;
         };
@@ -93,16 +116,16 @@ impl Walks {
             return;
         }
         let is_new_log = before.is_none_or(|(log, _)| log != myself.log);
-        let living = BTreeSet::from_iter(map.up().map(|it| it.log));
-        let others = || map.assignments().filter(|it| it.log != myself.log);
-        let sources = || others().flat_map(|it| &it.sources).map(|it| it.log);
-        self.is_handing_over = sources().any(|log| log == myself.log);
+        let others = map.assignments().filter(|it| it.log != myself.log);
+        self.is_handing_over = (others.flat_map(|it| &it.sources)).any(|it| it.log == myself.log);
         if let Some(loss) = self.loss.as_mut().filter(|_| self.is_new_owner_late) {
             (loss.version, loss.last_connection) = (map.version, last_connection);
         }
         self.is_new_owner_late &= self.is_handing_over;
-        self.may_be_recovering = (is_new_log || self.may_be_recovering)
-            && (others().map(|it| it.log).chain(sources())).any(|log| !living.contains(&log));
+        if is_new_log || self.may_be_recovering {
+            self.follow_recoveries(map, myself.log, is_new_log, last_connection, now);
+            self.follow_heirs(last_connection);
+        }
         let mut slots: Vec<(SlotRange, AssignmentId)> = Vec::new();
         for it in map.assignments().filter(|it| it.log == myself.log) {
             match slots.last_mut() {
@@ -119,12 +142,7 @@ impl Walks {
             return;
         }
         if is_new_log || !self.slots.iter().all(|old| is_within(old, &slots)) {
-            self.loss = Some(Loss {
-                version: map.version,
-                last_connection,
-                told_addresses: BTreeSet::new(),
-                told_connections: BTreeSet::new(),
-            });
+            self.loss = Some(Loss::new(map.version, last_connection));
         }
         let first = match before {
             Some(_) => self.cursors.first + self.cursors.slots.len() as u64,
@@ -137,6 +155,60 @@ impl Walks {
         (self.slots, self.changes) = (slots, self.changes + 1);
     }
 
+    /// Notes whether slots that may have been of this node's last log have got heirs.
+    fn follow_recoveries(
+        &mut self,
+        map: &ClusterMap,
+        log: LogId,
+        is_new_log: bool,
+        last_connection: u64,
+        now: Time,
+    ) {
+        let living = BTreeSet::from_iter(map.up().map(|it| it.log));
+        let (mut unowned_slots, mut inheritance) = (0, None);
+        for it in map.assignments().filter(|it| it.log != log) {
+            if !living.contains(&it.log) {
+                unowned_slots += it.slots.count();
+            } else if it.sources.iter().any(|it| !living.contains(&it.log)) {
+                inheritance = inheritance.max(Some(it.epoch));
+            }
+        }
+        if is_new_log {
+            (self.unowned_slots, self.last_inheritance) = (0, None);
+        }
+        if inheritance > self.last_inheritance || unowned_slots < self.unowned_slots {
+            self.awaited_map = Some((map.version, now));
+        }
+        self.unowned_slots = unowned_slots;
+        self.last_inheritance = self.last_inheritance.max(inheritance);
+        self.may_be_recovering = unowned_slots > 0 || inheritance.is_some();
+        // The next coordinator would not know who the heirs were.
+        if self.awaited_map.is_some() && !self.may_be_recovering {
+            self.loss = Some(Loss::new(map.version, last_connection));
+        }
+    }
+
+    /// Stops waiting for the heirs once they know. If one was walked before that, the loss counts.
+    fn follow_heirs(&mut self, last_connection: u64) {
+        let (Some((version, _)), Some((walked_since, _))) = (self.awaited_map, self.last_ping)
+        else {
+            return;
+        };
+        let may_not_know = match self.heirs {
+            Some(heirs) => heirs.informed_until < version,
+            None => self.may_be_recovering,
+        };
+        if may_not_know {
+            return;
+        }
+        self.awaited_map = None;
+        if let Some(since) =
+            walked_since.filter(|_| self.heirs.is_some_and(|it| it.were_walked_early))
+        {
+            self.loss = Some(Loss::new(version.max(since), last_connection));
+        }
+    }
+
     /// Some client may have been walking when this version of the map was made.
     pub fn hear(&mut self, version: u64, now: Time, until: Time) {
         let standing = self.in_cluster.filter(|&(_, until)| now < until);
@@ -145,17 +217,27 @@ impl Walks {
     }
 
     /// `is_walked` is what this node reports of itself.
-    pub fn hear_ping(&mut self, walked_since: Option<u64>, is_walked: bool, overdue_at: Time) {
+    pub fn hear_ping(
+        &mut self,
+        walked_since: Option<u64>,
+        heirs: Option<Heirs>,
+        is_walked: bool,
+        overdue_at: Time,
+    ) {
+        self.heirs = heirs;
         self.last_ping = Some((walked_since, overdue_at));
         (self.unheard_since).take_if(|_| walked_since.is_some() || !is_walked);
     }
 
     /// Notes that a walk wants to begin. Returns whether it must wait, because this node may have got
     /// slots that it does not know of, from a master that will not say so. It also waits to see whether
-    /// a new owner of this node's slots is late.
+    /// a new owner of this node's slots, or an heir of its last log, is late.
     pub fn must_wait(&mut self, map_version: u64, now: Time) -> bool {
         self.last_step = Some(now);
         if self.unasked_since.is_some() && !self.is_new_owner_late {
+            return true;
+        }
+        if (self.awaited_map).is_some_and(|(_, since)| now < since + COORDINATOR_WAIT) {
             return true;
         }
         match self.last_ping.filter(|&(_, overdue_at)| now < overdue_at) {
@@ -169,7 +251,7 @@ impl Walks {
     /// have visited other masters before they got slots of this one.
     pub fn step(&mut self, session: &Session, now: Time) -> bool {
         self.last_step = Some(now);
-        if self.is_new_owner_late {
+        if self.is_new_owner_late || self.awaited_map.is_some() {
             return true;
         }
         let (Some(loss), Some((since, until))) = (&mut self.loss, self.in_cluster) else {
@@ -178,7 +260,7 @@ impl Walks {
         if loss.version < since || now >= until {
             return false;
         }
-        if self.is_handing_over || self.may_be_recovering {
+        if self.is_handing_over {
             return true;
         }
         let address = session.origin.addr.map(|it| it.ip());

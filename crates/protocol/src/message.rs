@@ -73,6 +73,18 @@ pub enum Lane {
     Bulk,
 }
 
+/// Whether the new owners of dead masters' slots know that they have them. A master that has
+/// returned needs this to tell a client that its scan of each master may have missed those slots.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Heirs {
+    /// They know of all that they were given up to this version of the map.
+    #[n(0)]
+    pub informed_until: u64,
+    /// During the present walks, one may have been scanned or flushed before it knew.
+    #[n(1)]
+    pub were_walked_early: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum ToNode {
     /// The changes since the map of version `since`. Since 0, they are the whole map.
@@ -126,6 +138,9 @@ pub enum ToNode {
         /// See [`Message::heard_inquiry`].
         #[n(10)]
         heard_inquiry: Option<InquiryId>,
+        /// Release `be3a1d5` does not say.
+        #[n(11)]
+        heirs: Option<Box<Heirs>>,
     },
     /// The coordinator cannot reach this peer, and wants this node to probe it.
     #[n(2)]

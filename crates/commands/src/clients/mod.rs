@@ -24,6 +24,7 @@ use bumpalo::collections::Vec as ArenaVec;
 use connections::{Connections, Visible};
 use scatterback_probes::Mark;
 use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::message::Heirs;
 use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_protocol::{Addr, Clock, Slot, Time};
 use scheduler::Scheduler;
@@ -210,8 +211,14 @@ impl Clients {
     }
 
     /// What the active coordinator's ping says of that version. The next is due before `overdue_at`.
-    pub fn hear_ping(&mut self, walked_since: Option<u64>, is_walked: bool, overdue_at: Time) {
-        (self.shared.walks).hear_ping(walked_since, is_walked, overdue_at);
+    pub fn hear_ping(
+        &mut self,
+        walked_since: Option<u64>,
+        heirs: Option<Box<Heirs>>,
+        is_walked: bool,
+        overdue_at: Time,
+    ) {
+        (self.shared.walks).hear_ping(walked_since, heirs.map(|it| *it), is_walked, overdue_at);
     }
 
     /// When a write was last refused for lack of memory.

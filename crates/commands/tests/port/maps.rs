@@ -3,7 +3,7 @@
 use crate::rig::{Rig, assignment, member};
 use scatterback_protocol::LogId;
 use scatterback_protocol::machine::{ClientId, ClientPort};
-use scatterback_protocol::map::{MapChange, Member};
+use scatterback_protocol::map::{MapChange, Member, Source};
 
 /// Each range, and its owner's port.
 fn ranges(rig: &mut Rig) -> Vec<String> {
@@ -272,6 +272,32 @@ fn a_recovery_of_other_slots_does_not_keep_a_master_from_being_scanned() {
         ..member(3)
     };
     change(&mut rig, [MapChange::Member(dead), assignment(2, 0, 9)]);
+    assert!(is_outrun(&mut rig, 0, "SCAN 0"));
+    assert!(!is_outrun(&mut rig, 0, "SCAN 0"));
+}
+
+/// A coordinator of `be3a1d5` does not say whether the heir knows of its slots.
+#[test]
+fn a_node_that_joins_during_a_recovery_under_an_old_coordinator_waits_for_its_end() {
+    let mut rig = Rig::new();
+    let MapChange::Assignment(mut inherited) = assignment(2, 0, 9) else {
+        unreachable!()
+    };
+    inherited.sources.push(Source {
+        log: LogId(99),
+        epoch: inherited.epoch,
+        is_complete: true,
+    });
+    let inherited = MapChange::Assignment(inherited);
+    change(&mut rig, [MapChange::Member(member(2)), inherited]);
+    rig.serve();
+    rig.wait_ms(1000);
+    hear_of_walks(&mut rig);
+    let (version, now) = (rig.host.map.as_ref().unwrap().version, rig.clock.now);
+    let overdue_at = now + std::time::Duration::from_secs(2);
+    (rig.clients).hear_ping(Some(version + 1), None, true, overdue_at);
+    assert!((0..3).all(|_| is_outrun(&mut rig, 0, "SCAN 0")));
+    change(&mut rig, [assignment(2, 0, 9)]);
     assert!(is_outrun(&mut rig, 0, "SCAN 0"));
     assert!(!is_outrun(&mut rig, 0, "SCAN 0"));
 }

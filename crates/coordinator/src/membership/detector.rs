@@ -16,8 +16,8 @@ use scatterback_protocol::admin::Figures;
 use scatterback_protocol::clocks::agree;
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Member;
-use scatterback_protocol::message::{ToNode, decode};
-use scatterback_protocol::{Addr, LogId, NodeId, Timing};
+use scatterback_protocol::message::{Heirs, ToNode, decode};
+use scatterback_protocol::{Addr, AssignmentId, LogId, NodeId, Timing};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,6 +43,9 @@ pub struct Detector {
     walked_until: Ticks,
     /// The first version of the map that was made while such reports stood.
     walked_since: Option<u64>,
+    heirs: Heirs,
+    /// The last version whose heirs were noted.
+    map_version: u64,
     clocks: clocks::Reported,
 }
 
@@ -63,6 +66,17 @@ struct Contact {
     is_rejoining: bool,
     /// It has been told how far it may grow.
     is_limited: bool,
+    /// The newest slot epoch that it was given with a dead source, and the map's version then.
+    inheritance: Option<(AssignmentId, u64)>,
+}
+
+impl Contact {
+    /// The version of the map that it has reported, if that lacks slots which it has inherited.
+    fn uninformed_at(&self) -> Option<u64> {
+        let (_, given_at) = self.inheritance?;
+        let reported = self.health.as_ref().map_or(0, |it| it.map_version);
+        (reported < given_at).then_some(reported)
+    }
 }
 
 /// A suspect that has been pinged, and has not answered since.
@@ -86,6 +100,8 @@ impl Detector {
             can_record: true,
             walked_until: 0,
             walked_since: None,
+            heirs: Heirs::default(),
+            map_version: 0,
             clocks: clocks::Reported::default(),
         }
     }
@@ -113,6 +129,7 @@ impl Detector {
     /// by one. `next_version` is the first that no node has been sent yet.
     pub fn walked_since(&mut self, next_version: u64, turn: &Turn) -> Option<u64> {
         let is_walked = turn.ticks < self.walked_until;
+        self.heirs.were_walked_early &= is_walked;
         self.walked_since = is_walked.then(|| self.walked_since.unwrap_or(next_version));
         self.walked_since
     }
@@ -217,6 +234,7 @@ impl Detector {
         self.probes
             .retain(|node, _| self.contacts.contains_key(node));
         self.replace_dead_witnesses(state, turn);
+        let mut new = Vec::new();
         // Nodes learn which cluster they belong to only when it forms, and answer no ping before.
         for member in state.map.up().filter(|_| state.map.is_formed()) {
             if let Entry::Vacant(entry) = self.contacts.entry(member.id) {
@@ -224,9 +242,28 @@ impl Detector {
                     log: member.log,
                     ..Contact::default()
                 });
-                self.ping(member.id, state, turn);
+                new.push(member.id);
             }
         }
+        for it in state.map.assignments() {
+            let is_inherited = it.sources.iter().any(|it| state.live_log(it.log).is_none());
+            if is_inherited
+                && let Some(heir) = self.contacts.get_mut(&it.node)
+                && heir.log == it.log
+                && heir.inheritance.is_none_or(|(epoch, _)| epoch < it.epoch)
+            {
+                heir.inheritance = Some((it.epoch, state.map.version));
+            }
+        }
+        self.map_version = state.map.version;
+        self.count_informed_heirs();
+        new.into_iter()
+            .for_each(|node| self.ping(node, state, turn));
+    }
+
+    fn count_informed_heirs(&mut self) {
+        let oldest = self.contacts.values().filter_map(Contact::uninformed_at);
+        self.heirs.informed_until = oldest.min().unwrap_or(self.map_version);
     }
 
     pub fn ponged(
@@ -254,6 +291,7 @@ impl Detector {
         contact.figures = figures;
         contact.clock_offset = incarnation.map(|(_, it)| clocks::offset_of(it.wall_ms, turn));
         if incarnation.is_some_and(|(_, health)| health.is_walked) {
+            self.heirs.were_walked_early |= contact.uninformed_at().is_some();
             self.walked_until = turn.ticks + 2 * turn.config.ticks_in(Timing::heartbeat);
         }
         (contact.health, contact.is_rejoining) =
@@ -292,6 +330,7 @@ impl Detector {
     /// with its head's backups, so that nobody reports it.
     pub fn tick(&mut self, state: &State, turn: &mut Turn) {
         self.clocks = clocks::reported(&state.map, self, turn);
+        self.count_informed_heirs();
         let (heartbeat, retry) = (
             turn.config.ticks_in(Timing::heartbeat),
             turn.config.ticks_in(Timing::retry),
@@ -471,6 +510,7 @@ impl Detector {
             fence: None,
             inquiry: None,
             heard_inquiry: None,
+            heirs: (turn.config.supports_safeguards()).then(|| Box::new(self.heirs)),
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);
@@ -514,6 +554,7 @@ fn ping_the_dead(state: &State, turn: &mut Turn) {
             fence: None,
             inquiry: None,
             heard_inquiry: None,
+            heirs: turn.config.supports_safeguards().then(Box::default),
         };
         turn.out.send(dead.profile.peer_addr, ping);
     }

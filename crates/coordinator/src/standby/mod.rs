@@ -378,6 +378,7 @@ fn ping(
         growth_limit: None,
         grown_bytes_max: None,
         walked_since: None,
+        heirs: turn.config.supports_safeguards().then(Box::default),
         can_tell_time: turn.config.supports_safeguards(),
         fence: fence.cloned().map(Box::new),
         can_record: false,

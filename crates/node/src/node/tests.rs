@@ -51,6 +51,7 @@ fn a_failed_disk_counts_again_under_a_coordinator_of_8b5a952() {
             can_record: true,
             grown_bytes_max: None,
             walked_since: None,
+            heirs: None,
             can_tell_time,
             fence: None,
             inquiry: None,

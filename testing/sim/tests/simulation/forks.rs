@@ -508,6 +508,7 @@ impl Move {
             grown_bytes_max: None,
             walked_since: None,
             can_tell_time: true,
+            heirs: Some(Box::default()),
             fence: None,
             inquiry: None,
             heard_inquiry: *news.message.heard_inquiry().expect("it is a map"),

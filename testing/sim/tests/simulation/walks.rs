@@ -3,7 +3,7 @@
 
 use crate::failback;
 use crate::stage::{SECOND, Stage, play_with};
-use scatterback_protocol::message::{Message, ToNode};
+use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_sim::clients::{KeyKind, Reply};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::Fate;
@@ -343,25 +343,62 @@ fn nor_if_the_move_has_ended_before_the_old_owner_is_visited() {
     });
 }
 
-/// The master that has returned does not know which recovery is of its last log.
+/// The last master crashes and returns, and the first does not hear that it is one of the heirs.
+fn return_unheard(world: &mut World) {
+    world.run_for(SECOND * 20);
+    let last = world.nodes().end - 1;
+    world.obstruct(Fate::Lost, SECOND * 10, |it| {
+        it.to == 0 && matches!(it.message, Message::Node(ToNode::Map { .. }))
+    });
+    world.kill(last);
+    world.run_for(SECOND * 2);
+    world.start(last);
+    world.run_for(SECOND * 2);
+    world.obstruct(Fate::Lost, SECOND * 2, |it| {
+        it.to == 0 && matches!(it.message, Message::Node(ToNode::Ping { .. }))
+    });
+}
+
 #[test]
-#[should_panic(expected = "a scan of each master has missed keys")]
-fn known_bug_a_scan_misses_a_returned_masters_slots_at_an_heir_that_hears_no_coordinator() {
+fn a_scan_misses_no_slots_of_a_returned_master_at_an_heir_that_hears_no_coordinator() {
     play_with(setup, |world| {
-        world.run_for(SECOND * 20);
-        let last = world.nodes().end - 1;
-        world.obstruct(Fate::Lost, SECOND * 10, |it| {
-            it.to == 0 && matches!(it.message, Message::Node(ToNode::Map { .. }))
-        });
-        world.kill(last);
-        world.run_for(SECOND * 2);
-        world.start(last);
-        world.run_for(SECOND * 2);
-        world.obstruct(Fate::Lost, SECOND * 2, |it| {
-            it.to == 0 && matches!(it.message, Message::Node(ToNode::Ping { .. }))
-        });
+        return_unheard(world);
         try_each_master(world, |_, _, _| {});
     });
+}
+
+#[test]
+fn nor_if_all_coordinators_have_died_before_that_heir_heard_of_the_crash() {
+    play_with(setup, |world| {
+        return_unheard(world);
+        world.coordinators().for_each(|it| world.kill(it));
+        world.run_for(SECOND * 3);
+        try_each_master(world, |_, _, _| {});
+    });
+}
+
+/// The next try must pass, even if the recovery does not end.
+#[test]
+fn nor_if_the_heir_has_heard_before_the_returned_master_is_visited() {
+    for is_stuck in [false, true] {
+        play_with(setup, |world| {
+            return_unheard(world);
+            try_each_master(world, |world, node, _| {
+                if node == 0 {
+                    if is_stuck {
+                        world.obstruct(Fate::Lost, SECOND * 25, |it| {
+                            matches!(
+                                it.message,
+                                Message::Coordinator(ToCoordinator::DropSources { .. })
+                            )
+                        });
+                    }
+                    world.run_for(SECOND * 15);
+                }
+            });
+            scan_each_master(world, |_, _, _| {});
+        });
+    }
 }
 
 /// To the drained node, the second scan looks like the first one's next try.
