@@ -44,9 +44,10 @@ struct Seen {
 
 impl Problem {
     pub fn new(operations: &[Operation]) -> Problem {
-        let unique = values_are_unique(operations);
+        let (seen, readers) = sightings(operations);
+        let unique = sightings_name_writes(operations, &seen);
         let (seen, readers) = if unique {
-            sightings(operations)
+            (seen, readers)
         } else {
             Default::default()
         };
@@ -109,10 +110,13 @@ impl Problem {
     }
 }
 
-fn values_are_unique(operations: &[Operation]) -> bool {
+/// Whether each value that was seen names one write. Others may be written any number of times, as
+/// a retry does: no outcome tells them from each other, so they are all alike in any case.
+fn sightings_name_writes(operations: &[Operation], seen: &BTreeMap<i64, Seen>) -> bool {
     let mut values: Vec<_> = operations
         .iter()
         .filter_map(|operation| operation.action.written())
+        .filter(|value| seen.contains_key(value))
         .collect();
     values.sort_unstable();
     values.windows(2).all(|pair| pair[0] != pair[1])

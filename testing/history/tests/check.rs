@@ -211,6 +211,51 @@ fn the_verdict_is_that_of_trying_every_order() {
     assert!((10_000..50_000).contains(&failures), "{failures}");
 }
 
+/// One write in three repeats one of two values, as a retry does.
+fn repeating_action(rng: &mut Rng, value: i64) -> Action {
+    let value = [value, value, rng.i64(0..2)][rng.usize(..3)];
+    string_action(rng, value)
+}
+
+#[test]
+fn the_verdict_is_that_of_trying_every_order_if_values_are_written_twice() {
+    let mut rng = Rng::with_seed(3);
+    // By whether a repeated value was seen, and whether the history is legal.
+    let mut counts = [[0; 2]; 2];
+    for _ in 0..100_000 {
+        let mut lines = generate(&mut rng, 8, 3, 3, repeating_action);
+        let line = &mut lines[rng.usize(..8)];
+        line.3 = outcome_of((rng.bool().then(|| rng.i64(0..10)), false), line.2);
+        let is_repeated = |&value: &i64| {
+            let writes = [Set(value), SetExpiring(value), SetIfAbsent(value)];
+            lines.iter().filter(|it| writes.contains(&it.2)).count() > 1
+        };
+        let repeated = Vec::from_iter((0..2).filter(is_repeated));
+        if repeated.is_empty() {
+            continue;
+        }
+        let is_seen = |&value: &i64| lines.iter().any(|it| it.3 == Value(Some(value)));
+        let expected = some_order_fits((None, false), &lines);
+        assert_eq!(passes(&lines), expected, "{lines:?}");
+        counts[usize::from(repeated.iter().any(is_seen))][usize::from(expected)] += 1;
+    }
+    assert!(
+        counts.as_flattened().iter().all(|&it| it > 500),
+        "{counts:?}"
+    );
+}
+
+/// As in seed 3000084030552, where a client retried one write throughout an outage.
+#[test]
+fn a_repeated_value_that_nobody_saw_does_not_slow_the_search() {
+    let mut lines = Vec::from_iter((0..30).map(|it| (it, 0, Set(it as i64), Unknown)));
+    lines.extend((30..40).map(|at| (at, 0, SetExpiring(61), Unknown)));
+    // The write that is tried first has to come last.
+    lines.extend([(50, 60, Set(118), Done), (50, 61, SetExpiring(61), Done)]);
+    assert!(passes(&[&lines[..], &[get(70, 118)]].concat()));
+    assert!(!passes(&[&lines[..], &[get(70, 117)]].concat()));
+}
+
 #[test]
 fn long_histories_with_thousands_of_unknown_outcomes_are_decided() {
     for pick in [string_action, counter_action] {

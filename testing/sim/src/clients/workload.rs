@@ -252,8 +252,8 @@ impl Workload {
         Request { key, command }
     }
 
-    /// The same request for another attempt. No value is written twice, so that a read names its
-    /// write.
+    /// The same request for another attempt. A plain write gets a new value, so that a read names
+    /// its write. One with an expiry or a condition keeps its value.
     pub fn renew(&mut self, request: Request, rng: &mut Rng) -> Request {
         let is_value = matches!(
             request.command,
