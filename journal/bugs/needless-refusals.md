@@ -21,7 +21,7 @@ still shows one instant, and misses no key that is being renamed.
 [`prices.rs`](../../crates/commands/tests/port/prices.rs). `keys_is_answered_after_very_many_keys_of_a_slot_were_deleted`
 and the two after it cover the several turns.
 
-**Cost.** During a recovery, one request may take twice as long as at other times. The keys that are written
+**Cost.** During a recovery, one request may take twice as long as at other times, and [is run again while it is held](held-request-runs-twice.md). The keys that are written
 during a long `KEYS` count toward its limit of 30,000.
 
 **Attacked.** Only by reading. A scan whose budget for matching runs out is refused, and never returns fewer names. A slot without keys is passed over only after it has been admitted whole, so no scan or flush skips one that is being replayed.

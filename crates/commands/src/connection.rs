@@ -594,6 +594,8 @@ impl Connection {
             scope: None,
             tally: Tally::default(),
         };
+        // To run a costly request again would double the turn, and would show nothing new.
+        let is_repeat = held.work >= DRY_RUN_WORK && self.input.front_needs_dry_run();
         while request.tally.work < DRY_RUN_WORK
             && !request.shared.timer.deadline().has_passed()
             && let Some((args, length)) = self
@@ -601,8 +603,14 @@ impl Connection {
                 .next_for_dry_run(&mut request.shared.lookahead_parser, request.arena)
         {
             request.tally.work += REQUEST_WORK + length;
-            let finding = lookahead::dry_run(&mut request, args);
+            let finding = match is_repeat {
+                true => lookahead::dry_run_of_held(&mut request, args),
+                false => lookahead::dry_run(&mut request, args),
+            };
             self.input.note_dry_run(length, finding);
+            if is_repeat {
+                break;
+            }
         }
         request.tally.work
     }

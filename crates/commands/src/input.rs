@@ -161,6 +161,11 @@ impl Input {
         dry_runs.is_some_and(|it| it.all_are_affected(self.offset))
     }
 
+    /// Whether `next_for_dry_run` would give out the front request.
+    pub fn front_needs_dry_run(&self) -> bool {
+        (self.dry_runs.as_ref()).is_none_or(|it| it.next(self.offset) == self.offset)
+    }
+
     /// This is what came of the request that `next_for_dry_run` gave out.
     pub fn note_dry_run(&mut self, length: usize, finding: Finding) {
         let dry_runs = self.dry_runs.get_or_insert_default();

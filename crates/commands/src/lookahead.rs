@@ -76,7 +76,16 @@ impl DryRuns {
 }
 
 /// Starts fetching the keys for which this request would be held. Its reply is dropped.
-pub fn dry_run<'a>(request: &mut Request<'a>, mut args: Args<'a>) -> Finding {
+pub fn dry_run<'a>(request: &mut Request<'a>, args: Args<'a>) -> Finding {
+    foresee(request, args, false)
+}
+
+/// The same for a request that has just been held, and whose command would only do that work again.
+pub fn dry_run_of_held<'a>(request: &mut Request<'a>, args: Args<'a>) -> Finding {
+    foresee(request, args, true)
+}
+
+fn foresee<'a>(request: &mut Request<'a>, mut args: Args<'a>, has_run: bool) -> Finding {
     let mut client = None;
     if args.len() > PREFIX_ARGS && Keyword::new(args[0]).as_str() == "once" {
         (client, args) = (Some(args[1]), &args[PREFIX_ARGS..]);
@@ -96,7 +105,7 @@ pub fn dry_run<'a>(request: &mut Request<'a>, mut args: Args<'a>) -> Finding {
     // The body always fails, so nothing that it has written is appended.
     let _: Outcome = request.on_slot_uncounted(Some(slot), |call| {
         if let Run::Keys(run) = command.run {
-            lacks_keys = matches!(call.run(run, args), Err(Stop::Held(..)));
+            lacks_keys = has_run || matches!(call.run(run, args), Err(Stop::Held(..)));
         }
         let needs_keys = lacks_keys || !matches!(command.run, Run::Keys(_));
         // A command stops at the first key that it lacks, but will probably read all that it names.

@@ -290,6 +290,43 @@ fn a_request_may_do_as_much_during_a_recovery_as_at_other_times() {
 }
 
 #[test]
+fn a_costly_request_that_is_held_runs_only_once_in_a_turn() {
+    let mut rig = Rig::new();
+    let add = |members: &mut dyn Iterator<Item = usize>| {
+        let pairs = String::from_iter(members.map(|it| format!(" {it} player:{it}")));
+        request(&format!("ZADD z{pairs}"), &[], 0)
+    };
+    for first in (0..20_000).step_by(1000) {
+        assert_eq!(ask(&mut rig, &add(&mut (first..first + 1000))), ":1000");
+    }
+    // Only the root of the set and a few pages are back.
+    let final_above = rig.host.log.last_seq();
+    assert_eq!(ask(&mut rig, &request("ZADD z 0 other", &[], 0)), ":1");
+    let restoring = |progress| Access::Restoring {
+        final_above,
+        progress,
+        blocked: None,
+    };
+    rig.host.access = restoring(0);
+    let before = rig.clients.stats().work;
+    assert_eq!(ask(&mut rig, &add(&mut (0..20_000).step_by(5))), "");
+    let (first, fetched) = (rig.clients.stats().work - before, rig.host.fetches.len());
+    assert!(fetched > 1);
+
+    // This attempt finds nothing new to fetch, so no dry run follows it.
+    rig.host.access = restoring(1);
+    rig.serve();
+    let second = rig.clients.stats().work - before - first;
+    assert_eq!(rig.host.fetches.len(), fetched);
+    assert!(first < second * 5 / 4, "{first} against {second}");
+
+    rig.host.access = Access::Open;
+    rig.serve();
+    rig.save();
+    assert_eq!(rig.read(0), ":0");
+}
+
+#[test]
 fn listing_the_partners_of_a_transaction_shortens_the_turn() {
     let pairs = String::from_iter((0..28).map(|it| format!(" {{t}}{it} 1")));
     let request = request(&format!("MSET{pairs}"), &[], 0);

@@ -1,0 +1,17 @@
+# A large request that was held during a recovery ran twice in one turn
+
+**State:** fixed.
+
+**How it showed.** In `commands/needless_refusals`, a new owner had turns of 67 to 125 ms of processor time. On an overloaded machine, such nodes were declared dead.
+
+**Cause.** A profile shows that the turns are the script's `ZADD` of 2,000 scores. A held request is run again whenever keys have come back. If it then lacked new ones, it also got a dry run in the same turn,
+which did all its work once more and could find nothing else. That was 29% of the new owner's time, beside 52% for the real runs.
+
+**Fix.** If the run was costly, its dry run only asks for the keys that the request names, and for its receipt.
+
+**Test.** `a_costly_request_that_is_held_runs_only_once_in_a_turn`. Without the fix, the turn is charged twice as much.
+
+**Cost.** None was seen. In three runs of each, at a load of 40 to 60, the median of the turns over 4 ms went from 11 to 14 ms to 7 to 9 ms. Turns of 20 ms or more went from 68, 144 and 403 to 51, 63 and 65.
+
+**What is left.** The longest turns are no shorter, at 61 to 103 ms against 57 to 83 ms. One run of such a request can take that long, within its limit of 150 ms, so it can still [outlast a starved node's timeout](starved-request.md).
+The repeated runs also keep the new owner's thread busy for as long as the request waits, which was 8 to 12 s with these slow disks. Its other clients are served between them.
