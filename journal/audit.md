@@ -8,7 +8,8 @@ the second version, no acknowledged write was lost and no read was stale, but th
 the memory that is kept free for recoveries, that hard disks caused long stalls, and that an expired value could be seen
 in one case. Those are fixed. Later runs found that a crash under bulk loaders could take over 2 s, and that a published
 message could overtake another. Those are fixed too. That audit kept all its 52 promises at be3bba2, but a review then found about a hundred bugs, and a stricter audit
-found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no illegal history. Its last whole run, at f1c3988f, kept 79 promises and broke P5, which is a known issue.
+found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no illegal history. Its run at f1c3988f kept 79 promises and broke P5, which is a known issue.
+Its last whole run, at 5fccc5cf, kept 76. It also reported P21, P28 and P34 as broken, because its checks kept asking a master that an overloaded machine had got declared dead.
 Some runs before it broke P5 beside a slow disk, and P81, since a departed client's write can still replace an acknowledged one.**
 
 ## The audit in this repository
@@ -31,13 +32,14 @@ raised priority. Before 6737967, two timed scenarios ran at once, beside untimed
 | [be3a1d5](#the-run-at-be3a1d5) | 8601 | 2 | 128 to 297; 35 to 140 in the timed scenarios | 24,371,196 | 469 | P5 |
 | [e7282f20](#the-run-at-e7282f20) | 8701 | 1 | 94 to 688; 55 to 121 in the timed scenarios | 26,107,956 | 463 | P5 |
 | [f1c3988f](#the-run-at-f1c3988f) | 8801 | 2 | 25 to 243; 25 to 81 in the timed scenarios | 25,196,252 | 481 | P5 |
+| [5fccc5cf](#the-run-at-5fccc5cf) | 8802 | 1 | up to 119 | 27,807,327 | 484 | P5; P21, P28 and P34 |
 
 | finding | cause |
 |---|---|
 | P5, in `no-coordinator`, in every whole run: living masters' keys were still waiting after 8 s. | It is [a known issue](bugs/limit-backup-fails-without-coordinator.md). |
 | P37, in `partitions`, in one of the three runs up to f57d741: five plain writes through the proxy got `-INDOUBT` within 3 s. | Partitions in quick succession had eight nodes declared dead, though no process died. The proxy gave a request up once three masters had failed to answer it, in case it was what killed them. That rule came with a fix. This is [partly fixed](bugs/innocent-request-given-up.md): deaths of nodes that never had the request now excuse up to three of those. It remains a known issue if three of the request's own masters die in a row and no other node does, or if six die. |
 | P37, in `upgrade`: an `LSET` that was sent again after a crash got `-INDOUBT`, in place of `ERR no such key`. | Some nodes were of release `8b5a952`, which cannot be asked for a receipt. This is [partly fixed](bugs/old-node-cannot-settle.md): the proxy now settles such a write with a script. It remains a known issue for scripts without declared keys, moves between slots, the Rust client, and errors that read like a node's refusals. |
-| P21, P28 and P34, in `calm`, in the first two whole runs | Probably load. The master was declared dead during an endless script, and the later checks kept asking it. Its thread ran for 55 and 39 ms, and waited 564 and 390 ms for a core. |
+| P21, P28 and P34, in `calm`, in the first two whole runs | [Load, and a fault of the checks](#the-run-at-5fccc5cf). The master was declared dead during an endless script, and the later checks kept asking it. Its thread ran for 55 and 39 ms, and waited 564 and 390 ms for a core. |
 | P51, in `chaos`: the cluster had not healed after 90 s. | Probably load. All slots were served, and all segments had three copies, but the audit also waits until no slot moves. The balancer made about a move a second throughout. It is as restless at 3f21284. |
 | P72, in `snapshot`: the command had not ended after two minutes. | Probably load, as each job asks for 4,096 slots in turn. At a higher priority it took about 47 s, and 30 s at 3f21284. |
 | `upgrade` ran out of its ten minutes. | The new scenario waited for the balancer after each node. It now goes on after a second or two. |
@@ -194,7 +196,7 @@ The other two could not set up their fault, at a load of about 170. All further 
 | `commands/needless_refusals` | During the recovery, its `ZADD` still got `-TRYAGAIN` after 30 s. The nodes' logs were not kept. | Side by side, this build behaved, and `be3a1d5` ended like the first run. |
 
 `needless_refusals` did the same [at 24f71d60](#the-run-at-24f71d60), and load is not the whole cause. In the two further runs, living nodes were declared dead during that recovery: one on this build, and four on `be3a1d5`.
-Their threads waited for a core for about half of each stall, but they also ran for up to 67 and 125 ms in one turn, and one node of `be3a1d5` had 62 turns of over 100 ms. We did not find what that work is.
+Their threads waited for a core for about half of each stall, but they also ran for up to 67 and 125 ms in one turn, and one node of `be3a1d5` had 62 turns of over 100 ms. [That work is the `ZADD` itself](bugs/held-request-runs-twice.md), which is run again and again while it is held.
 
 ### Three more scenarios
 
@@ -225,6 +227,23 @@ The review's 98 scripts ran once, beside the audit. 93 behaved, three failed, an
 | `control/limit_backup_fails_without_coordinator`, `control/limit_store_loses_a_commit` | Both count as behaving, as [at 6737967](#the-run-at-6737967). In the first, the keys of three of five living masters could not be read. In the second, the read got no answer. |
 
 All 15 scripts in [testing/reproductions](../testing/reproductions) behaved, those five copies among them, and so did all 13 of the earlier review. They ran beside the timed scenarios. Nothing was repeated.
+
+### The run at 5fccc5cf
+
+All 70 scenarios ran once, on the release build, beside the whole CI and the review's scripts. **76 promises were kept, four were broken, and none was undecided.** P12 and P80 are not checked.
+No history was illegal, no scenario was in error, and 1,649 forgeries were caught. The longest timed waits within their limits were 0.65 s for a dead master's keys, and 0.41 s for others.
+
+| finding | cause |
+|---|---|
+| P5, in `no-coordinator` | The system. It is [the known issue](bugs/limit-backup-fails-without-coordinator.md). |
+| P21, P28 and P34, in `calm` | The master was declared dead during a long script, in which it ran for 48 ms and waited 381 ms for a core. That is [now a known issue](bugs/starved-request.md). The three findings themselves are [the audit's fault](changed-fault-tests.md#the-audits-checks-of-odd-requests): it took the old master's redirections for wrong answers. |
+
+The run did not record all those replies, so we paused the master for 410 ms during the same script, in three runs of `calm` on the same build. Each broke the same three promises.
+In the run whose replies we read, `EXISTS`, `RPUSH` and `LLEN` all got `-MOVED`. So the element that was said to be popped had never been pushed, and the proxy found that the script had had no effect.
+That run also broke P40, with 399 of 400 elements. In the other two we read the lists four times a second: the moves went on for over 3.5 s, and ended with all 400. The check counts after 2 s, when an element can be between the lists.
+
+Of the review's 98 scripts, 92 behaved, four failed, and two could not set up their fault. Five of those six are as [at f1c3988f](#the-run-at-f1c3988f), among them the stale read of `loss/paused_clock`.
+The sixth is `master/drain_stalls_giver`, whose `PING` waited 302 ms while the node ran for 232. [That was probably a delay of the script itself](bugs/drain-stalls-giver.md), which is not proven.
 
 ## The audit of the second version
 

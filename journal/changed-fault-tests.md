@@ -603,5 +603,36 @@ It has the same requests and times, and still demands that the loader waits and 
 The driver now reads during a crowd of connections, and [defers the writes](bugs/precedence.md). `a_close_between_the_poll_and_a_read_is_told_with_what_came_after_it` and `a_close_behind_a_crowd_of_new_connections_is_told_with_what_came_after_it`
 demanded that the close be told in the turn of the read. They now demand that it be told before the deferral ends, with the same connections. `a_deferred_write_waits_for_a_close_that_is_told_later_and_a_read_does_not` shows that no write runs before that.
 `the_reads_keep_up_with_a_flood_of_connections_that_has_lulls` demanded a read in one of two turns of a crowd. `a_flood_delays_no_read_and_a_write_only_for_the_connections_that_came_before_it` now demands one in the first. The rest of it is unchanged.
+## The audit's checks of odd requests
+
+In `calm`, the checks of P21, P28, P34 and P35 asked whichever node owned their key at the start. If that node was declared dead, they took its redirections for [broken promises](audit.md#the-run-at-5fccc5cf).
+Each check now asks the present owner. If that is declared dead during the check, P29 is undecided, and so is the check's promise if it found something. The audit then does not pass, and nothing is tried again.
+P29 is broken if a request used over 350 ms of processor time, as in `costly-requests`. A new check asks the proxy whether each refused request has had an effect, and no death excuses that. The check of P21 has a list of its own.
+
+The check of P40 counted two lists 2 s after its clients had left. On a busy machine their moves were still running, and docs/proxy.md says that an element is then in neither list for a moment. It now counts once the lengths have stood still for a second, or after 30 s.
+
+With the master paused during the script, or during the blocked pop, the new checks leave P29 and that check's promise undecided, and keep the rest. Without a pause, they keep all. On `8b5a952` they still break P21, and P40 with 360 of 400 elements.
+
+**Not yet reviewed.**
+
+## The script about a drain counted its own delays
+
+`master/drain_stalls_giver` counts a wait as far as the node was running, but the node is busy with other clients throughout. So a delay of the script, which has over a hundred threads, counts too.
+Stopping the script for 300 ms at a time failed it in three of three runs, with 180 to 234 ms, while no turn of the node took over 8 ms.
+
+[The copy](../testing/reproductions/master/drain_stalls_giver.py) has the same load and limit. It sends its `PING`s from another process, and takes the time of each reply from the kernel. It behaves with and without those stops of the main process. On 3f21284 it failed in both of two runs, with 518 and 1,571 ms.
+
+**Not yet reviewed.**
+
+## The simulator's search, when a value is written twice
+
+The search for a legal order treats all values that nobody has seen as alike, which keeps it short. It did so only if no value at all was written twice, but a retried `SetExpiring` or `SetIfAbsent` repeats its value. So [seed 3000084030552](seeds-after-the-fixes.md) had no verdict.
+Now only the values that were seen must be written once. No seed, workload or limit has changed.
+
+That changes no verdict. Without additions, an outcome depends on a value only by showing it, so giving all unseen values one name keeps every order as legal or illegal as it was.
+The other shortcuts are that a seen value's write did happen, and that such a value cannot come back. Both need only that value to be written once, which is still checked.
+
+`the_verdict_is_that_of_trying_every_order_if_values_are_written_twice` makes 100,000 small histories, and compares the search with trying every order on those that repeat a value. They are legal and illegal, and the value is seen and unseen. The old search passes it too, so the two agree on all of them.
+`a_repeated_value_that_nobody_saw_does_not_slow_the_search` has the seed's shape. The old search had not ended it after most of a minute. A history in which a repeated value was seen still gets the slow search.
 
 **Not yet reviewed.**

@@ -35,7 +35,7 @@ At `440e86c`, 20,000 seeds were taken from 71 million on in each range, and one 
 At `49b3928`, 71,500 were taken from 82 million on, and none failed. Nor did any of 96,500 from 83 million on, at release `be3a1d5`. We had meant to run 200,000 on that release, and did not.
 
 At `f1c3988f`, 170,800 were taken from 84, 85 and 86 million on. [Five failed for one cause](bugs/mute-node-stays-silent.md), which is fixed.
-In one more block of 1,000, seed 3000084030552 ran to its end, but the search for a legal order of its history had no verdict after 15 minutes, so we do not know that it has one.
+In one more block of 1,000, seed 3000084030552 ran to its end, but the search for a legal order of its history had no verdict after 15 minutes. The history is legal. [The search was at fault](changed-fault-tests.md#the-simulators-search-when-a-value-is-written-twice), and the seed now passes in 0.4 s.
 
 On a busy machine, a second of one core ran about 2.3 storms, wide or not, 7 quiet stories, or 4.5 wide quiet ones. `scripts/soak seeds COUNT FIRST` runs any of the ranges.
 

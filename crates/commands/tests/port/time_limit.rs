@@ -121,3 +121,17 @@ fn known_bug_the_limit_cannot_interrupt_a_single_step() {
     let (_, longest) = run(&mut rig, b"GET k\r\n");
     assert!(longest <= LIMIT_MS + 10, "one step held the node");
 }
+
+/// The thread gets an eighth of a core, and the node answers no ping until the turn has ended.
+#[test]
+#[should_panic(expected = "one request outlasted the failure timeout")]
+fn known_bug_a_request_outlasts_the_failure_timeout_on_a_node_that_is_starved_of_a_core() {
+    let mut rig = rig_with(|| Duration::from_millis(SPENT_MS.get() / 8));
+    set_lag(Some(|| SPENT_MS.set(SPENT_MS.get() + 8)));
+    let keys = String::from_iter((0..50).map(|it| format!(" {{t}}{it}")));
+    let (_, elapsed_ms) = run(&mut rig, format!("EXISTS{keys}\r\n").as_bytes());
+    assert!(
+        elapsed_ms < 350,
+        "one request outlasted the failure timeout"
+    );
+}
