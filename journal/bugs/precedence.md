@@ -47,6 +47,7 @@ At first a line of claims moved by one in each turn. A later `INCR` then overtoo
 - *A hidden close after a wait of under 100 ms.* Any client with unread input may have closed just now, and only a reply's round trip shows that it has not. To cover that, each write at the node would have to wait for a round trip to every such client, and so for the slowest one's network.
   The test is `known_bug_a_write_runs_late_if_a_close_stays_on_the_clients_machine_for_under_100_ms`.
 - *Packets that arrive after the newer write.* The node sees just what it would if that client had written later, so no fix is possible. A full queue of new connections has this effect: it replaced 1 of 28 values in the flood, when the client did not wait for its close to be acknowledged.
+  By reading, so has an accept that fails for lack of files, since writes do not wait for that to end.
   The test is `known_bug_a_closed_clients_write_that_reaches_a_node_late_replaces_a_newer_one`.
 - *A slow loader's write is refused* if another client has changed its key, by the two histories above. The test is `known_bug_a_slow_loaders_write_is_refused_if_another_client_has_since_changed_its_key`.
 - *A write waits for a flood's connections,* since only accepting one shows whether it was closed. The test is `known_bug_a_write_waits_until_the_crowd_of_connections_ahead_of_it_is_accepted`.
