@@ -636,3 +636,10 @@ The other shortcuts are that a seen value's write did happen, and that such a va
 `a_repeated_value_that_nobody_saw_does_not_slow_the_search` has the seed's shape. The old search had not ended it after most of a minute. A history in which a repeated value was seen still gets the slow search.
 
 **Not yet reviewed.**
+
+## A flush that goes ahead of a closed client
+
+One case of `nor_a_later_change_of_any_kind_and_its_other_writes_run` demanded that a closed client's writes to other keys still ran after a later `FLUSHALL`. Those would [undo the flush](bugs/write-without-effect.md).
+The case has moved to `a_write_that_has_changed_nothing_is_not_undone_by_input_that_takes_over_a_second`, which demands the refusal even for a key that the flush did not find.
+
+**Not yet reviewed.**

@@ -182,3 +182,4 @@ Each of these still has a test that is expected to fail.
 - [vacated-log-short-of-copies](vacated-log-short-of-copies.md): A log that was ended to find an heir had only two copies, so two more failures lost saved writes
 - [watch-keeps-login](watch-keeps-login.md): At the proxy, a watched transaction ran under an earlier login and protocol
 - [watch-refused](watch-refused.md): A transaction ran unguarded after a `WATCH` that got `-CROSSSLOT` or was too large
+- [write-without-effect](write-without-effect.md): A write that found nothing to change overtook a closed client's

@@ -53,7 +53,7 @@ pub struct Precedence {
     /// The hashes of the keys that were written ahead of a claim, each with the highest rank that did so.
     changed: BTreeMap<u64, u64>,
     highest_changed: u64,
-    /// There were too many of those, so any key may have been written ahead of the claims below this.
+    /// There were too many of those, or a flush, so any key may have been written ahead of the claims below this.
     all_changed_below: u64,
     /// The time without the node's pauses, and when it was last advanced.
     elapsed: Duration,
@@ -114,6 +114,20 @@ impl Precedence {
     }
 
     #[inline]
+    pub fn has_claims(&self) -> bool {
+        !self.claims.is_empty()
+    }
+
+    /// A slot in which a write of this rank has to wait, although it need not in others.
+    pub fn claimed_slot(&self, rank: u64) -> Option<Slot> {
+        let of_slots = (Claim::Slot(Slot::default()), 0)..(Claim::HungUp, 0);
+        self.claims.range(of_slots).find_map(|it| match *it.0 {
+            (Claim::Slot(slot), number) if number < rank => Some(slot),
+            _ => None,
+        })
+    }
+
+    #[inline]
     pub fn holds(&self, client: ClientId, slot: Slot, rank: u64) -> bool {
         if self.claims.is_empty() {
             return false;
@@ -146,10 +160,28 @@ impl Precedence {
     /// These were made with that rank.
     #[inline]
     pub fn note_writes(&mut self, writes: &[Write], rank: u64) {
-        if self.claims.is_empty() || !self.overtakes(rank) {
+        if self.has_claims() {
+            self.note_hashes(hashes(writes), rank);
+        }
+    }
+
+    /// A request of that rank was meant to change these, whether or not it had to.
+    pub fn note_keys(&mut self, keys: &[&[u8]], rank: u64) {
+        self.note_hashes(keys.iter().map(|key| hash(key)), rank);
+    }
+
+    /// A request of that rank deletes all keys.
+    pub fn note_flush(&mut self, rank: u64) {
+        if self.overtakes(rank) {
+            self.all_changed_below = rank;
+        }
+    }
+
+    fn note_hashes(&mut self, hashes: impl Iterator<Item = u64>, rank: u64) {
+        if !self.overtakes(rank) {
             return;
         }
-        for hash in hashes(writes) {
+        for hash in hashes {
             let highest = self.changed.entry(hash).or_default();
             *highest = rank.max(*highest);
         }
@@ -244,7 +276,11 @@ fn hashes(writes: &[Write]) -> impl Iterator<Item = u64> {
             Kind::Tombstone | Kind::String | Kind::Collection | Kind::Root
         )
     };
-    (writes.iter().filter(is_seen)).map(|it| SipHasher13::new().hash(it.key))
+    (writes.iter().filter(is_seen)).map(|it| hash(it.key))
+}
+
+fn hash(key: &[u8]) -> u64 {
+    SipHasher13::new().hash(key)
 }
 
 #[cfg(test)]

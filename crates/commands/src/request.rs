@@ -82,6 +82,10 @@ pub struct Call<'a: 'log, 'log> {
     pub is_repeated: bool,
     /// The client knows of a death that this node's map may not show.
     pub is_map_behind: bool,
+    /// The keys that its commands could have changed, if any of them could write. This is kept only
+    /// while `may_overtake` says that another client's writes may have to go first.
+    meant_keys: Option<Vec<&'a [u8]>>,
+    may_overtake: bool,
 }
 
 impl<'a> Request<'a> {
@@ -165,6 +169,7 @@ impl<'a> Request<'a> {
             call.keys.check_gap().map(|()| result)
         });
         let (first_sent_ms, is_repeated) = (call.first_sent_ms, call.is_repeated);
+        let meant_keys = call.meant_keys;
         let (effects, publications) = (call.keys.into_effects(), call.publications);
         self.tally.work += effects.work;
         let result = match result {
@@ -188,6 +193,12 @@ impl<'a> Request<'a> {
         } else {
             self.append(slot, &effects, first_sent_ms)?
         };
+        // A write that changes nothing now might have after the older ones. One that has appended has
+        // waited already.
+        if let Some(keys) = meant_keys {
+            let rank = self.await_older_writes(slot)?;
+            self.shared.precedence.note_keys(&keys, rank);
+        }
         self.tally.shown = self.tally.shown.max(effects.newest_seen).max(appended);
         if let Some(at_ms) = effects.first_expiry_ms
             && !(self.is_first_in_line && self.host.log().is_saved(self.tally.shown))
@@ -208,6 +219,8 @@ impl<'a> Request<'a> {
         let (seed, wall_ms) = (self.seed(), self.clock.wall_ms);
         let needed = self.session.map_version_min;
         let is_map_behind = needed > 0 && self.host.map().is_none_or(|it| it.version < needed);
+        let may_overtake =
+            slot.is_some() && (self.rank.is_none() || self.shared.precedence.has_claims());
         let (log, in_slot) = (self.host.log(), slot.unwrap_or_default());
         let mut keys = View::new(log, in_slot, final_above, wall_ms, seed, self.arena);
         keys.may_tie = self.shared.feature_level >= Some(FeatureLevel::SAFEGUARDS);
@@ -230,6 +243,8 @@ impl<'a> Request<'a> {
             publications: Vec::new(),
             is_repeated: false,
             is_map_behind,
+            meant_keys: None,
+            may_overtake,
         }
     }
 
@@ -391,6 +406,14 @@ impl<'a> Request<'a> {
         matches!(self.host.writes(), Writes::Refused(_)) && self.host.reach_expiry_watermark(at_ms)
     }
 
+    /// Returns the request's rank once no departed client's writes to this slot have to go first.
+    #[inline]
+    pub fn await_older_writes(&self, slot: Slot) -> Outcome<u64> {
+        let (precedence, client) = (&self.shared.precedence, self.session.origin.client);
+        let rank = self.rank.filter(|&it| !precedence.holds(client, slot, it));
+        rank.ok_or(Stop::Held(slot, Cause::Precedence))
+    }
+
     fn append(
         &mut self,
         slot: Slot,
@@ -409,11 +432,8 @@ impl<'a> Request<'a> {
             Writing::Held => return Err(Stop::Held(slot, Cause::Reset)),
             Writing::Refused => return Err(refused("TRYAGAIN writes were backed up")),
         }
-        let (precedence, client) = (&self.shared.precedence, self.session.origin.client);
-        let Some(rank) = self.rank.filter(|&it| !precedence.holds(client, slot, it)) else {
-            return Err(Stop::Held(slot, Cause::Precedence));
-        };
-        if precedence.is_overtaken(client, writes) {
+        let rank = self.await_older_writes(slot)?;
+        if (self.shared.precedence).is_overtaken(self.session.origin.client, writes) {
             return Err(try_again(
                 "a write that came after this connection's close has gone first",
             ));
@@ -458,6 +478,9 @@ impl<'a> Call<'a, '_> {
     pub fn run(&mut self, command: fn(&mut Call) -> Outcome, args: Args<'a>) -> Outcome {
         self.keys.charge(STEP_WORK)?;
         self.args = args;
+        if self.may_overtake {
+            self.note_meant_keys();
+        }
         let before = self.reply.written().len();
         match command(self) {
             Err(Stop::Error(text)) => {
@@ -468,6 +491,21 @@ impl<'a> Call<'a, '_> {
         }
         let replied = self.reply.written().len() - before;
         self.keys.charge(replied * FRESH_BYTE_WORK)
+    }
+
+    /// A script may only read the keys that it declares, and its own commands come here too. A pop
+    /// that has timed out meant no change.
+    #[cold]
+    fn note_meant_keys(&mut self) {
+        let writer = Command::find(self.args).ok().filter(|it| it.writes);
+        if let Some(command) = writer.filter(|it| !it.may_block(self.args))
+            && self.role != Role::ReadOnly
+        {
+            let keys = self.meant_keys.get_or_insert_default();
+            if !command.flags.contains(&"noscript") {
+                keys.extend(command.keys_in(self.args));
+            }
+        }
     }
 }
 

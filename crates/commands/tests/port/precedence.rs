@@ -24,6 +24,61 @@ fn a_write_waits_for_all_the_input_of_a_client_that_hung_up_before_it() {
     assert_eq!(rig.read(1).matches("+OK").count(), 2001);
 }
 
+/// Whether the second of each changes anything depends on the first, and it leaves `k` absent.
+const UNDOINGS: [(&str, &str); 7] = [
+    ("SET k old", "DEL k"),
+    ("SET k old", "MULTI;DEL k;EXEC"),
+    ("SET k old", "DEL {k}other k"),
+    ("SET k old", "EVAL \"return redis.call('del', 'k')\" 0"),
+    ("SET k old", "FLUSHALL"),
+    ("SADD k m", "SREM k m"),
+    ("HSET k f v", "HDEL k f"),
+];
+
+/// Returns the reply to the older request, which comes so much later than the newer one.
+fn undo_in_advance(rig: &mut Rig, (older, newer): (&str, &str), delay_ms: u64) -> String {
+    hang_up_behind(rig, 1, "PING\r\n");
+    rig.send(0, newer);
+    rig.wait_ms(delay_ms);
+    rig.send(1, older);
+    rig.clients.end_input(ClientId(1));
+    rig.wait_ms(1);
+    rig.save();
+    assert!(!rig.read(0).contains('-'), "{newer}");
+    assert_eq!(rig.ask("EXISTS k"), ":0", "{older}, then {newer}");
+    rig.read(1)
+}
+
+#[test]
+fn so_does_a_write_that_would_change_nothing_if_it_ran_first() {
+    let release = "EVAL \"if redis.call('get', 'k') then return redis.call('del', 'k') end\" 1 k";
+    for case in UNDOINGS.into_iter().chain([("SET k old", release)]) {
+        assert!(!undo_in_advance(&mut Rig::new(), case, 0).contains('-'));
+    }
+}
+
+#[test]
+fn a_write_that_has_changed_nothing_is_not_undone_by_input_that_takes_over_a_second() {
+    for case in UNDOINGS {
+        let mut rig = Rig::new();
+        rig.ask("SET {k}other v");
+        assert!(undo_in_advance(&mut rig, case, 1100).contains("-TRYAGAIN"));
+    }
+}
+
+#[test]
+fn a_script_that_reads_and_a_pop_that_times_out_have_no_write_of_a_slow_loader_refused() {
+    let mut rig = Rig::new();
+    hang_up_behind(&mut rig, 1, "PING\r\n");
+    rig.send(0, "EVAL \"return redis.call('llen', 'k')\" 1 k;BLPOP k 0.1");
+    rig.wait_ms(1100);
+    rig.wait_ms(200);
+    assert_eq!(rig.read(0), ":0 *-1");
+    rig.send(1, "RPUSH k a");
+    rig.save();
+    assert_eq!(rig.read(1), "+PONG :1");
+}
+
 #[test]
 fn clients_that_hang_up_write_in_turn_and_lose_nothing_by_waiting() {
     let mut rig = Rig::new();
@@ -116,7 +171,6 @@ fn nor_a_later_change_of_any_kind_and_its_other_writes_run() {
         ("HSET h field-7 newer", "DEL h"),
         ("SET k new", "EVAL \"redis.call('set', 'k', 'old')\" 0"),
         ("SET k new", "MSET {k}2 old k old"),
-        ("FLUSHALL", "SET k old"),
     ] {
         let mut rig = Rig::new();
         rig.ask(&format!("SET k first;HSET h{fields}"));
