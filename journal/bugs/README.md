@@ -31,6 +31,7 @@ Each of these still has a test that is expected to fail.
 - [old-node-cannot-settle](old-node-cannot-settle.md): During an upgrade, a write that was sent again got `-INDOUBT` in place of its error
 - [paused-clock](paused-clock.md): A master whose clocks stand still while it is paused serves a stale read
 - [precedence](precedence.md): A node let newer writes overtake those of a client that it could not tell had gone
+- [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [scan-outrun](scan-outrun.md): A `SCAN` of each master silently missed keys that were there throughout
 - [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s

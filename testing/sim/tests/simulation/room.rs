@@ -575,3 +575,33 @@ fn room_is_kept_only_once_for_a_source_that_dies_during_a_move() {
         shrink(world, cold);
     });
 }
+
+/// The slot takes a quarter of a master throughout. Each owner overwrites the same keys, and dies
+/// before its replay has ended.
+#[test]
+#[should_panic(expected = "OOM")]
+fn known_bug_a_small_slot_refuses_new_keys_after_several_owners_have_died_during_their_replays() {
+    play_with(one_small_slot, |world| {
+        let cold = world.keys(|key| key.kind == KeyKind::Cold);
+        let (hot, others) = cold.split_at(30);
+        hot.iter().for_each(|&key| assert!(grow(world, key)));
+        world.lose_reads(|read| matches!(read.part, ReadPart::Entries(_)));
+        for (deaths, &new_key) in others[..6].iter().enumerate() {
+            let master = master_of(world, hot[0]);
+            world.kill(master);
+            world.start_after(master, SECOND);
+            world.run_for(SECOND * 3);
+            hot.iter().for_each(|&key| assert!(grow(world, key)));
+            let request = Request {
+                key: new_key,
+                command: Command::Set(world.workload.values.issue(800)),
+            };
+            let reply = world.try_at(master_of(world, new_key), request);
+            let is_refused = reply.as_ref().is_some_and(Reply::is_refusal);
+            assert!(!is_refused, "{reply:?} after {} deaths", deaths + 1);
+        }
+        world.heal_network();
+        demand_restoration(world);
+        shrink(world, cold);
+    });
+}
