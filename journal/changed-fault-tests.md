@@ -643,3 +643,5 @@ One case of `nor_a_later_change_of_any_kind_and_its_other_writes_run` demanded t
 The case has moved to `a_write_that_has_changed_nothing_is_not_undone_by_input_that_takes_over_a_second`, which demands the refusal even for a key that the flush did not find.
 
 **Not yet reviewed.**
+**Reviewed by someone else, and accepted: the tests are as strict.** Their faults, times and checks are the same, and the copies keep the old messages. Naming the real inquiry is right, since the last coordinator's real pings do.
+With nodes that believe every message, both tests lose a write, as do `a_late_ping_does_not_lift_a_fence` and the two new tests of a passed-on move and a min open segment.

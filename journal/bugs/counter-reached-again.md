@@ -87,9 +87,45 @@ We had meant to use the counter of the sender's takeover. That would have needed
 **The cost.** `Map`, `Ping`, `Pong`, `WantMap`, `Manifest` and `MinOpenSegmentRaised` have new fields, which earlier releases skip. If several standbys ask at once, or one asks and does not take over, a node may refuse one message from the active coordinator.
 It then needs a round trip and a whole map, or waits for the message to be repeated. The same can happen to a map that another node passes on, if the two have answered different inquiries.
 
+## An attack on the inquiries of d2a91a45
+
+Four things broke in the simulator. Each is fixed, and its test fails without its fix.
+
+| what broke | the fix | the test |
+|---|---|---|
+| A late `Pong` counted as an answer, although its node had not read the inquiry. The node then took late news, and a write was lost. | `Pong` repeats the ping's inquiry, in a field that earlier releases skip. Others are ignored. | `an_answer_that_is_older_than_the_inquiry_does_not_count` |
+| A late `Join` did the same. | A node that has only asked to join is fenced and declared dead, as a silent one is. | `a_late_request_to_join_does_not_stand_for_an_answer_to_the_inquiry`, `a_log_that_began_in_a_lost_commit_is_not_served_if_its_node_seems_to_be_joining` |
+| After one inquiry, nodes refused the first map of an ordinary takeover. That cost 32 whole maps for 24 nodes, and whole maps have [overloaded the coordinator of a large cluster](../starting-a-thousand-nodes.md). | A coordinator keeps its first 16 updates, and sends those again. | `a_takeover_after_an_inquiry_sends_no_node_the_whole_map` |
+| A node that heard the coordinator, but was not heard by it, refused its maps for good. The pings kept it from asking other nodes. | A ping does not put off gossip if it shows a newer map that the node would refuse. | `a_node_that_must_refuse_the_coordinators_maps_gets_them_from_other_nodes` |
+
+**The cost.** After all coordinators have restarted, a node that comes back empty or at a new address answers no ping. The takeover then waits for a failure timeout and a fence, as it does for a silent node.
+A node that the coordinator cannot hear gets its maps about 2 s late. At an ordinary takeover, nodes still refuse the first update, and need one more round trip.
+
+**What held in the simulator,** in twelve seeds each, after these fixes.
+
+| attack | result |
+|---|---|
+| All nodes get a new inquiry every 20, 100 or 300 ms, while a master or a backup dies. | The master's keys are back within 0.26 s, as without them. |
+| Three standbys ask at once, with one master dead, or restarted at its address. | Its keys are back within 0.48 s, or 0.63 s if the coordinators' messages take up to 50 ms. |
+| The same, while the store has trouble for 3 s. | They are back within 3.4 s. |
+| A late `Seal` reaches one to three backups of a living master, with a late `Incomplete`. | No write is lost. A seal only ends a log, and `Incomplete` only withholds keys. |
+
+**One fresh ping lifts a fence, and we found no way to lose a write by that.** This is by reading. The ping's sender has heard of the inquiry while it had the store in sight, or as a standby that then took over itself.
+So its map holds no lost commit. A standby whose read of the store fails begins a new inquiry, so its id does not outlast the outage.
+
+**Real processes, under the audit's load,** on a machine too busy to judge times. `coordinators`, `store`, `store-goes-back` and `blackout` passed before and after these fixes, and `power-cut-confirmed` after them. `no-coordinator` ran before them, and showed only its known limit.
+With the fixes, all coordinators were restarted six times, also with a master paused or restarted, and then the active one died with a master. Half the nodes, and in three rounds two coordinators, ran `be3a1d5`. Nothing broke, nor when everything was then killed.
+With `8b5a952` those rounds passed too. After everything was killed, some ends awaited `confirm-disks`, as they do without these fixes, since that release's nodes leave no proof. With this build alone, four such rounds also kept the audit's limits on waits.
+
 ## What is still open
 
 - **Earlier releases** neither ask for a fence nor keep one, and name no inquiry. A new node must believe their coordinators, or no cluster could be upgraded, and their messages hold nothing that shows their age
   (`known_bug_news_from_be3a1d5_of_a_lost_move_that_arrives_during_the_next_takeover_loses_writes`, `known_bug_late_pings_of_be3a1d5_that_are_a_failure_timeout_apart_lift_a_fence`).
   There is also no fence if an operator has vouched for the store, or `confirm-disks` is `off`.
-- **A lost takeover.** The fence covers the next 1,000 ids of logs. A node that was admitted after a takeover which skipped ids, and was itself lost, has a higher one.
+- **A lost takeover.** The fence covers the next 1,000 ids of logs. A node that was admitted after a takeover which skipped ids, and was itself lost, has a higher one, so backups serve its log (`known_bug_a_log_that_began_after_a_lost_takeover_is_served`).
+  We have not made that lose a write. The node would also have to get slots in commits of which at most one other node has heard.
+  A wider skip does not help, since the lost takeover's would be as wide. A prototype also fenced all higher ids. It kept the log out, but it must be lifted when the next node joins, and the log was then served as before.
+  It would also make backups ignore that next node until they have the map, so it was left out.
+- **A lost retirement.** `Retired` names no counter and no inquiry. If the backups get it without the map that drops the source, the store can lose both commits unnoticed. If a new owner then dies, its recovery needs a log that has been freed
+  (`known_bug_a_log_that_was_retired_in_a_lost_commit_is_needed_again`). The keys stay unavailable. After `accept-loss` every write was there in twelve seeds, since the owner's log has its own copies.
+  No fix was built. The backup's thread reads that message, and would have to learn of each inquiry before the node answers it.

@@ -116,7 +116,7 @@ impl Active {
                 self.join(from, request, turn);
             }
             ToCoordinator::WantMap { have, .. } if have < store.committed().map.version => {
-                self.send_map(from, turn);
+                (self.publisher).catch_up(&store.committed().map, from, have, turn.out);
             }
             ToCoordinator::Pong {
                 node,

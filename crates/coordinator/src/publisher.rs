@@ -1,16 +1,24 @@
 //! Sends the committed cluster map to the nodes, whole or as a list of changes.
 
-use scatterback_protocol::LogId;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::{ToNode, encode};
+use scatterback_protocol::{Addr, LogId};
 use std::collections::BTreeSet;
+
+/// A coordinator keeps so many of the first updates that it has published.
+const FIRST_UPDATES_KEPT: usize = 16;
 
 #[derive(Default)]
 pub struct Publisher {
     /// The whole map as a message, and its version. Encoding it anew for each of a thousand nodes
     /// would take so long that a standby would take over.
     whole: Option<(u64, ToNode)>,
+    /// A new coordinator does not know each node's last inquiry yet, so all nodes may refuse its first
+    /// updates (rule: store-never-goes-back). That must not cost a whole map for each.
+    first_updates: Vec<ToNode>,
+    /// The version before the first of those, and that after the last.
+    first_versions: (u64, u64),
 }
 
 impl Publisher {
@@ -27,6 +35,15 @@ impl Publisher {
             (map.version, message)
         });
         message.clone()
+    }
+
+    /// Answers a node that has an older version of the map.
+    pub fn catch_up(&mut self, map: &ClusterMap, node: Addr, have: u64, out: &mut Outbox) {
+        if have > 0 && self.first_versions == (have, map.version) {
+            (self.first_updates.iter()).for_each(|update| out.send(node, update.clone()));
+        } else {
+            out.send(node, self.whole_map(map));
+        }
     }
 
     /// Tells every live member of the `changes` that led from version `since` to `map`. A member
@@ -54,6 +71,13 @@ impl Publisher {
             is_walked,
             heard_inquiry: None,
         };
+        if self.first_updates.is_empty() {
+            self.first_versions.0 = since;
+        }
+        if self.first_updates.len() < FIRST_UPDATES_KEPT {
+            self.first_updates.push(update.clone());
+            self.first_versions.1 = map.version;
+        }
         for member in map.up() {
             let mut message = if since == 0 || newcomers.contains(&member.log) {
                 self.whole_map(map)

@@ -28,10 +28,9 @@ impl Gossip {
         Gossip { timing, ask }
     }
 
-    /// A coordinator that is up to date has been heard. Returns when it will count as silent.
-    pub fn heard_coordinator(&mut self, now: Time) -> Time {
+    /// A coordinator that is up to date has been heard.
+    pub fn heard_coordinator(&mut self, now: Time) {
         self.ask = Retry::at(now + self.timing.coordinator_silence());
-        self.ask.due()
     }
 
     /// Asks one node at random each time, which reaches all in a few rounds. Returns when to be
@@ -121,7 +120,8 @@ mod tests {
             map_of([MapChange::Member(member(1))]),
         );
         let (rng, out) = (&mut fastrand::Rng::with_seed(1), &mut Outbox::default());
-        let silent_at = gossip.heard_coordinator(Time(0));
+        gossip.heard_coordinator(Time(0));
+        let silent_at = Time(0) + Timing::default().coordinator_silence();
         assert_eq!(gossip.poll(Time(0), &map, rng, out), silent_at);
         assert!(out.messages.is_empty());
         gossip.poll(silent_at, &map, rng, out);

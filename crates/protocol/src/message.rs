@@ -468,6 +468,9 @@ pub enum ToCoordinator {
         /// The last inquiry that the node has answered.
         #[cbor(n(6), default)]
         last_inquiry: InquiryId,
+        /// That of the ping which this answers.
+        #[n(7)]
+        inquiry: Option<InquiryId>,
     },
     #[n(35)]
     Clock(#[n(0)] ClockReading),

@@ -122,6 +122,9 @@ impl Standby {
     }
 
     pub fn handle(&mut self, from: Addr, message: ToCoordinator, turn: &mut Turn) {
+        if self.store_check.may_precede_inquiry(&message) {
+            return;
+        }
         if self.known.is_some() {
             self.store_check.note(from, &message);
         }
@@ -246,12 +249,15 @@ impl Standby {
         {
             return true;
         }
+        let has_followed = self.has_followed_store(turn.now);
+        if !has_followed {
+            self.store_check.inquiry(turn);
+        }
         let nodes = state.map.up().map(|member| member.profile.peer_addr);
         if !self.store_check.is_over(nodes, turn.ticks, turn.config) {
             self.lacking = Lacking::default();
             return false;
         }
-        let has_followed = self.has_followed_store(turn.now);
         let lacking = (self.store_check).lacking(state, has_followed, turn.config);
         if self.lacking.is_empty() && !lacking.is_empty() {
             tracing::warn!(
@@ -339,7 +345,7 @@ impl Standby {
             if turn.now >= self.trusts_store_until {
                 let members = state.map.members.values();
                 members
-                    .filter(|member| !self.store_check.has_heard(member.profile.peer_addr))
+                    .filter(|member| !self.store_check.has_ponged(member.profile.peer_addr))
                     .for_each(|member| ping(member, &state, inquiry, None, turn));
             }
             self.step = Step::AskingNodes {

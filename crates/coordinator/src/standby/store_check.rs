@@ -24,6 +24,8 @@ pub const RESTART_MIN: Duration = Duration::from_millis(4500);
 pub struct StoreCheck {
     inquiry: Option<InquiryId>,
     answered: BTreeSet<Addr>,
+    /// Those that have answered a ping. A request to join does not show that the inquiry was read.
+    ponged: BTreeSet<Addr>,
     first_answer: Option<Ticks>,
     /// Those that are still members.
     running: BTreeSet<Addr>,
@@ -58,8 +60,18 @@ impl Lacking {
 impl StoreCheck {
     /// The name of this round of questions. No other process has this seed.
     pub fn inquiry(&mut self, turn: &Turn) -> InquiryId {
-        let id = fastrand::Rng::with_seed(turn.config.seed ^ turn.now.0).u64(1..);
-        *self.inquiry.get_or_insert(InquiryId(id))
+        *self.inquiry.get_or_insert_with(|| {
+            // Earlier answers were given while the store was in sight.
+            (self.answered, self.ponged, self.first_answer) = Default::default();
+            InquiryId(fastrand::Rng::with_seed(turn.config.seed ^ turn.now.0).u64(1..))
+        })
+    }
+
+    /// Whether this is an answer whose sender may not have read the inquiry, and so would still take
+    /// late news. The releases that know no fences know no inquiries either.
+    pub fn may_precede_inquiry(&self, message: &ToCoordinator) -> bool {
+        matches!(message, ToCoordinator::Pong { fence: Some(_), inquiry, .. }
+            if self.inquiry.is_some() && *inquiry != self.inquiry)
     }
 
     pub fn hear(&mut self, node: Addr, ticks: Ticks) {
@@ -77,6 +89,7 @@ impl StoreCheck {
                 ..
             } => {
                 self.mute.remove(&from);
+                self.ponged.insert(from);
                 let known = self.fences.entry(from).or_default();
                 if *fence != Some(0) || known.is_none() {
                     *known = *fence;
@@ -183,8 +196,7 @@ impl StoreCheck {
             let is_witness = |it: &&Member| it.up || state.witnesses.contains_key(&it.profile.name);
             let members = state.map.members.values().filter(is_witness);
             let silent = Vec::from_iter(members.filter(|it| self.is_silent(it)));
-            let mut newcomers = state.witnesses.iter().filter(|it| it.1.newcomer.is_some());
-            if silent.is_empty() && newcomers.all(|it| self.joining.contains_key(it.0)) {
+            if silent.is_empty() && state.witnesses.values().all(|it| it.newcomer.is_none()) {
                 return true;
             }
             self.fencing = Some(Fencing::new(&silent, state, turn));
@@ -217,10 +229,15 @@ impl StoreCheck {
     }
 
     fn is_silent(&self, member: &Member) -> bool {
-        (self.is_sure(&member.profile.name, Some(member), member.nonce)).is_none()
+        let addr = member.profile.peer_addr;
+        !self.has_ponged(addr) || self.mute.contains(&addr)
     }
 
-    pub fn has_heard(&self, node: Addr) -> bool {
+    pub fn has_ponged(&self, node: Addr) -> bool {
+        self.answered.contains(&node) && self.ponged.contains(&node)
+    }
+
+    fn has_heard(&self, node: Addr) -> bool {
         self.answered.contains(&node)
     }
 

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::fixtures::{addr, map_of, member, moved};
+use scatterback_protocol::NodeId;
 use scatterback_protocol::disk::{self, DiskDone, DiskOp, DiskValue, Durability};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::map::MapChange;

@@ -400,6 +400,7 @@ impl<'a> Cluster<'a> {
                     from,
                     ToCoordinator::Pong {
                         last_inquiry: Default::default(),
+                        inquiry: None,
                         doubt: None,
                         fence: None,
                         node,

@@ -11,10 +11,10 @@ use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToMaster, ToNode, decode};
 use scatterback_sim::clients::KeyKind;
 use scatterback_sim::world::Id;
-use scatterback_sim::world::network::{Fate, Packet};
+use scatterback_sim::world::network::{Fate, Packet, peer_addr};
 use scatterback_sim::world::process::Step;
 use scatterback_sim::world::store::Store;
-use scatterback_sim::{Promise, World};
+use scatterback_sim::{Promise, Setup, World};
 use std::cell::Cell;
 
 /// The node is cut off as it joins, opens head after head on three backups, and dies. Its next log
@@ -213,6 +213,79 @@ fn tell_late(change: fn(&mut Packet, Id)) {
     );
 }
 
+#[test]
+fn an_answer_that_is_older_than_the_inquiry_does_not_count() {
+    answer_late(|world, node| {
+        world.await_sent(|it| {
+            let is_pong = matches!(it.message, Message::Coordinator(ToCoordinator::Pong { .. }));
+            is_pong && it.from == node
+        })
+    });
+}
+
+/// The request is the one by which the node's present log was admitted.
+#[test]
+fn a_late_request_to_join_does_not_stand_for_an_answer_to_the_inquiry() {
+    answer_late(|world, node| {
+        let sent = world.await_sent(|it| it.from == node);
+        let mut members = world.observer.map.up();
+        let member = members.find(|it| it.profile.peer_addr == peer_addr(node));
+        let member = member.expect("it is up");
+        let join = ToCoordinator::Join {
+            profile: member.profile.clone(),
+            nonce: member.nonce,
+            replaces: None,
+            counter: 0,
+            watch: Box::default(),
+            doubt: None,
+        };
+        let message = join.into();
+        Packet { message, ..sent }
+    });
+}
+
+/// Both sides of a lost move miss the next coordinator's questions, but it gets an earlier message of
+/// each. Then they hear of the move.
+fn answer_late(earlier: fn(&mut World, Id) -> Packet) {
+    play_with(with_one_master, |world| {
+        world.run_for(SECOND);
+        let answers = Vec::from_iter(world.nodes().map(|node| earlier(world, node)));
+        let (lost, old) = Move::begin(world);
+        let (sides, counter) = (lost.sides(), old.counter);
+        let present = lose_commits(world, old);
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            is_inquiry(it) && sides.contains(&it.to)
+        });
+        world.coordinators().for_each(|id| world.start(id));
+        let to = world.await_sent(is_inquiry).from;
+        for node in lost.sides() {
+            world.transmit(Box::new(Packet {
+                to,
+                ..answers[node].clone()
+            }));
+        }
+        if !world.run_until(SECOND * 5, |world| world.store.counter > counter) {
+            return world.store = present;
+        }
+        let coordinators = world.coordinators();
+        (lost.sides().into_iter()).for_each(|node| lost.tell(world, node));
+        world.obstruct(Fate::Held, SECOND / 100, move |it| {
+            coordinators.contains(&it.from)
+        });
+        lost.write_and_crash(world);
+    });
+}
+
+fn is_inquiry(packet: &Packet) -> bool {
+    matches!(
+        packet.message,
+        Message::Node(ToNode::Ping {
+            inquiry: Some(_),
+            ..
+        })
+    )
+}
+
 /// The master answers the new coordinator, which then does not hear its request for the same raise.
 #[test]
 fn a_lost_min_open_segment_that_arrives_after_the_next_takeover_loses_no_writes() {
@@ -260,35 +333,80 @@ fn is_raised(packet: &Packet) -> bool {
     )
 }
 
-/// A standby that does not hear the active coordinator asks all nodes, and dies before it takes over.
 #[test]
 fn an_inquiry_that_no_takeover_has_followed_does_not_hold_up_a_recovery() {
     play_with(by_default, |world| {
         let subject = world.subject();
         let active = world.active_coordinator();
-        let standby = (world.coordinators().find(|it| *it != active)).expect("there are three");
-        let coordinators = world.coordinators();
-        world.kill(standby);
-        world.obstruct(Fate::Lost, FOREVER, move |it| {
-            it.to == standby && (it.from == active || !coordinators.contains(&it.from))
-        });
-        world.start(standby);
-        world.await_sent(|it| {
-            matches!(
-                it.message,
-                Message::Node(ToNode::Ping {
-                    inquiry: Some(_),
-                    ..
-                })
-            )
-        });
-        world.run_for(SECOND / 100);
-        world.kill(standby);
+        inquire_in_vain(world);
         world.kill(subject.master);
         let reader = world.begin(&[world.workload.read(subject.key)]);
         assert!(world.finish(reader, SECOND).is_some());
         assert_eq!(world.active_coordinator(), active);
     });
+}
+
+/// The active coordinator's pings still reach the node, but it never learns of the node's inquiry.
+#[test]
+fn a_node_that_must_refuse_the_coordinators_maps_gets_them_from_other_nodes() {
+    play_with(by_default, |world| {
+        let subject = world.subject();
+        let is_idle = |it: &Id| *it != subject.master && !subject.backups.contains(it);
+        let node = world.nodes().find(is_idle).expect("there are nine");
+        let coordinators = world.coordinators();
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            it.from == node && coordinators.contains(&it.to)
+        });
+        inquire_in_vain(world);
+        let redirection = world.try_get_at(node, subject.key);
+        world.kill(subject.master);
+        // It asks one node each second, once the coordinator has counted as silent for two.
+        world.run_for(SECOND * 6);
+        assert_ne!(world.try_get_at(node, subject.key), redirection);
+    });
+}
+
+/// The nodes have answered an inquiry, of which the standby that takes over has not heard.
+#[test]
+fn a_takeover_after_an_inquiry_sends_no_node_the_whole_map() {
+    play_with(
+        |seed| Setup {
+            nodes: 24,
+            machines: 24,
+            ..by_default(seed)
+        },
+        |world| {
+            inquire_in_vain(world);
+            world.heal_network();
+            world.run_for(SECOND * 2);
+            let active = world.active_coordinator();
+            let coordinators = world.coordinators();
+            world.kill(active);
+            let mut whole_maps = 0;
+            world.run_until_sent(SECOND * 2, |it| {
+                let is_whole = matches!(it.message, Message::Node(ToNode::Map { since: 0, .. }));
+                whole_maps += usize::from(is_whole && coordinators.contains(&it.from));
+                false
+            });
+            assert_ne!(world.active_coordinator(), active);
+            assert_eq!(whole_maps, 0);
+        },
+    );
+}
+
+/// A standby that does not hear the active coordinator asks all nodes, and dies before it takes over.
+fn inquire_in_vain(world: &mut World) {
+    let active = world.active_coordinator();
+    let standby = (world.coordinators().find(|it| *it != active)).expect("there are three");
+    let coordinators = world.coordinators();
+    world.kill(standby);
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        it.to == standby && (it.from == active || !coordinators.contains(&it.from))
+    });
+    world.start(standby);
+    world.await_sent(is_inquiry);
+    world.run_for(SECOND / 100);
+    world.kill(standby);
 }
 
 /// The `sleepers` are paused and told of a move, which the store then loses. After a coordinator's
@@ -384,38 +502,145 @@ fn a_node_that_does_not_confirm_a_fence_is_fenced_too() {
     });
 }
 
-/// Only the node has heard of its admission, and it sleeps until a coordinator has taken over.
 #[test]
 fn a_log_that_began_in_a_lost_commit_is_not_served_before_the_news_of_the_takeover_arrives() {
     play_with(by_default, |world| {
         let node = world.subject().master;
         world.run_for(SECOND * 2);
-        let (old, coordinators) = (world.store.clone(), world.coordinators());
-        world.obstruct(Fate::Lost, FOREVER, move |it| {
-            coordinators.contains(&it.from) && it.to < coordinators.start && it.to != node
-                || it.from == node && it.to < coordinators.start
-        });
-        world.kill(node);
-        world.start(node);
-        world.await_sent(|it| {
-            it.from == node && matches!(it.message, Message::Backup(ToBackup::Open(_)))
-        });
-        world.pause(node, Step::Receive, FOREVER);
+        let old = world.store.clone();
+        tell_only(world, node);
+        admit_and_pause(world, node);
         let present = lose_commits(world, old);
         assert!(takes_over(world, present));
+        is_not_served(world, node);
+    });
+}
+
+/// The next coordinator gets a late copy of the node's request to join, so no node is silent.
+#[test]
+fn a_log_that_began_in_a_lost_commit_is_not_served_if_its_node_seems_to_be_joining() {
+    play_with(by_default, |world| {
+        let node = world.subject().master;
+        world.run_for(SECOND * 2);
+        let old = world.store.clone();
+        let counter = old.counter;
+        tell_only(world, node);
+        let join = admit_and_pause(world, node);
+        lose_commits(world, old);
+        world.coordinators().for_each(|id| world.start(id));
+        let to = world.await_sent(is_inquiry).from;
+        world.transmit(Box::new(Packet { to, ..join }));
+        assert!(world.run_until(SECOND * 5, |world| world.store.counter > counter));
+        is_not_served(world, node);
+    });
+}
+
+/// The lost commits include a takeover, which has skipped more ids than the next fence covers.
+#[test]
+#[should_panic(expected = "a backup serves the lost log")]
+fn known_bug_a_log_that_began_after_a_lost_takeover_is_served() {
+    play_with(by_default, |world| {
+        let node = world.subject().master;
+        world.run_for(SECOND * 2);
+        kill_coordinators(world);
+        let old = world.store.clone();
         let coordinators = world.coordinators();
-        world.obstruct(Fate::Lost, SECOND, move |it| {
-            coordinators.contains(&it.from) != coordinators.contains(&it.to)
-                || (it.to == node || it.from == node) && matches!(it.message, Message::Node(_))
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            coordinators.contains(&it.from)
+                && it.to < coordinators.start
+                && it.to != node
+                && !is_inquiry(it)
+                || it.from == node && it.to < coordinators.start
         });
-        world.resume(node);
-        let answer = world.run_until_sent(SECOND / 2, |it| {
-            it.to == node && matches!(it.message, Message::Master(ToMaster::Ack { .. }))
+        assert!(takes_over(world, old.clone()));
+        admit_and_pause(world, node);
+        let present = lose_commits(world, old);
+        assert!(takes_over(world, present));
+        // This lifts any fence on the ids above the skipped ones.
+        let other = world
+            .nodes()
+            .find(|it| *it != node)
+            .expect("there are nine");
+        world.kill(other);
+        world.start(other);
+        world.run_for(SECOND);
+        is_not_served(world, node);
+    });
+}
+
+/// No other node hears the coordinators or this one.
+fn tell_only(world: &mut World, node: Id) {
+    let coordinators = world.coordinators();
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        coordinators.contains(&it.from) && it.to < coordinators.start && it.to != node
+            || it.from == node && it.to < coordinators.start
+    });
+}
+
+/// The node restarts, and is paused as it opens its first head. Returns its request to join.
+fn admit_and_pause(world: &mut World, node: Id) -> Packet {
+    world.kill(node);
+    world.start(node);
+    let join = world
+        .await_sent(|it| matches!(it.message, Message::Coordinator(ToCoordinator::Join { .. })));
+    world.await_sent(|it| {
+        it.from == node && matches!(it.message, Message::Backup(ToBackup::Open(_)))
+    });
+    world.pause(node, Step::Receive, FOREVER);
+    join
+}
+
+/// The node wakes before any news of the takeover has arrived.
+fn is_not_served(world: &mut World, node: Id) {
+    let coordinators = world.coordinators();
+    world.obstruct(Fate::Lost, SECOND, move |it| {
+        coordinators.contains(&it.from) != coordinators.contains(&it.to)
+            || (it.to == node || it.from == node) && matches!(it.message, Message::Node(_))
+    });
+    world.resume(node);
+    let answer = world.run_until_sent(SECOND / 2, |it| {
+        it.to == node && matches!(it.message, Message::Master(ToMaster::Ack { .. }))
+    });
+    assert!(answer.is_none(), "a backup serves the lost log");
+    // Its counter would still show that the store is old.
+    world.kill(node);
+    world.run_for(SECOND * 3);
+}
+
+/// The backups are told to free a dead log, but no node hears of the commits that allow it. The store
+/// loses those, and a new owner that has its own copies of that log dies.
+#[test]
+#[should_panic(expected = "the freed log is needed again")]
+fn known_bug_a_log_that_was_retired_in_a_lost_commit_is_needed_again() {
+    play_with(by_default, |world| {
+        let subject = world.subject();
+        world.obstruct(Fate::Lost, SECOND * 5, |it| {
+            matches!(
+                it.message,
+                Message::Coordinator(ToCoordinator::DropSources { .. })
+            )
         });
-        assert!(answer.is_none(), "a backup serves the lost log");
-        // Its counter would still show that the store is old.
-        world.kill(node);
-        world.run_for(SECOND * 3);
+        world.kill(subject.master);
+        world.run_for(SECOND * 5);
+        let old = world.store.clone();
+        let heir = world.subject_of(subject.key).master;
+        world.obstruct(Fate::Lost, FOREVER, |it| {
+            matches!(
+                it.message,
+                Message::Node(ToNode::Map { .. } | ToNode::Ping { .. })
+            )
+        });
+        world.await_sent(|it| matches!(it.message, Message::Backup(ToBackup::Retired { .. })));
+        world.run_for(SECOND / 1000);
+        let present = lose_commits(world, old);
+        world.kill(heir);
+        takes_over(world, present);
+        world.run_for(SECOND * 5);
+        let status = world.operator().status().expect("a coordinator is active");
+        assert!(
+            status.incomplete.is_empty(),
+            "the freed log is needed again"
+        );
     });
 }
 
