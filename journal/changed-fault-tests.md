@@ -590,7 +590,16 @@ Four expected failures are now ordinary tests, with the same clients.
 - The client that half-closes beside a connection that is not yet accepted now waits for the older write, so the outage ends before its reply is read.
 - The slow script beside another's outage is unchanged.
 
-Not yet reviewed.
+**Reviewed by someone who did not write it: accepted.** The old check and the deep pipeline's demand opposite outcomes for the same packets, and only the second protects acknowledged data. The new check still fails if any of its eight clients is stopped or runs early.
+The four others demand at least what they did. With the limit of 250 ms taken out, the deep pipeline's test fails and the expected failure turns red. With the ordering of closes taken out, both of its tests fail. All passed 20 times on two busy cores.
+
+## The helper for a hidden close at the proxy
+
+2589b9bc gave `requests_after_hidden_close` in the proxy's `stopping.rs` a parameter for the client's patience. It also split the wait of 500 ms into five steps, each followed by a turn of the proxy.
+
+**Reviewed by someone who did not write it: accepted.** The two existing tests keep their patience of 2 s, their requests and their demands. Their wait grows only by those five turns, during which the node still refuses every write.
+The new test with a patience of 80 ms fails without its fix.
+
 ## A write that went ahead while a reset was awaited
 
 `a_loader_whose_close_shows_while_a_reset_is_awaited_waits_and_loses_nothing` demanded that a write which came after the loader's close ran before the rest of the loader's input. That is [the bug](bugs/close-during-reset-wait.md).

@@ -66,7 +66,12 @@ When the hold did not count as silence, none was stopped. But 40 clients that cl
 The hold now begins after 100 ms only if unread input takes half of the socket's memory, and the client wants replies. A close cannot be stuck behind a closed window before that, and none can arrive while the socket is full.
 With that, none of 40 values was replaced, and of 80 clients of each other kind, none was stopped or lost its value. The test is `nor_does_one_after_an_outage_of_less_than_a_second`, which fails without the fix.
 It costs such a pipeline a pause of 100 ms after each stall of 100 ms. `redis-cli --pipe`, `CLIENT REPLY OFF` and half-closing loaders of up to 150,000 writes got no error and lost no write, with no fault, repeated pauses and crashes. Side by side on a busy machine, they took about as long as before.
-A client that half-closes during that pause, while its socket is between half full and full, can still be stopped by it. We did not try TLS.
+A client that half-closes during that pause, while its socket is between half full and full, can still be stopped by it.
+Someone who did not write that change tried it with and without TLS, with a master paused for 240 ms. None of 40 values was replaced behind a stuck close, and all were before.
+Clients that had sent 2,200 writes, and half-closed about 60 ms after that pause, were all stopped, unless they did so straight after a request and without TLS. None was before, and none with 700 writes.
+With random pauses of 100 to 250 ms, 3 of 72 TLS loaders that half-closed were stopped, 6 before the change, and 2 at be3a1d5. Those that had their replies off or stayed open were all served, as were those without TLS.
+A pause of the proxy itself is not seen as a silence, so a stuck close replaced a value after one of 1.3 s, with and without the change. The README now says so.
+In 350 random trials of other faults, one stuck close replaced a value although its client then had no reply for 370 ms. It had only 39 kB left to send, so its close may have arrived soon after the newer write. We could not repeat that.
 A proxy that stalled for the whole silence could also hold back the oldest write, and so wait for ever for a reply. We found that by reading (`a_write_whose_turn_has_come_does_not_wait_for_a_doubt_that_only_its_reply_can_end`).
 
 None of this breaks linearizability, under which a request without an answer may take effect at any later time. Valkey does the same: when we stopped its process, closed a client with 110 kB of `SET`s and wrote the key over another connection, the closed client's value was the one that stayed. Under `CLIENT PAUSE`, during which it reads on, the new one stayed.

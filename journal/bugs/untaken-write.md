@@ -35,7 +35,7 @@ If the departed client is waiting for a dead master, so are the keys that it hol
 
 **What remains, and why.**
 
-- *Two half-closes on a Unix socket* [can count in the wrong order](#the-order-of-closes).
+- *A half-close on a Unix socket* [can count in the wrong order](#the-order-of-closes).
 - *A crowd on one key* still gets `-INDOUBT`, as [it must to keep the line short](gone-client.md). Of the writes of 64 loaders with 100 transactions on one key, 73% got it, and 84% at be3a1d5.
 
 ## A deep pipeline that times out
@@ -57,7 +57,9 @@ In `proxy/close_order`, 60 of 160 values were replaced, and now none is. The tes
 *Cost:* the kernel reads its clock for every packet that the machine receives, and each connection that closes together with a new one takes a few more system calls. We did not measure either.
 
 A Unix stream has no times, so the proxy sees the same of two half-closes in either order (`known_bug_half_closes_on_a_unix_socket_can_count_in_the_wrong_order`). To put both in doubt would give errors to any two scripts that share a key.
+Nor can it order such a half-close and the close of a TCP connection, if the older of the two was not yet accepted.
 By reading, TCP has two narrow gaps. The proxy may be paused between its last `accept` and its next look at the closes. Or it may be paused between a poll and the read that takes the newer write, whose time is then known only to within 20 ms.
+The times of packets are also those of the wall clock, so a step of it between the two writes can reverse them. We did not try that, since the clock is the whole machine's.
 
 ## A client that reads late
 
@@ -136,3 +138,21 @@ Once a client has given up and a command fails whose reply was off, every later 
 
 **That fix (6a7013d5) was attacked** with scripted nodes, and held. Behind a stopped write, replies that were already queued and that of `SUBSCRIBE` became `-INDOUBT`, one for each command. Where `SUBSCRIBE`, `UNSUBSCRIBE`, `QUIT` or `RESET` came straight after the write, the write ran, and the replies were the usual ones.
 The converted test keeps the old scenario and demands more. Its first four cases stop the write and get the error. In the fifth, with `RESET`, the write runs, so that case does not exercise the fix.
+
+## The attack on 5ec967aa
+
+Someone who did not write it compared it with the proxy before it and with be3a1d5, on real processes on a very busy machine. No proxy panicked, and no client hung.
+
+**A deep pipeline that timed out while the proxy was paused was still taken for a loader.** The proxy went by the wait at its last look, and not by that at the close. With a pause of 200 ms, 20 of 20 values were replaced in `proxy/close_order`, and 1 of 20 at be3a1d5.
+The 250 ms are now counted up to the kernel's time of the close, and none is (`so_can_one_that_times_out_while_the_proxy_is_paused`). A client that the proxy had not seen wait 20 ms before its pause is still spared, since a pause alone should not stop a loader.
+*Cost:* a loader that had waited 20 ms, and whose input ends 250 ms into that wait while the proxy is paused, now gets errors as it would without the pause. With pauses of 350 ms at random times, none of 144 loaders was stopped.
+
+**The order of closes** was tried with TCP, TLS and Unix sockets mixed, under a flood of connections, with and without pauses. Of about 1,600 values, none was replaced unless one of the two closes was a half-close on a Unix socket.
+Those cases failed before too, but the README named only those with two Unix sockets. A read's longest wait during a flood was 1 to 2 s with and without the change.
+
+**The costs** are smaller than the bugs, so we kept both trades.
+
+- None of 100 loaders of the same keys was stopped, with 2,000 to 100,000 writes each, sent at once or over up to 2 s. One that is stopped gets errors for what has not run, whereas the bug replaced acknowledged values without a sign.
+- A half-closed client that read 100 MB of replies at 25 MB/s was stopped when another wrote its key, and was told so. Before, it replaced that write. It was served if it read at 200 MB/s, or if the other wrote a different key.
+
+By reading, the unsafe code in `arrival.rs` is sound, and it meets the workspace's lints.

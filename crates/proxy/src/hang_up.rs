@@ -73,9 +73,11 @@ pub fn judge_hang_up(
             true => Duration::ZERO,
             false => since_close,
         };
-        waited = waited.min(silence.saturating_sub(since_close));
+        // `waited` may date from the proxy's last look, long before the close.
+        let until_close = silence.saturating_sub(since_close);
+        waited = waited.min(until_close);
         let is_at_once = since_data < since_close + PATIENCE_MIN / 2;
-        if waited < GIVEN_UP_AFTER && is_at_once && !pipeline.closes_with_data.get() {
+        if until_close < GIVEN_UP_AFTER && is_at_once && !pipeline.closes_with_data.get() {
             waited = Duration::ZERO;
         }
     }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """While the proxy is paused, clients write and close, and then write a newer value over another connection and half-close that.
 
-Either connection may be accepted already, or wait in either order. Then deep pipelines time out behind a loader, and go on at a second proxy.
+Either connection may be accepted already, or wait in either order. Then deep pipelines time out behind a loader, once while the proxy is paused, and go on at a second proxy.
 Expected: a newer value that was acknowledged stays.
 """
 from rig import *
@@ -48,15 +48,26 @@ for turn in range(setting("ROUNDS", 5)):
     time.sleep(0.5)
     early += sum(reader("GET", key) != b"new" for key in keys)
 
-keys = ["t%d" % n for n in range(20)]
-loader = connect(False)
-end(loader, encode("EVAL_RO", "for i = 1, 200000 do end", 0) * 1500 + b"".join(encode("GETEX", key) for key in keys))
-time.sleep(0.05)
-socks = [connect(False) for _ in keys]
-[sock.sendall(encode("SET", key, "old") * 600) for sock, key in zip(socks, keys)]
-time.sleep(0.4)
-[(sock.sendall(encode("SET", key, "old")), sock.close()) for sock, key in zip(socks, keys)]
-assert all(other("SET", key, "new") == "OK" for key in keys)
-loader.makefile("rb").read(), time.sleep(0.5)
-late = sum(other("GET", key) != b"new" for key in keys)
-finish(not early + late, "%d of %d values were replaced after a pause, and %d of 20 after a timeout" % (early, len(cases) * (turn + 1), late))
+
+
+def time_out(is_paused):
+    keys = ["t%d-%d" % (is_paused, n) for n in range(20)]
+    loader = connect(False)
+    end(loader, encode("EVAL_RO", "for i = 1, 200000 do end", 0) * 1500 + b"".join(encode("GETEX", key) for key in keys))
+    time.sleep(0.05)
+    socks = [connect(False) for _ in keys]
+    [sock.sendall(encode("SET", key, "old") * 600) for sock, key in zip(socks, keys)]
+    time.sleep(0.2)
+    if is_paused:
+        proxy.send_signal(signal.SIGSTOP)
+    time.sleep(0.2)
+    [(sock.sendall(encode("SET", key, "old")), sock.close()) for sock, key in zip(socks, keys)]
+    proxy.send_signal(signal.SIGCONT)
+    assert all(other("SET", key, "new") == "OK" for key in keys)
+    loader.makefile("rb").read(), time.sleep(0.5)
+    return sum(other("GET", key) != b"new" for key in keys)
+
+
+late, unseen = time_out(False), time_out(True)
+finish(not early + late + unseen, "%d of %d values were replaced after a pause, %d of 20 after a timeout, and %d of 20 after one during a pause"
+       % (early, len(cases) * (turn + 1), late, unseen))

@@ -518,12 +518,31 @@ fn a_client_that_times_out_behind_a_loader_can_go_on_at_another_proxy() {
 
 #[test]
 fn a_deep_pipeline_that_times_out_behind_a_loader_can_go_on_at_another_proxy() {
+    assert_deep_pipeline_is_stopped(|_, time_out| time_out());
+}
+
+#[test]
+fn so_can_one_that_times_out_while_the_proxy_is_paused() {
+    assert_deep_pipeline_is_stopped(|rig, time_out| {
+        // Even a busy proxy has then seen it wait.
+        for _ in 0..3 {
+            rig.stats();
+        }
+        rig.while_paused(time_out)
+    });
+}
+
+/// `run` must call its second argument, by which the client waits a while longer and closes.
+fn assert_deep_pipeline_is_stopped(run: fn(&Rig, Box<dyn FnOnce()>)) {
     let is_over = Arc::new(AtomicBool::new(false));
     let (rig, _loader) = with_slow_loader(is_over.clone());
     let other = rig.other_proxy();
     let client = await_wait(&rig, &["SET k abandoned"; 600].join(";"));
-    sleep(MOMENT * 2);
-    drop(half_close(client, "SET k abandoned"));
+    let time_out = || {
+        sleep(MOMENT * 2);
+        drop(half_close(client, "SET k abandoned"));
+    };
+    run(&rig, Box::new(time_out));
     assert_eq!(other.connect().ask("SET k new", 1), "+OK");
     finish_loader(&rig, &is_over);
     assert!(await_clients(&rig, 0, 60));
