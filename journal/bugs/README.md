@@ -12,8 +12,10 @@ Each of these still has a test that is expected to fail.
 - [busy-node-misses-a-wait](busy-node-misses-a-wait.md): A busy node ran a closed client's pipeline over a newer value
 - [counter-reached-again](counter-reached-again.md): A master relied on a commit that the store had lost, because the store had reached its counter again
 - [dead-disk-counts](dead-disk-counts.md): A disk that had died or hung under a running node went on counting as a copy
+- [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
 - [drain-under-overload](drain-under-overload.md): A drain during an overload made reads of the moving slots wait for seconds
 - [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
+- [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
@@ -24,9 +26,11 @@ Each of these still has a test that is expected to fail.
 - [island-hides-new-owners](island-hides-new-owners.md): A dead master that was cut off with other nodes did not lead its clients to the new owners
 - [largest-elements](largest-elements.md): Elements that were within the documented limit were refused
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
+- [log-id-reused](log-id-reused.md): The id of a log that the store had forgotten was used again, and the new log was recovered as empty
 - [lowered-segment-size](lowered-segment-size.md): After `segment-size` was lowered, large keys could not be deleted or given an expiry
 - [message-order](message-order.md): One channel's messages changed places through the proxy
 - [misplaced-entries](misplaced-entries.md): One misplaced write on one disk could win over two sound replicas
+- [mute-node-stays-silent](mute-node-stays-silent.md): A standby named a running node as silent, and the operator waited for it
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [old-node-cannot-settle](old-node-cannot-settle.md): During an upgrade, a write that was sent again got `-INDOUBT` in place of its error
 - [paused-clock](paused-clock.md): A master whose clocks stand still while it is paused serves a stale read
@@ -34,6 +38,7 @@ Each of these still has a test that is expected to fail.
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [scan-outrun](scan-outrun.md): A `SCAN` of each master silently missed keys that were there throughout
 - [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
+- [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
 - [starved-request](starved-request.md): A costly request can get a node that is starved of a core declared dead
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
@@ -57,7 +62,6 @@ Each of these still has a test that is expected to fail.
 - [costly-pattern](costly-pattern.md): Other users' patterns, or a full inbox, made a node skip subscribers silently
 - [crowd-lists](crowd-lists.md): A crowd of clients that wrote and closed took quadratic time and memory at the proxy
 - [cut-off-master](cut-off-master.md): `accept-loss` gave a slot a second owner, and gave up more than it had shown
-- [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
 - [deaf-subscriber](deaf-subscriber.md): Subscribers of the proxy went deaf or missed messages, and were not told
 - [doubled-message](doubled-message.md): A subscriber behind the proxy got a message twice
 - [draft-names](draft-names.md): A file or folder whose name ended in `.new` was taken for a draft, and lost
@@ -72,7 +76,6 @@ Each of these still has a test that is expected to fail.
 - [fatal-request-repeated](fatal-request-repeated.md): The proxy and the Rust client repeated a request that killed one master after another
 - [few-backups-keeps-slots](few-backups-keeps-slots.md): A master that reached too few backups kept its slots for about 3 s
 - [first-clock-decides](first-clock-decides.md): After a restart of everything, one wrong clock could set the cluster's time, and keys expired early
-- [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [flip-overwrites-harm](flip-overwrites-harm.md): In the simulator, a bit flip could overwrite the record of a harmed disk
 - [flipped-bit-in-a-spare](flipped-bit-in-a-spare.md): A bit that flipped in a spare file made a later head prove nothing
 - [folder-mounted-over](folder-mounted-over.md): A node went on using its data folder after another disk had been mounted over it
@@ -96,7 +99,6 @@ Each of these still has a test that is expected to fail.
 - [leaver-loses-its-claim](leaver-loses-its-claim.md): A node that was stopped cleanly sometimes did not get its own slots back
 - [linked-journal-ignored](linked-journal-ignored.md): A journal that was a symbolic link was written, but never replayed
 - [local-folders](local-folders.md): `local up` overwrote others' files, and `local down` in a copy of a folder stopped the original cluster
-- [log-id-reused](log-id-reused.md): The id of a log that the store had forgotten was used again, and the new log was recovered as empty
 - [long-pop](long-pop.md): A pop that had been blocked for ten minutes lost its receipt at once
 - [long-shard-channels](long-shard-channels.md): Long sharded channels stalled a node at each change of the map
 - [long-unsubscribe](long-unsubscribe.md): `UNSUBSCRIBE` without names could garble its own replies
@@ -107,7 +109,6 @@ Each of these still has a test that is expected to fail.
 - [lua-differences](lua-differences.md): Five scripts gave other results than in Valkey
 - [mass-hang-up](mass-hang-up.md): A node was declared dead when clients with many subscriptions, watches or blocked keys hung up
 - [memory-mode-loses-old-keys](memory-mode-loses-old-keys.md): With `--durability memory`, a power cut lost keys that had long been synced
-- [mute-node-stays-silent](mute-node-stays-silent.md): A standby named a running node as silent, and the operator waited for it
 - [needless-refusals](needless-refusals.md): Ordinary requests were refused as too large
 - [never-ready](never-ready.md): A proxy with a short timeout never said that it was ready
 - [new-writes-after-loss](new-writes-after-loss.md): After `accept-loss`, a new item was popped again and again, or never shown
@@ -151,7 +152,6 @@ Each of these still has a test that is expected to fail.
 - [second-end-unchecked](second-end-unchecked.md): After `accept-loss` of a recorded end and a change of coordinator, half of a transaction was served
 - [second-manifest](second-manifest.md): After a change of coordinator, `accept-loss` of a head lost other segments too
 - [served-starts-count](served-starts-count.md): A sound member of the store held back for 20 s because of starts that had succeeded
-- [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
 - [slot-outgrows-its-move](slot-outgrows-its-move.md): A slot could outgrow every node while it moved
 - [slots-moved-twice](slots-moved-twice.md): Slots that had just come back were moved on in the midst of an overload
 - [slow-clock-dies](slow-clock-dies.md): Keys that were written by a slow clock vanished at their master's next crash

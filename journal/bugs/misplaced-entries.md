@@ -33,7 +33,7 @@ The keys then stay unavailable until a coordinator is upgraded, which outvotes t
 That costs the network the unsaved tail once for each shorter replica. And if the misplaced record is in that shorter replica, the keys also wait for the upgrade, although the old coordinator would have chosen rightly.
 
 **What is left.** The longest replica still wins unchecked if the coordinator runs `8b5a952` and none of the head's backups runs this build (`known_bug_a_misplaced_record_wins_if_all_its_backups_and_the_coordinator_are_of_8b5a952`). Only old code then takes part in the proof.
-Under a coordinator of `be3a1d5`, backups do not compare, so it wins if its own backup runs `8b5a952`. Its seal looks like that of this build, whose recoveries must not wait for an absent backup once an operator has vouched for the disks.
+Under a coordinator of `be3a1d5`, backups do not compare, so it wins if its own backup runs `8b5a952` (`known_bug_a_misplaced_record_on_a_backup_of_8b5a952_wins_under_a_coordinator_of_be3a1d5`, in which a mutant stands for that coordinator). Its seal looks like that of this build, whose recoveries must not wait for an absent backup once an operator has vouched for the disks.
 For the same reason, a backup that has had pings from a later coordinator does not compare until it gets one from the old. If that holds for every new backup of the head, the record wins (`known_bug_a_misplaced_record_wins_if_the_only_new_backup_misses_an_old_coordinators_pings`).
 
 **What else was tried.** The order of the numbers alone misses a later or foreign entry in the last place. Taking the shorter of two replicas would trust a disk that has gone back.

@@ -43,7 +43,7 @@ A client that pauses between A and B sends what two clients would, of which one 
 
 Two more `known_bug_a_scan_…` tests show these cases. The proxy's `SCAN` follows the slots, and has no such limits.
 
-A returned master of `be3a1d5` lacks the seventh part.
+A returned master of `be3a1d5` lacks the seventh part. It answers the scan itself, so this is a bug of that release's own process, which only its upgrade ends.
 
 **What failed.** For the seventh part, we first had the coordinator date a walk back to the oldest map that a new owner had not confirmed. That gave errors in a healthy cluster. So did a wait for all nodes to report the map of the master's return.
 A version that stopped waiting when the recovery ended missed keys once in 120 random schedules of lost maps, lost pings and dead coordinators. The present one missed none in 300, and a later scan always passed. Without the part, about a quarter missed keys.

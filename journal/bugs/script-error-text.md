@@ -10,7 +10,7 @@
 
 **The test.** `a_script_whose_own_error_reads_like_a_refusal_of_once_runs_once`, in `scatterback-proxy`.
 
-**The cost.** None. Nodes of earlier releases keep the bug, whatever the proxy.
+**The cost.** None. Nodes of earlier releases keep the bug, whatever the proxy, since they send the same bytes for both errors. It is a bug of their own process, which only their upgrade ends.
 
 **Attacked.** The test fails without the fix. We read every place where the proxy or the Rust client acts on an error's text, and found two more that a script could forge.
 After `ERR this request was given up before it had run`, `SETTLE` said that the script had not run, although it had (`a_script_cannot_pass_for_a_request_that_was_given_up`). `ERR sent-ms is too far ahead` could, by reading, only cause a repeat that its receipt answered. Both are now reserved too.

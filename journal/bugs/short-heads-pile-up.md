@@ -1,6 +1,6 @@
 # Changes of head filled the disks as the square of their number
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** In `master/short_heads_pile_up`, 2,500 changes of head with 0.33 MiB of data took 125 MiB of disk for good.
 
@@ -13,6 +13,7 @@
 **Cost.** At most one buffer is copied for every 32 changes of head.
 
 **What is left.** The number of segments is now bounded by the size of the data, but a buffer can stay at 31. A large master that changed heads that often in every buffer, and made no garbage, would still have long digests.
+In `known_bug_short_heads_pile_up_if_no_buffer_has_enough_to_be_merged`, 20 buffers make 500 segments.
 
 **The script** passes at f57d741, where 0.25 MiB of keys took 2.8 MiB of disk. On a busy machine it may make too few writes to judge.
 

@@ -22,6 +22,7 @@ A torn collection is removed and not rebuilt. What is left may have an item twic
 - While a segment is missing, a write to a large collection that may have pages in it gets `-UNAVAILABLE`, even if the pages that it needs are known.
 - A deletion needs three backups. With too few machines, a takeover that has found a torn collection serves no large collection, scan or snapshot until a machine is added.
 - The manifest, the recorded end and two reports have one new field each, which release `8b5a952` ignores. A coordinator or a new owner of that release checks nothing.
+  That is this bug in that release's own processes, which only their upgrade ends.
 
 Pages that no anchor leads to any more stay in memory, as they did before.
 

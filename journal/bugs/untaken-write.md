@@ -37,6 +37,7 @@ If the departed client is waiting for a dead master, so are the keys that it hol
 
 - *A half-close on a Unix socket* [can count in the wrong order](#the-order-of-closes).
 - *A crowd on one key* still gets `-INDOUBT`, as [it must to keep the line short](gone-client.md). Of the writes of 64 loaders with 100 transactions on one key, 73% got it, and 84% at be3a1d5.
+  The test is `known_bug_a_client_that_has_half_closed_gets_indoubt_behind_a_crowd_on_its_key`.
 
 ## A deep pipeline that times out
 

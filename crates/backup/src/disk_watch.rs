@@ -341,6 +341,19 @@ mod tests {
         }
     }
 
+    #[test]
+    #[should_panic(expected = "a disk that keeps failing counts")]
+    fn known_bug_a_disk_that_fails_one_sync_in_a_hundred_counts_as_a_copy() {
+        let syncs = std::cell::Cell::new(0);
+        let every_hundredth = |op: &DiskOp| {
+            let sync = matches!(op, DiskOp::Sync(_)).then(|| syncs.replace(syncs.get() + 1));
+            (sync? % 100 == 0).then_some(ErrorKind::Other)
+        };
+        let verdicts = run(&mut DiskWatch::default(), 0..3_600_000, 0, every_hundredth);
+        assert!(syncs.get() > 1000);
+        assert!(verdicts.contains(&true), "a disk that keeps failing counts");
+    }
+
     /// A probe chooses its replica before its sync, and reads it afterwards.
     #[test]
     fn replicas_that_are_freed_during_probes_do_not_condemn_the_disk() {

@@ -526,6 +526,30 @@ fn pages_that_are_made_and_replaced_during_a_replay_are_freed_during_it() {
     }
 }
 
+#[test]
+#[should_panic(expected = "an expired collection keeps its pages")]
+fn known_bug_a_collection_that_expires_during_a_replay_keeps_its_pages() {
+    let mut rig = Rig::new();
+    rig.ask("SET other 1");
+    begin_replay(&mut rig, true);
+    let fill = format!("SET board 1;DEL board;ZADD board{}", pairs(3000));
+    assert_eq!(rig.ask(&fill), "+OK :1 :3000");
+    assert_eq!(rig.ask("PEXPIRE board 100"), ":1");
+    let pages_after_sweeps = |rig: &mut Rig| {
+        for _ in 0..10 {
+            rig.wait_ms(1000);
+            while rig.host.log.maintain(rig.clock.wall_ms, true) {}
+            rig.save();
+        }
+        rig.count(Kind::Page)
+    };
+    let kept = pages_after_sweeps(&mut rig);
+    rig.host.access = Access::Open;
+    rig.host.log.set_state(SlotRange::ALL, SlotState::Replayed);
+    assert_eq!(pages_after_sweeps(&mut rig), 0);
+    assert!(kept == 0, "an expired collection keeps its pages: {kept}");
+}
+
 /// Whatever part of the source has arrived, the sweeper neither frees a page that is in use nor
 /// loses track of one that is not.
 #[test]

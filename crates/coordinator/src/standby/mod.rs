@@ -477,6 +477,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the id of a forgotten assignment is used again")]
+    fn known_bug_after_very_many_takeovers_the_id_of_a_forgotten_assignment_is_used_again() {
+        let mut state = testing::store(4).committed().clone();
+        state.last_assignment = SKIPPED_ASSIGNMENT_MAX;
+        // The commit that gave out this id is lost.
+        let forgotten = Store::new(state.clone()).next_epoch();
+        let mut store = Store::new(state);
+        skip_ids(&mut store, &mut Driver::new().turn());
+        assert!(
+            store.next_epoch() > forgotten,
+            "the id of a forgotten assignment is used again"
+        );
+    }
+
+    #[test]
     fn a_long_failure_timeout_does_not_prolong_the_trust_in_the_store() {
         for (waited, takes_over) in [(RESTART_MIN / 2, true), (RESTART_MIN, false)] {
             let mut driver = Driver::new();

@@ -284,6 +284,30 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a node that asks to join is named as silent")]
+    fn known_bug_a_node_that_missed_a_fence_and_asks_to_join_without_a_doubt_is_named_as_silent() {
+        let (mut config, store) = (Driver::new().config, crate::testing::store(4));
+        config.confirm_disks = ConfirmDisks::InDoubt;
+        let (state, mut check) = (store.committed(), StoreCheck::default());
+        let profile = &state.map.up().next().unwrap().profile;
+        check.mute.insert(profile.peer_addr);
+        let join = ToCoordinator::Join {
+            profile: profile.clone(),
+            nonce: u64::MAX,
+            replaces: None,
+            counter: 0,
+            watch: Box::default(),
+            doubt: None,
+        };
+        check.note(profile.peer_addr, &join);
+        let silent = check.lacking(state, false, &config).silent;
+        assert!(
+            !silent.contains(&profile.name),
+            "a node that asks to join is named as silent"
+        );
+    }
+
+    #[test]
     fn the_fewer_nodes_answer_the_longer_the_others_get() {
         let config = Driver::new().config;
         let short = config.ticks_in(Timing::probe);

@@ -753,6 +753,32 @@ pub(super) mod tests {
         }
     }
 
+    /// All three confirm the write within 2 ms, and two of them the counter within 4 ms.
+    #[test]
+    #[should_panic(expected = "a lone backup that lacks a counter is not late")]
+    fn known_bug_a_write_waits_long_for_one_disk_that_hangs_before_it_holds_a_counter() {
+        let (mut head, hedging) = (open_head(1), Hedging::new(Timing::default(), at(0)));
+        head.links.iter_mut().for_each(|link| link.counter = 0);
+        head.rely_on(1);
+        append(&mut head, 10, 10, at(50_000));
+        for (backups, counter, now) in [(0..3, 0, 50_002), (0..2, 1, 50_004)] {
+            let answer = Answer {
+                counter: Some(counter),
+                ..answer(at(50_000), 10)
+            };
+            for number in backups {
+                head.acked(backup(number).addr, answer, at(now));
+            }
+        }
+        assert!(!head.confirm());
+        let late = Ok(Trouble::Late(vec![backup(2)]));
+        assert_eq!(head.trouble(&hedging, true, at(50_802)), late);
+        assert!(
+            head.trouble(&hedging, true, at(50_500)) == late,
+            "a lone backup that lacks a counter is not late"
+        );
+    }
+
     #[test]
     fn a_passing_delay_does_not_make_writes_wait_long_for_a_hung_disk() {
         for trips in [&[150][..], &[400], &[400, 400], &[400, 400, 1, 400]] {

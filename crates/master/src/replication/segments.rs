@@ -421,21 +421,21 @@ mod tests {
     use scatterback_protocol::Slot;
     use scatterback_protocol::{AssignmentId, SlotRange};
 
-    #[test]
-    fn short_heads_are_merged_although_they_hold_no_garbage() {
+    /// Ends a head after each of 500 writes of this value. Returns the most segments that the log had.
+    fn most_segments(value: &[u8]) -> usize {
         let mut log = Log::new(Config {
             memory_bytes: 64 << 20,
             segment_bytes: 1 << 20,
             hash_seed: [1, 2],
         });
         log.adopt(SlotRange::ALL, AssignmentId(1), SlotState::Owned);
-        let mut segments = Segments::new(LogId(1));
+        let (mut segments, mut most) = (Segments::new(LogId(1)), 0);
         for number in 0..500u64 {
             let write = Write {
                 kind: scatterback_log::Kind::String,
                 expires_at_ms: None,
                 key: &number.to_le_bytes(),
-                value: b"value",
+                value,
                 ties: Ties::None,
             };
             log.append(Slot::at(0), &[write]).unwrap();
@@ -457,8 +457,22 @@ mod tests {
                 (segments.all).retain(|_, it| !revision.removed.contains(&it.buffer));
                 log.revision_done(revision.id);
             }
-            assert!(segments.count() <= SEGMENTS_PER_BUFFER_MAX);
+            most = most.max(segments.count());
         }
         assert_eq!(log.key_count(Slot::at(0)), 500);
+        most
+    }
+
+    #[test]
+    fn short_heads_are_merged_although_they_hold_no_garbage() {
+        assert!(most_segments(b"value") <= SEGMENTS_PER_BUFFER_MAX);
+    }
+
+    /// The data fills 20 buffers, each with 26 heads.
+    #[test]
+    #[should_panic(expected = "short heads have piled up")]
+    fn known_bug_short_heads_pile_up_if_no_buffer_has_enough_to_be_merged() {
+        let most = most_segments(&[7; 40_000]);
+        assert!(most < 100, "short heads have piled up: {most}");
     }
 }

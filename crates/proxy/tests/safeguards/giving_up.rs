@@ -570,6 +570,27 @@ fn a_client_that_has_half_closed_gets_no_ok_by_overtaking_a_crowd_that_has_left(
     }
 }
 
+/// The crowd is held up until the write has overtaken it, or has waited for five seconds.
+#[test]
+#[should_panic(expected = "a write behind a crowd is in doubt")]
+fn known_bug_a_client_that_has_half_closed_gets_indoubt_behind_a_crowd_on_its_key() {
+    let node = Overwriting::new(false);
+    for _ in 0..8 {
+        node.send_and_close("CLIENT REPLY OFF;SET k old", PATIENCE / 20);
+    }
+    let (mut client, began) = (half_close(node.rig.connect(), "SET k new"), Instant::now());
+    while node.rig.seen("new").is_empty() && began.elapsed() < PATIENCE * 5 {
+        sleep(PATIENCE / 100);
+    }
+    node.is_over.store(true, SeqCst);
+    let reply = client.read(1);
+    assert!(
+        !reply.starts_with("-INDOUBT"),
+        "a write behind a crowd is in doubt"
+    );
+    assert_eq!(reply, "+OK");
+}
+
 #[test]
 fn a_client_that_has_half_closed_gets_no_indoubt_behind_a_crowd_on_other_keys() {
     let node = Overwriting::new(false);

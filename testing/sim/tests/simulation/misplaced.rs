@@ -3,6 +3,7 @@
 use crate::ends;
 use crate::stage::{FOREVER, SECOND, Stage};
 use crate::upgrades::{play_before_the_level_is_raised, restart, roll_back};
+use scatterback_probes::Mutant;
 use scatterback_protocol::admin::IncompleteLog;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToNode};
 use scatterback_protocol::segment::ReplicaState;
@@ -182,4 +183,17 @@ fn known_bug_a_misplaced_record_wins_if_all_its_backups_and_the_coordinator_are_
 #[should_panic(expected = "no order explains")]
 fn known_bug_a_misplaced_record_wins_if_the_only_new_backup_misses_an_old_coordinators_pings() {
     an_old_coordinator_takes_over(true, true);
+}
+
+/// That coordinator believes a backup that it cannot ask, as the mutant does. Only the longest replica
+/// is in question here, and that is on the old backup.
+#[test]
+#[should_panic(expected = "no order explains")]
+fn known_bug_a_misplaced_record_on_a_backup_of_8b5a952_wins_under_a_coordinator_of_be3a1d5() {
+    Mutant::activate(Some(Mutant::SkipPrefixCheck));
+    let result = std::panic::catch_unwind(|| a_record_is_misplaced(|_, faulty| vec![faulty]));
+    Mutant::activate(None);
+    if let Err(panic) = result {
+        std::panic::resume_unwind(panic);
+    }
 }
