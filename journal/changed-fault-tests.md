@@ -654,3 +654,9 @@ The case has moved to `a_write_that_has_changed_nothing_is_not_undone_by_input_t
 **Not yet reviewed.**
 **Reviewed by someone else, and accepted: the tests are as strict.** Their faults, times and checks are the same, and the copies keep the old messages. Naming the real inquiry is right, since the last coordinator's real pings do.
 With nodes that believe every message, both tests lose a write, as do `a_late_ping_does_not_lift_a_fence` and the two new tests of a passed-on move and a min open segment.
+
+## Expected failures about huge members, a returned master and messages below level 4
+
+[Two tests of sorted sets](bugs/largest-elements.md) and [one of scans](bugs/scan-outrun.md) became ordinary tests. [That of messages below level 4](bugs/message-order.md) was renamed, and is still expected to fail.
+
+**Reviewed by someone else, by reading, and accepted.** All four have the same requests, faults, times and seeds as before.

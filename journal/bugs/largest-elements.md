@@ -36,3 +36,8 @@ The format has not changed, and earlier releases already write branches with one
 
 A branch would have to refer to a long prefix in place of holding it, which earlier releases could not read.
 `known_bug_a_sorted_set_takes_only_so_many_members_that_share_a_score_and_a_huge_prefix` shows it.
+
+**Attacked.** Over a million random additions and removals of ordinary and huge members were checked against a model, with segments of 4 KiB, 64 KiB and 8 MiB, and with a recovery in each run. No answer was wrong, no removal was refused, and no page was left.
+Nor was a removal refused when we added and removed one member hundreds of times, so that the tallies on its path were folded. With the two small sizes, 14 of 346,000 additions of an ordinary member to such a set were refused.
+Lists, sets, hashes and sorted sets with prefixes of up to 3 kB gave the same log, byte for byte, as before the fix.
+Real nodes of `be3a1d5` read and changed the new trees, and this build then read and emptied them. That release refused 232 of 568 removals in them with the same error, so its limit returns after a rollback.

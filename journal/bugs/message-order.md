@@ -65,3 +65,6 @@ With one crash among seven or 20 nodes, an absent node, nodes of `8b5a952`, or a
 
 That change was attacked on seven real nodes, with the same faults, and nothing was found. `EVALSHA` is judged by its script's text. A plain one was answered in 60 ms.
 One that publishes got its result at the timeout, also in a transaction, and one that wrote and then failed got its own error. Each had run exactly once. Only `PUBLISH` got `-INDOUBT`, and no error claimed that there was no effect. Both new tests fail without the change.
+
+The confirmations below level 4 were attacked on six real nodes. Six clients published, directly and through proxies of this build and of `be3a1d5`, while nodes were killed or stopped, rolled back to either release, and upgraded again.
+No publisher got an error or waited for a second, and the direct subscribers got each of over 50,000 messages once. Messages changed places only while a node of `8b5a952` was in the cluster. When one joined, the proxies closed their subscribers, which had had no repeats.

@@ -19,6 +19,7 @@
 6. Under a coordinator of `8b5a952`, which says nothing of walks, a node assumes that one is always under way.
 7. A master that has crashed and returned is asked for nothing by its heirs. So pings say up to which map all heirs of dead masters know their slots, and whether one was walked before it knew.
    A node that has joined during a recovery gives the error until they know, and then once more if one was walked. Its first step waits up to 500 ms for that. It no longer refuses walks for as long as the recovery is stuck.
+   A new coordinator does not know who the heirs were, so it counts every node as one until that node has reported. Each node checks for heirs once when it joins, even if it sees no recovery.
 
 **Tests.** `walks.rs` in the simulator's scripts, among them `a_drain_between_the_visits_to_two_masters_hides_no_keys_from_a_scan`, and `maps.rs` in the tests of the client port.
 The fifth part has `a_scan_misses_no_slots_that_have_just_moved_to_a_master_that_hears_no_coordinator` and the two after it, and the sixth `a_scan_misses_none_of_a_drained_masters_keys_under_a_coordinator_of_8b5a952`. The seventh has `a_scan_misses_no_slots_of_a_returned_master_at_an_heir_that_hears_no_coordinator` and the two after it, and the client port's `a_node_that_joins_during_a_recovery_under_an_old_coordinator_waits_for_its_end`. Each fails without its part.
@@ -27,6 +28,7 @@ The fifth part has `a_scan_misses_no_slots_that_have_just_moved_to_a_master_that
 for any change of the node's slots, even one that would have hidden nothing. After a loss, a scan that began later gets the error too, if walks have not paused since.
 A first step costs a round trip to the coordinator, or 500 ms on each node if that has just failed.
 A move whose new owner is late stops all direct scans of its old owner until it ends. A node that has joined during a recovery cannot be walked until a coordinator has told it of the heirs. Under one of an earlier release, that lasts until no recovery is left, even if one is stuck.
+While a live node has never answered a new coordinator, a node that joins cannot be walked either.
 Under a coordinator of `8b5a952`, each address gets the error once after every start of a node and every loss of slots, however long ago.
 A node's report has three new fields, the map's message has one and the ping two, all of which earlier releases ignore if they do not know them.
 
@@ -69,3 +71,8 @@ One cost showed: a client that shuts down its sending side behind a step that wa
 
 A fifth attack looked for errors without an end in the fifth and sixth parts, on six real nodes, under a new coordinator and one of `8b5a952`. A node was drained while another was paused, and one stopped cleanly while another was paused and then killed.
 A client that asked each master for its keys, and began again after an error, had all 18,000 each time. That took up to 4 s, but once 15 s under the old coordinator, while the machine was so busy that more nodes were declared dead. By reading, the errors last for as long as such a move is stuck, or under the old coordinator a recovery that a node has joined during.
+
+A sixth attack found two holes in the seventh part. In both, the recovery ended and the coordinator died, so its successor knew of no heirs and dated the walk too late.
+In the first, the returned master had missed the last maps and pings (`nor_if_the_coordinator_has_died_before_it_told_the_returned_master_of_that_visit`). In the second, it joined before the successor had heard from the node that was scanned
+(`nor_if_the_master_returns_before_the_next_coordinator_has_heard_of_the_scan`). Both tests missed keys before, and so did 15 of 120 and 7 of 40 random schedules of those kinds. With the seventh part's last two sentences, none of 300 did, and a later scan always passed.
+On six real nodes, scans got no error after a restart of the cluster or of the coordinators, and one after a node's return. Under a coordinator of `be3a1d5`, the errors lasted until the recovery ended. The proxy's `SCAN`, `KEYS` and `DBSIZE` got none.

@@ -13,3 +13,6 @@ Any other request that is not a declared write ends in `Error::Unknown` if its a
 **The tests.** `a_command_that_is_not_known_to_be_a_read_is_never_run_twice` tries each way of sending, and failed before. `a_question_whose_answer_is_lost_is_asked_again` shows what is still repeated.
 
 **The cost.** A read of keys that is built with `keyless` or `from_words` is no longer repeated after a lost answer. Built with `read`, it is. The proxy has its own table of commands, and is not affected.
+
+**Attacked.** We read every command that the program and the client itself build. `snapshot` and `restore` use only `read`, `write`, `TIME` and `CONFIG GET`, which are repeated as before.
+On real nodes, snapshots and a restore during which a node was killed ended well, and every key was right. Nothing was found.

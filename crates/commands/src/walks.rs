@@ -63,6 +63,8 @@ pub struct Walks {
     last_inheritance: Option<AssignmentId>,
     /// This version of the map, which came at this time, shows heirs that may not know of it.
     awaited_map: Option<(u64, Time)>,
+    /// The first map of this log, and when it came, until there has been a ping.
+    first_map: Option<(u64, Time)>,
     /// What the last ping said of them. An old coordinator says nothing, so the recoveries must end.
     heirs: Option<Heirs>,
     /// The coordinator has known of walks from this version of the map on. That lapses at the time.
@@ -175,6 +177,7 @@ impl Walks {
         }
         if is_new_log {
             (self.unowned_slots, self.last_inheritance) = (0, None);
+            self.first_map = Some((map.version, now));
         }
         if inheritance > self.last_inheritance || unowned_slots < self.unowned_slots {
             self.awaited_map = Some((map.version, now));
@@ -182,7 +185,7 @@ impl Walks {
         self.unowned_slots = unowned_slots;
         self.last_inheritance = self.last_inheritance.max(inheritance);
         self.may_be_recovering = unowned_slots > 0 || inheritance.is_some();
-        // The next coordinator would not know who the heirs were.
+        // A coordinator of an earlier release says nothing of the heirs.
         if self.awaited_map.is_some() && !self.may_be_recovering {
             self.loss = Some(Loss::new(map.version, last_connection));
         }
@@ -190,6 +193,9 @@ impl Walks {
 
     /// Stops waiting for the heirs once they know. If one was walked before that, the loss counts.
     fn follow_heirs(&mut self, last_connection: u64) {
+        // The recovery may have ended before this log began, and under another coordinator.
+        let first_map = self.first_map.take_if(|_| self.last_ping.is_some());
+        self.awaited_map = (self.awaited_map).or(first_map.filter(|_| self.heirs.is_some()));
         let (Some((version, _)), Some((walked_since, _))) = (self.awaited_map, self.last_ping)
         else {
             return;

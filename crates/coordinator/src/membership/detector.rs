@@ -68,11 +68,17 @@ struct Contact {
     is_limited: bool,
     /// The newest slot epoch that it was given with a dead source, and the map's version then.
     inheritance: Option<(AssignmentId, u64)>,
+    /// It was a member under the last coordinator, and has not yet reported to this one.
+    is_unheard: bool,
 }
 
 impl Contact {
     /// The version of the map that it has reported, if that lacks slots which it has inherited.
+    /// Who inherited under the last coordinator is not known, nor whether it was walked too early.
     fn uninformed_at(&self) -> Option<u64> {
+        if self.is_unheard {
+            return Some(0);
+        }
         let (_, given_at) = self.inheritance?;
         let reported = self.health.as_ref().map_or(0, |it| it.map_version);
         (reported < given_at).then_some(reported)
@@ -240,6 +246,7 @@ impl Detector {
             if let Entry::Vacant(entry) = self.contacts.entry(member.id) {
                 entry.insert(Contact {
                     log: member.log,
+                    is_unheard: self.map_version == 0,
                     ..Contact::default()
                 });
                 new.push(member.id);
@@ -294,6 +301,7 @@ impl Detector {
             self.heirs.were_walked_early |= contact.uninformed_at().is_some();
             self.walked_until = turn.ticks + 2 * turn.config.ticks_in(Timing::heartbeat);
         }
+        contact.is_unheard = false;
         (contact.health, contact.is_rejoining) =
             (incarnation.map(|(_, health)| health), incarnation.is_none());
         if self.probes.remove(&node).is_some() {

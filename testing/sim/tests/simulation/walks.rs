@@ -401,6 +401,56 @@ fn nor_if_the_heir_has_heard_before_the_returned_master_is_visited() {
     }
 }
 
+/// The next coordinator finds no recovery, and so does not know who the heirs were.
+#[test]
+fn nor_if_the_coordinator_has_died_before_it_told_the_returned_master_of_that_visit() {
+    play_with(setup, |world| {
+        return_unheard(world);
+        try_each_master(world, |world, node, _| {
+            if node == 0 {
+                let last = world.nodes().end - 1;
+                world.obstruct(Fate::Lost, SECOND * 10, move |it| {
+                    it.to == last
+                        && matches!(
+                            it.message,
+                            Message::Node(ToNode::Ping { .. } | ToNode::Map { .. })
+                        )
+                });
+                world.run_for(SECOND * 9);
+                world.coordinators().for_each(|it| world.kill(it));
+                world.run_for(SECOND);
+                world.coordinators().for_each(|it| world.start(it));
+                world.run_for(SECOND * 5);
+            }
+        });
+        scan_each_master(world, |_, _, _| {});
+    });
+}
+
+/// The recovery has ended by then. The last master is visited before or after the first is heard.
+#[test]
+fn nor_if_the_master_returns_before_the_next_coordinator_has_heard_of_the_scan() {
+    for pause in [SECOND * 2, SECOND * 6] {
+        play_with(setup, |world| {
+            world.run_for(SECOND * 20);
+            try_each_master(world, |world, node, _| {
+                if node == 0 {
+                    let last = world.nodes().end - 1;
+                    world.kill(last);
+                    world.run_for(SECOND * 20);
+                    world.coordinators().for_each(|it| world.kill(it));
+                    world.obstruct(Fate::Lost, SECOND * 4, |it| {
+                        it.to == 0 && matches!(it.message, Message::Node(ToNode::Ping { .. }))
+                    });
+                    world.coordinators().for_each(|it| world.start(it));
+                    world.start(last);
+                    world.run_for(pause);
+                }
+            });
+        });
+    }
+}
+
 /// To the drained node, the second scan looks like the first one's next try.
 #[test]
 #[should_panic(expected = "a scan of each master has missed keys")]
