@@ -605,13 +605,16 @@ The new test with a patience of 80 ms fails without its fix.
 `a_loader_whose_close_shows_while_a_reset_is_awaited_waits_and_loses_nothing` demanded that a write which came after the loader's close ran before the rest of the loader's input. That is [the bug](bugs/close-during-reset-wait.md).
 It has the same requests and times, and still demands that the loader waits and loses nothing. It now demands that the other write comes last.
 
-**Not yet reviewed.**
+**Reviewed by someone who did not write it: accepted.** The old order was the bug. The loader must still get no reply for 99 ms, and all 5,000 of its writes are still counted.
 
 ## Three tests of the driver that took a read for a write that runs
 
 The driver now reads during a crowd of connections, and [defers the writes](bugs/precedence.md). `a_close_between_the_poll_and_a_read_is_told_with_what_came_after_it` and `a_close_behind_a_crowd_of_new_connections_is_told_with_what_came_after_it`
 demanded that the close be told in the turn of the read. They now demand that it be told before the deferral ends, with the same connections. `a_deferred_write_waits_for_a_close_that_is_told_later_and_a_read_does_not` shows that no write runs before that.
 `the_reads_keep_up_with_a_flood_of_connections_that_has_lulls` demanded a read in one of two turns of a crowd. `a_flood_delays_no_read_and_a_write_only_for_the_connections_that_came_before_it` now demands one in the first. The rest of it is unchanged.
+
+**Reviewed by someone who did not write it: accepted with one addition.** The tests' port ignored `defer`, so they would have passed a driver that deferred nothing. Each of their turns now checks that all it has read is deferred, and they fail without that call.
+
 ## The audit's checks of odd requests
 
 In `calm`, the checks of P21, P28, P34 and P35 asked whichever node owned their key at the start. If that node was declared dead, they took its redirections for [broken promises](audit.md#the-run-at-5fccc5cf).
@@ -651,7 +654,7 @@ The other shortcuts are that a seen value's write did happen, and that such a va
 One case of `nor_a_later_change_of_any_kind_and_its_other_writes_run` demanded that a closed client's writes to other keys still ran after a later `FLUSHALL`. Those would [undo the flush](bugs/write-without-effect.md).
 The case has moved to `a_write_that_has_changed_nothing_is_not_undone_by_input_that_takes_over_a_second`, which demands the refusal even for a key that the flush did not find.
 
-**Not yet reviewed.**
+**Reviewed by someone who did not write it: accepted.** A write that came before a flush must not leave a key after it. The new case also checks that the key is absent, and the old test's other cases are unchanged.
 **Reviewed by someone else, and accepted: the tests are as strict.** Their faults, times and checks are the same, and the copies keep the old messages. Naming the real inquiry is right, since the last coordinator's real pings do.
 With nodes that believe every message, both tests lose a write, as do `a_late_ping_does_not_lift_a_fence` and the two new tests of a passed-on move and a min open segment.
 

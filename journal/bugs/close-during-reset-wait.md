@@ -13,3 +13,5 @@ It did so even after it had seen the close. A client that has read all its repli
 **The test.** `a_newer_value_stays_if_a_client_closes_while_a_reset_is_awaited` fails without the fix.
 
 **The cost.** Later writes wait up to 100 ms longer for such a client, within the same limit of a second.
+
+**Attacked** with 356 random trials on real processes, 149 of them with a pause. No client whose close had left its machine had a value replaced. Ten did whose close was stuck there, just after a reply. That is [the hidden close after a short wait](precedence.md).

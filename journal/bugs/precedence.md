@@ -42,6 +42,20 @@ The same holds for a client that has left 8 MiB of replies unread, for which nob
 The notes take up to 30 MB. After a million keys they are dropped, and all of X's remaining writes are refused. So that loaders with the same keys do not refuse each other's writes, a client that has hung up waits for X for 10 s.
 At first a line of claims moved by one in each turn. A later `INCR` then overtook 1,942 of 3,000 clients that had hung up at a paused node, and theirs were refused (`a_line_of_clients_that_have_hung_up_does_not_take_a_turn_each`).
 
+**A short client behind a slow loader.** That wait of 10 s caused a new bug. Clients that each sent one `INCR` and hung up waited for a loader of other keys, while a live client's `INCR` went ahead after a second. Theirs were then refused: 20 of 101 on real processes, and none on `5fccc5cf`.
+Now a client whose input has all been read notes the keys of the write that it waits to make. A later write to one of them first lets that client pass the loader, and waits for it for up to a second more. The loader would have lost that key anyway.
+The test is `a_client_with_little_input_is_not_refused_for_having_waited_behind_a_loader`, with the three after it. At first each such client waited for a turn of the loader, and 17 of 380 were still refused behind long scripts. They now run one after another. None of 6,500 was then refused, behind loaders of 3 to 14 s. While such clients keep coming behind a slow loader, each live write still waits about a second, and the longest took 1.3 s.
+Only the client's next write is known, so one further back in its input can still be refused. So can the loader's writes to the keys of those.
+
+**The fixes since `5fccc5cf` were attacked** on real processes, on a very busy machine. That found the bug above, and no other.
+
+- One producer half-closed behind 300,000 `RPUSH`es beside a consumer, and lost none. Eight with 100,000 each had 1,000 to 4,500 refused in most runs, for the backlog where we printed the reason, against up to 2,700 before. In one run of six, 24,304 more were refused because the consumer had gone first.
+  We keep the fix: a refusal is reported and has no effect, while the old bug replaced acknowledged values. A loader that reads no replies could lose writes before, too.
+- Forty clients at a time sent 5,258 `INCR`s, each with a half-close, beside a live writer of that key. None was refused. A pipeline of 200,000 lost none while its node was paused again and again.
+- During a flood, eight hidden closes replaced nothing, and blocked pops got each element once. With TLS, a flood delayed reads and writes by about 2 s, as on `be3a1d5`. A heavier one took 5 s, as on `5fccc5cf`, and had closed clients' writes refused because later ones had gone first.
+- Of 356 random trials, 12 replaced a value. All had a close that was stuck on the client, less than about 100 ms after its last reply or its first request.
+- The driver's tests passed 24 times on two busy cores. We only read the unsafe code, and did not step the machine's clock.
+
 **What remains, and why.**
 
 - *A hidden close after a wait of under 100 ms.* Any client with unread input may have closed just now, and only a reply's round trip shows that it has not. To cover that, each write at the node would have to wait for a round trip to every such client, and so for the slowest one's network.

@@ -559,6 +559,7 @@ impl Connection {
             is_first_in_line,
             writing,
             rank,
+            has_input_ended: self.has_input_ended,
             scope: None,
             tally: Tally::default(),
         };
@@ -591,6 +592,7 @@ impl Connection {
             is_first_in_line: false,
             writing: Writing::Allowed,
             rank: Some(0),
+            has_input_ended: false,
             scope: None,
             tally: Tally::default(),
         };

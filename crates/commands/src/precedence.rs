@@ -6,7 +6,8 @@
 //! numbered, and a write waits for those that were made before it arrived.
 //!
 //! A claim lapses, or one client could stop all others' writes. The keys that later writes then change are
-//! noted, and the claimant may no longer write to those.
+//! noted, and the claimant may no longer write to those. A client with little input must not suffer that
+//! only because it was waiting for another, so it is *urged* on if a later write is for its key.
 
 use scatterback_log::{Kind, Write};
 use scatterback_protocol::machine::ClientId;
@@ -34,6 +35,8 @@ pub enum Claim {
     Slot(Slot),
     /// All do.
     HungUp,
+    /// All do again, and the client waits for no lapsed claim.
+    Urged,
     /// Those of clients that have hung up too.
     Lapsed,
     /// None does.
@@ -47,9 +50,13 @@ pub struct Precedence {
     by_client: BTreeMap<ClientId, (Claim, u64)>,
     /// The same, with who made each and when it last changed.
     claims: BTreeMap<(Claim, u64), (ClientId, Duration)>,
-    /// The writes that are held, by whether their clients have hung up and by their ranks.
+    /// The writes that are held, by whether they wait for lapsed claims and by their ranks.
     waiting: BTreeMap<(bool, u64, ClientId), Slot>,
     has_released: bool,
+    /// The clients and ranks of the held writes that can be urged on, by their keys' hashes and their claims.
+    wanted: BTreeMap<(u64, u64), (ClientId, u64)>,
+    /// The same claims and hashes, for forgetting them in order.
+    wanted_by_claim: BTreeSet<(u64, u64)>,
     /// The hashes of the keys that were written ahead of a claim, each with the highest rank that did so.
     changed: BTreeMap<u64, u64>,
     highest_changed: u64,
@@ -92,7 +99,7 @@ impl Precedence {
     /// No write waits for the client any more. If it has hung up, it cannot replace what they write.
     pub fn give_way(&mut self, client: ClientId) {
         match self.by_client.get(&client) {
-            Some(&(Claim::HungUp | Claim::Lapsed, number)) => {
+            Some(&(Claim::HungUp | Claim::Urged | Claim::Lapsed, number)) => {
                 self.put(client, Claim::Passed, number)
             }
             Some((Claim::Neglected | Claim::Slot(_), _)) => self.release(client),
@@ -132,13 +139,63 @@ impl Precedence {
         if self.claims.is_empty() {
             return false;
         }
-        let claims = [Claim::Neglected, Claim::Slot(slot), Claim::HungUp];
+        let claims = [
+            Claim::Neglected,
+            Claim::Slot(slot),
+            Claim::HungUp,
+            Claim::Urged,
+        ];
         claims.into_iter().any(|it| self.has(it, 0..rank))
-            || self.has(Claim::Lapsed, 0..rank) && self.has_hung_up(client)
+            || self.has(Claim::Lapsed, 0..rank) && self.is_patient(client)
     }
 
-    fn has_hung_up(&self, client: ClientId) -> bool {
-        (self.by_client.get(&client)).is_some_and(|it| it.0 >= Claim::HungUp)
+    pub fn is_urged(&self, client: ClientId) -> bool {
+        (self.by_client.get(&client)).is_some_and(|it| it.0 == Claim::Urged)
+    }
+
+    /// Whether it waits for lapsed claims.
+    fn is_patient(&self, client: ClientId) -> bool {
+        (self.by_client.get(&client))
+            .is_some_and(|it| it.0 >= Claim::HungUp && it.0 != Claim::Urged)
+    }
+
+    /// A request is about to make these writes, or was meant to change these keys. Its client is short if
+    /// all its input has been read. After this, the request may have to wait although it did not before.
+    #[cold]
+    pub fn line_up(
+        &mut self,
+        client: ClientId,
+        is_short: bool,
+        slot: Slot,
+        rank: u64,
+        (writes, keys): (&[Write], &[&[u8]]),
+    ) {
+        let hashes = hashes(writes).chain(keys.iter().map(|key| hash(key)));
+        if !self.holds(client, slot, rank) {
+            if !self.wanted.is_empty() && self.has(Claim::Lapsed, 0..rank) {
+                hashes.for_each(|hash| self.urge(hash, rank));
+            }
+        } else if is_short && let Some(number) = self.number_of(client) {
+            for hash in hashes {
+                self.wanted.insert((hash, number), (client, rank));
+                self.wanted_by_claim.insert((number, hash));
+            }
+        }
+    }
+
+    /// Those who wait to write this key go first, if a write of that rank would have theirs refused.
+    fn urge(&mut self, hash: u64, later_rank: u64) {
+        while let Some((&(_, number), &(client, rank))) =
+            self.wanted.range((hash, 0)..(hash, later_rank)).next()
+        {
+            self.wanted.remove(&(hash, number));
+            if self.by_client.get(&client) == Some(&(Claim::Lapsed, number)) {
+                self.put(client, Claim::Urged, number);
+                if let Some(slot) = self.waiting.remove(&(true, rank, client)) {
+                    self.add_waiter(client, slot, rank);
+                }
+            }
+        }
     }
 
     fn lowest(&self, claim: Claim) -> u64 {
@@ -154,7 +211,8 @@ impl Precedence {
     /// Whether a write of this rank goes ahead of a client that may still write.
     fn overtakes(&self, rank: u64) -> bool {
         let numbers = self.all_changed_below..rank;
-        self.has(Claim::Lapsed, numbers.clone()) || self.has(Claim::Passed, numbers)
+        let claims = [Claim::Urged, Claim::Lapsed, Claim::Passed];
+        claims.into_iter().any(|it| self.has(it, numbers.clone()))
     }
 
     /// These were made with that rank.
@@ -195,7 +253,9 @@ impl Precedence {
     /// Whether the client's writes could replace any that arrived after it had hung up.
     #[inline]
     pub fn is_overtaken(&self, client: ClientId, writes: &[Write]) -> bool {
-        let Some(&(Claim::Lapsed | Claim::Passed, number)) = self.by_client.get(&client) else {
+        let Some(&(Claim::Urged | Claim::Lapsed | Claim::Passed, number)) =
+            self.by_client.get(&client)
+        else {
             return false;
         };
         let is_changed = |hash| self.changed.get(&hash).is_some_and(|&rank| rank > number);
@@ -204,7 +264,7 @@ impl Precedence {
 
     pub fn add_waiter(&mut self, client: ClientId, slot: Slot, rank: u64) {
         self.waiting
-            .insert((self.has_hung_up(client), rank, client), slot);
+            .insert((self.is_patient(client), rank, client), slot);
     }
 
     pub fn has_waiters(&self) -> bool {
@@ -214,6 +274,12 @@ impl Precedence {
     /// Ends the claims that have lapsed, and returns when to be called again.
     pub fn advance(&mut self, now: Time) -> Time {
         self.elapsed += (now - std::mem::replace(&mut self.advanced_at, now)).min(GAP_MAX);
+        while let Some(&(number, hash)) = self.wanted_by_claim.first()
+            && number < self.lowest(Claim::HungUp).min(self.lowest(Claim::Lapsed))
+        {
+            self.wanted_by_claim.pop_first();
+            self.wanted.remove(&(hash, number));
+        }
         if self.claims.is_empty() && self.changed.is_empty() {
             return Time::NEVER;
         }
@@ -221,6 +287,7 @@ impl Precedence {
         for (claim, lasts, next) in [
             (Claim::Neglected, CLAIM_MAX, None),
             (Claim::HungUp, CLAIM_MAX, Some(Claim::Lapsed)),
+            (Claim::Urged, CLAIM_MAX, Some(Claim::Passed)),
             (Claim::Lapsed, LAPSED_MAX, Some(Claim::Passed)),
         ] {
             while let Some((&(_, number), &(client, since))) =
@@ -250,12 +317,12 @@ impl Precedence {
         // Thousands may be waiting in line, and only the first few need a look.
         let for_all = self
             .lowest(Claim::Neglected)
-            .min(self.lowest(Claim::HungUp));
-        let for_hung_up = for_all.min(self.lowest(Claim::Lapsed));
+            .min(self.lowest(Claim::HungUp))
+            .min(self.lowest(Claim::Urged));
+        let for_patient = for_all.min(self.lowest(Claim::Lapsed));
         let mut freed = BTreeSet::new();
-        for (has_hung_up, rank_max) in [(false, for_all), (true, for_hung_up)] {
-            let range =
-                (has_hung_up, 0, ClientId(0))..=(has_hung_up, rank_max, ClientId(usize::MAX));
+        for (is_patient, rank_max) in [(false, for_all), (true, for_patient)] {
+            let range = (is_patient, 0, ClientId(0))..=(is_patient, rank_max, ClientId(usize::MAX));
             let is_free = |(key, slot): &(&(bool, u64, ClientId), &Slot)| {
                 !self.has(Claim::Slot(**slot), 0..key.1)
             };

@@ -34,6 +34,8 @@ pub struct Request<'a> {
     /// Its writes wait for the claims with lower numbers. See [`crate::precedence`]. Without a rank,
     /// they wait until they have one.
     pub rank: Option<u64>,
+    /// All that its client will ever send has been read, so little of it is left.
+    pub has_input_ended: bool,
     /// The slots to which `INSLOTS` confines it.
     pub scope: Option<SlotRange>,
     pub tally: Tally,
@@ -188,6 +190,13 @@ impl<'a> Request<'a> {
             || effects
                 .only_expiries
                 .is_some_and(|at_ms| self.may_expire_unwritten(at_ms));
+        if let Some(rank) = self.rank.filter(|_| self.shared.precedence.has_claims()) {
+            let is_change = effects.only_expiries.is_none();
+            let writes = if is_change { &effects.writes[..] } else { &[] };
+            let keys = (writes, meant_keys.as_deref().unwrap_or_default());
+            let (client, is_short) = (self.session.origin.client, self.has_input_ended);
+            (self.shared.precedence).line_up(client, is_short, slot, rank, keys);
+        }
         let appended = if needs_no_append {
             Seq(0)
         } else {

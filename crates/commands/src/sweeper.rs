@@ -206,6 +206,7 @@ fn run<T>(
         is_first_in_line: true,
         writing: Writing::Allowed,
         rank: Some(0),
+        has_input_ended: false,
         scope: None,
         tally: Tally::default(),
     };

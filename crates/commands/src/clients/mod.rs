@@ -481,7 +481,11 @@ impl Clients {
                     self.scheduler.make_due(freed);
                     wake = clock.now;
                 } else if self.scheduler.held_until(freed).is_some() {
-                    self.scheduler.schedule(freed);
+                    // With a turn of the loader after each, a line of urged clients would lapse too.
+                    match self.shared.precedence.is_urged(freed) {
+                        true => self.scheduler.schedule_first(freed),
+                        false => self.scheduler.schedule(freed),
+                    }
                     waiting += 1;
                 }
             }

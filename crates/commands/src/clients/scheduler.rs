@@ -48,6 +48,12 @@ impl Scheduler {
         self.runnable.push(client);
     }
 
+    /// The same, ahead of all others.
+    pub fn schedule_first(&mut self, client: ClientId) {
+        self.end_hold(client);
+        self.runnable.push_front(client);
+    }
+
     pub fn hold(&mut self, client: ClientId, hold: Hold) {
         self.held.insert(client, hold);
     }

@@ -217,6 +217,70 @@ fn a_client_that_has_hung_up_too_waits_ten_seconds_so_that_no_write_is_refused()
     }
 }
 
+/// Client 1 is a slow loader, and each of the others has hung up behind it with one of these.
+fn rig_with_clients_behind_a_loader(requests: &[&str]) -> Rig {
+    let mut rig = Rig::new();
+    hang_up_behind(&mut rig, 1, "PING\r\n");
+    for (client, requests) in (2..).zip(requests) {
+        rig.clients.open(ClientId(client));
+        hang_up_behind(&mut rig, client, requests);
+        rig.clients.end_input(ClientId(client));
+    }
+    rig.serve();
+    rig
+}
+
+#[test]
+fn a_client_with_little_input_is_not_refused_for_having_waited_behind_a_loader() {
+    for (newer, reply) in [("RPUSH q c", ":3"), ("LPOP q", "$1 a")] {
+        for delay_ms in [0, 2000] {
+            let mut rig = rig_with_clients_behind_a_loader(&["RPUSH q a\r\n", "RPUSH q b\r\n"]);
+            rig.wait_ms(delay_ms);
+            rig.send(0, newer);
+            rig.wait_ms(1001);
+            rig.save();
+            assert_eq!([2, 3, 0].map(|it| rig.read(it)), [":1", ":2", reply]);
+            rig.send(1, "SET other v;DEL q");
+            rig.save();
+            assert!(rig.read(1).starts_with("+PONG +OK -TRYAGAIN"));
+        }
+    }
+}
+
+#[test]
+fn nor_is_a_long_line_of_them_while_the_loader_keeps_the_node_busy() {
+    let mut rig = rig_with_clients_behind_a_loader(&["INCR n\r\n"; 200]);
+    rig.wait_ms(1001);
+    (rig.clients).receive(ClientId(1), &b"PING\r\n".repeat(50_000));
+    rig.clients.receive(ClientId(0), b"INCR n\r\n");
+    for _ in 0..12 {
+        rig.clients.serve(rig.clock, &mut rig.host);
+        rig.clock.now = rig.clock.now + Duration::from_millis(100);
+    }
+    assert_eq!(rig.ask("GET n"), ":201 $3 201");
+}
+
+#[test]
+fn it_passes_the_loader_only_for_a_write_to_its_own_key() {
+    let mut rig = rig_with_clients_behind_a_loader(&["INCR {k}n\r\n"]);
+    rig.wait_ms(1001);
+    assert_eq!(rig.ask("SET {k}other v"), "+OK");
+    rig.send(1, "INCR {k}n");
+    rig.clients.end_input(ClientId(1));
+    rig.serve();
+    rig.save();
+    assert_eq!([rig.read(1), rig.read(2)], ["+PONG :1", ":2"]);
+}
+
+#[test]
+fn nor_does_it_then_replace_a_write_that_has_gone_ahead() {
+    let mut rig = rig_with_clients_behind_a_loader(&["INCR n\r\nSET k old\r\n"]);
+    rig.wait_ms(1001);
+    assert_eq!(rig.ask("SET k new"), "+OK");
+    assert_eq!(rig.ask("INCR n;GET k"), ":2 $3 new");
+    assert!(rig.read(2).starts_with(":1 -TRYAGAIN"));
+}
+
 #[test]
 #[should_panic(expected = "a slow loader's write is refused")]
 fn known_bug_a_slow_loaders_write_is_refused_if_another_client_has_since_changed_its_key() {

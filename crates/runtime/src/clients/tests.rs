@@ -11,6 +11,7 @@ struct Record {
     /// Each client's port number.
     numbers: BTreeMap<ClientId, u16>,
     received_bytes: usize,
+    deferred_bytes: usize,
     told: Vec<(u16, &'static str)>,
 }
 
@@ -26,7 +27,9 @@ impl ClientPort for Record {
     fn receive(&mut self, _: ClientId, bytes: &[u8]) {
         self.received_bytes += bytes.len();
     }
-    fn defer(&mut self, _: ClientId, _: usize) {}
+    fn defer(&mut self, _: ClientId, bytes: usize) {
+        self.deferred_bytes += bytes;
+    }
     fn end_deferral(&mut self, client: ClientId, _: usize) {
         self.told.push((self.numbers[&client], INPUT));
     }
@@ -121,6 +124,8 @@ impl Rig {
     fn receive(&mut self, looked: Time) {
         let scratch = &mut vec![0; READ_BYTES_MAX];
         (self.clients).receive(self.now, looked, scratch, &mut self.port);
+        // Or its writes would run before the port is told anything.
+        assert_eq!(self.port.deferred_bytes, self.port.received_bytes);
     }
 
     fn turn(&mut self) {
