@@ -576,7 +576,8 @@ Each has a copy whose messages name none, as those of `be3a1d5` do, and the copi
 
 `status_names_a_node_whose_correction_has_gone_wrong` got its wrong correction from [a bug that is now fixed under a new coordinator](bugs/fast-clock-joins.md). It now loses the messages that keep the correction in step. Its timing and its demands are the same.
 
-**Not yet reviewed.**
+**Reviewed by someone else, by reading, and accepted.** The test is about `status`, and the fix took away the wrong correction that it needs. The lost messages bring that back, with the same error of 10 s and the same checks.
+They stay lost while the node restarts, which makes the last check no easier. `the_last_new_nodes_keep_the_time_while_a_clock_is_slewed` covers the case in which they arrive.
 
 ## A loader whose input ends after a long wait, and four expected failures of the proxy
 

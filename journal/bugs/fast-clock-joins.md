@@ -105,3 +105,5 @@ By reading only, we found nothing in the rule for slewed clocks, and no change f
 
 **A takeover during the outage** (c0bd8f9f) broke nothing. In 48 simulated runs, four of eight nodes returned with fast clocks, and the active coordinator was killed up to 600 ms later, in 36 of them while another node was still down.
 No fast node had slots afterwards, and all slots had owners within 40 ms of that node's return, 2 s after the kill. The new coordinator sometimes did not wait for that node, as it also did not when all clocks were right.
+
+**Keeping a lone correction in step was attacked** (0e7485d5) by reading, and held. A node without a correction, or with a panel that can judge, ignores the message. Any other moves its time by at most the tolerance for each one, and only towards a clock that most machines bear out.

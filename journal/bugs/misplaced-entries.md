@@ -50,3 +50,13 @@ The recoveries also ended when two backups were killed, upgraded or paused in th
 
 **The check by the tail was attacked** by reading, and held. It is as strong as a checksum of the prefix, provided that the replica's checksum covers the bytes on its disk. A restarted backup of `8b5a952` works it out from the whole file, and takes none from a watermark.
 A fetch is never empty, and a late or repeated chunk is ignored. A tail that is misread gives a false "no", as a misread prefix did before. The scripts with old backups passed in 150 new seeds each.
+
+**The comparison among backups was attacked** (0e7485d5, ce47ca9f), and had a hole. A backup whose replica was proven whole did not compare, but a coordinator of `8b5a952` does not know of that proof.
+So if the processes were only killed, and the faulty backup was old, the record still won beside two new backups. Real processes gave the older value in two runs of two. Such a backup now compares too, and the key got `-UNAVAILABLE` in both runs.
+`nor_does_it_if_the_sound_backups_have_kept_their_notes` fails without that. Below feature level 4, this can cost a later coordinator up to a heartbeat, if a restarted backup must prove an end alone and has had no ping yet.
+
+The rest held. That coordinator reads "closed" only where all three backups have restarted and have answered it, so the listing can delay an end but cannot choose one. A backup that has kept running proves the end as before (`a_crash_is_recovered_in_time_although_a_comparison_cannot_end`).
+Seven real nodes of three builds ran under load and under that coordinator. Two were killed or paused at once, all were killed with and without their notes, two returned late, and coordinators of the three builds took turns. No write was lost in 24 rounds, and all keys were back within 0.9 s.
+We kept the wait for backups that cannot reach each other. It needs all three to have restarted, it ends with the partition, and a backup that gave up would let the record win.
+With an unsaved tail of 1 MB on an old backup, and one slow link for all three, the key was back after 0.8 s at 40 Mbit/s and 2.1 s at 20 Mbit/s, against 0.3 and 0.5 s at 5fccc5cf. The comparison took 4 s at 10 Mbit/s and 13 s at 5 Mbit/s, and over 30 s at 2 Mbit/s.
+At 10 Mbit/s and below, the link stayed full after the end was proven, and the key was not served in the 25 to 120 s that we waited. That was so at 5fccc5cf too, and with this build on every process. We did not find out which repeated request fills it.

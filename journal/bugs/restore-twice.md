@@ -23,3 +23,6 @@ By reading, no order of two runs cuts a key short.
 
 **A third bug.** If a run was killed at a key that an overlapping run had just finished, later runs passed over that key, and left its marker and staging key for a day. They now delete both (`a_restore_deletes_the_staging_key_of_an_earlier_one_although_the_key_exists`, which fails without that).
 That costs one more read for each large collection that exists already. A run with `--replace` that is building that key just then fails with an error, as overlapping runs already could.
+
+**That was attacked** (eb0ea49f) by reading, and held. A run can delete the staging key of a live one, but only while the key itself exists, and never the key. The live run then finds the wrong length, or nothing to rename, and reports the key as failed.
+That can also happen to a run without `--replace`, if the key has appeared since it began. No order of the steps renames a staging key that lacks an element.

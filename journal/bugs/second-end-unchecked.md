@@ -22,3 +22,6 @@ But an earlier coordinator ignored the field and dropped it, and the second end 
 **The lost end now stays in the record** until the second replaces it, and the field only marks it as given up. An earlier coordinator therefore waits for the lost end, as if nobody had accepted anything.
 `a_second_end_is_checked_although_an_earlier_release_takes_over_before_it_is_found` fails without that, with a mutant in place of that release. The cost is that the operator must then run `accept-loss` again.
 A coordinator of `8b5a952` still has nothing checked after any loss, as [for collections](torn-collections.md).
+
+**That was attacked** (e26136bc) by reading, and held. The record has no new field. Release `be3a1d5` demands that an end never changes only of what it proposes itself, and `8b5a952` not at all, so both load a store in which one end follows another.
+Only `valid_end` is consulted in a recovery, and recording the second end clears the mark, so we found no state in which a log is stuck. No real earlier coordinator was run on such a record.

@@ -67,8 +67,9 @@ impl Comparisons {
             let ReplicaState::Open(head) = &replica.state else {
                 continue;
             };
-            let is_unproven = head.custody == Custody::Restarted && !head.is_whole;
-            if !is_unproven || head.backups.len() < COPIES || replica.segment.length == 0 {
+            // That coordinator does not know of whole replicas, and prefers a longer one to them too.
+            let is_restarted = head.custody == Custody::Restarted;
+            if !is_restarted || head.backups.len() < COPIES || replica.segment.length == 0 {
                 continue;
             }
             let key = Key::head(inventory.log, replica.segment.id);

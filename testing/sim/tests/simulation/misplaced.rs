@@ -153,22 +153,61 @@ fn a_comparison_among_backups_outlasts_lost_messages() {
 }
 
 /// The sound backups can only keep the end from being proven, until a coordinator is upgraded.
+fn the_faulty_backup_and_the_coordinators_are_old(setup: fn(u64) -> Setup) {
+    play_before_the_level_is_raised(setup, |world| {
+        let faulty = ends::misplace_a_record_and_stop_everything(world);
+        // The real release has no notes.
+        if std::mem::take(&mut world.setup.notes) {
+            world.start(faulty);
+            world.kill(faulty);
+            world.setup.notes = true;
+        }
+        roll_back(world, world.coordinators().chain([faulty]));
+        world.end_faults();
+        world.run_for(SECOND * 5);
+        let status = world.operator().status().expect("one is active");
+        let is_held_back = |it: &IncompleteLog| !it.end_proven && !it.awaits_confirmation;
+        assert!(
+            status.incomplete.iter().any(is_held_back),
+            "the end can be proven"
+        );
+        (world.coordinators()).for_each(|id| restart(world, id, Builds::New));
+    });
+}
+
 #[test]
 fn a_misplaced_record_does_not_win_if_its_backup_and_the_coordinator_are_of_8b5a952() {
+    the_faulty_backup_and_the_coordinators_are_old(|seed| Setup::plain(seed, 9));
+}
+
+/// That coordinator takes the longest replica even if a shorter one is proven whole.
+#[test]
+fn nor_does_it_if_the_sound_backups_have_kept_their_notes() {
+    the_faulty_backup_and_the_coordinators_are_old(|seed| Setup {
+        notes: true,
+        ..Setup::plain(seed, 9)
+    });
+}
+
+/// One backup of the head has restarted, and can reach neither of the others. That holds nothing up.
+#[test]
+fn a_crash_is_recovered_in_time_although_a_comparison_cannot_end() {
     play_before_the_level_is_raised(
         |seed| Setup::plain(seed, 9),
         |world| {
-            let faulty = ends::misplace_a_record_and_stop_everything(world);
-            roll_back(world, world.coordinators().chain([faulty]));
-            world.end_faults();
-            world.run_for(SECOND * 5);
-            let status = world.operator().status().expect("one is active");
-            let is_held_back = |it: &IncompleteLog| !it.end_proven && !it.awaits_confirmation;
-            assert!(
-                status.incomplete.iter().any(is_held_back),
-                "the end can be proven"
-            );
-            (world.coordinators()).for_each(|id| restart(world, id, Builds::New));
+            roll_back(world, world.coordinators());
+            world.operator().demand_recovery(false);
+            let subject = world.subject();
+            let nodes = world.nodes();
+            world.obstruct(Fate::Lost, FOREVER, move |it| {
+                nodes.contains(&it.from)
+                    && matches!(it.message, Message::Backup(ToBackup::Seal { .. }))
+            });
+            world.kill(subject.master);
+            restart(world, subject.backups[0], Builds::New);
+            let began = world.now;
+            world.set(subject.key);
+            assert!(world.now - began < SECOND * 2);
         },
     );
 }
