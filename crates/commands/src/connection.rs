@@ -596,22 +596,23 @@ impl Connection {
             scope: None,
             tally: Tally::default(),
         };
-        // To run a costly request again would double the turn, and would show nothing new.
-        let is_repeat = held.work >= DRY_RUN_WORK && self.input.front_needs_dry_run();
-        while request.tally.work < DRY_RUN_WORK
+        let (mut is_front, mut work_max) = (self.input.front_needs_dry_run(), DRY_RUN_WORK);
+        while request.tally.work < work_max
             && !request.shared.timer.deadline().has_passed()
             && let Some((args, length)) = self
                 .input
                 .next_for_dry_run(&mut request.shared.lookahead_parser, request.arena)
         {
             request.tally.work += REQUEST_WORK + length;
-            let finding = match is_repeat {
+            // To run a costly request again would double the turn, and would show nothing new.
+            let finding = match is_front && held.work >= DRY_RUN_WORK {
                 true => lookahead::dry_run_of_held(&mut request, args),
                 false => lookahead::dry_run(&mut request, args),
             };
             self.input.note_dry_run(length, finding);
-            if is_repeat {
-                break;
+            // How long it may be held depends on those behind it, so it must not use up their share.
+            if std::mem::take(&mut is_front) {
+                work_max += request.tally.work;
             }
         }
         request.tally.work

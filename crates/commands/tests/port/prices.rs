@@ -327,6 +327,35 @@ fn a_costly_request_that_is_held_runs_only_once_in_a_turn() {
 }
 
 #[test]
+fn a_costly_request_that_is_held_does_not_hide_the_requests_behind_it() {
+    let script = "for i = 1, 200000 do end return redis.call('GET', KEYS[1])";
+    let eval = ["EVAL", script, "2", "{a}1", "{a}2"];
+    let sent_ms = crate::rig::START_MS.to_string();
+    let once = [&["ONCE", "client", "1", "0", &sent_ms][..], &eval].concat();
+    let keys = String::from_iter((1..5000).map(|it| format!(" {{a}}{it}")));
+    let mget = request(&format!("MGET{keys}"), &[], 0);
+    for (case, front) in [encode(&eval), encode(&once), mget].iter().enumerate() {
+        let held = |behind: &str| {
+            let mut rig = Rig::new();
+            rig.host.access = Access::Restoring {
+                final_above: rig.host.log.last_seq(),
+                progress: 0,
+                blocked: None,
+            };
+            let pipeline = [&front[..], &request(behind, &[], 0)].concat();
+            assert_eq!(ask(&mut rig, &pipeline), "");
+            rig
+        };
+        let mut rig = held("PING");
+        rig.wait_ms(100);
+        assert!(rig.read(0).ends_with("+PONG"), "case {case}");
+        let fetches = held("GET {a}next").host.fetches;
+        let is_fetched = |key: &str| fetches.contains(key.as_bytes());
+        assert!(is_fetched("{a}2") && is_fetched("{a}next"), "case {case}");
+    }
+}
+
+#[test]
 fn listing_the_partners_of_a_transaction_shortens_the_turn() {
     let pairs = String::from_iter((0..28).map(|it| format!(" {{t}}{it} 1")));
     let request = request(&format!("MSET{pairs}"), &[], 0);
