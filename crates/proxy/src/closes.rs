@@ -78,6 +78,13 @@ impl Closes {
         self.open.borrow_mut().remove(&id);
     }
 
+    /// The clients whose close would not have room to arrive.
+    pub fn backed_up(&self) -> Vec<u64> {
+        let open = self.open.borrow();
+        let full = (open.iter()).filter(|(_, it)| it.is_tcp && arrival::is_backed_up(it.socket));
+        full.map(|(&id, _)| id).collect()
+    }
+
     /// Notes the closes that came before the runtime last polled its sockets. That takes no system
     /// call unless there was one, or a new connection.
     pub fn look(&self) {

@@ -5,6 +5,7 @@ use crate::closes::Closes;
 use crate::left_behind::LeftBehind;
 use crate::link::{Dial, Link, SILENCE_MAX};
 use crate::map::{Map, Node};
+use crate::pause::Pauses;
 use crate::request::Unanswered;
 use crate::stats::Counters;
 use crate::{Access, Config};
@@ -37,6 +38,7 @@ pub struct Cluster {
     /// How many requests of each client a fault is holding up, for those that have any.
     pub held_up: RefCell<HashMap<Option<u64>, usize>>,
     pub closes: Closes,
+    pub pauses: Pauses,
     pub left_behind: Rc<LeftBehind>,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
     id: u128,
@@ -116,6 +118,7 @@ impl Cluster {
             abandoned: RefCell::default(),
             held_up: RefCell::default(),
             closes: Closes::new()?,
+            pauses: Pauses::default(),
             left_behind: Rc::default(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),
             generation: Cell::new(0),

@@ -115,7 +115,9 @@ impl Input {
 
     fn poll_more(&self, context: &mut Context, buffer: &mut Vec<u8>) -> Poll<bool> {
         // Closes are put in order by the times of their input, which are lost once it is read.
-        self.pipeline.cluster.closes.look();
+        let cluster = &self.pipeline.cluster;
+        cluster.closes.look();
+        cluster.pauses.look(&cluster.closes);
         let (state, start) = (&mut *self.state.borrow_mut(), buffer.len());
         if state.end.is_none() {
             let read = ready!(pin!(read_more(&mut state.reader, buffer)).poll(context));

@@ -9,7 +9,7 @@
 //! | `listener`, `clients` | accepting connections, and the memory that they hold |
 //! | `input`, `session` | one client's requests, and how each is run |
 //! | `pipeline`, `output` | the order of one client's effects, and of its replies |
-//! | `closes`, `hang_up` | which clients have hung up, and whether they have given up |
+//! | `closes`, `pause`, `hang_up` | which clients have hung up, and whether they have given up |
 //! | `left_behind`, `look_ahead`, `wait` | the writes that those have left, and how later ones wait for them |
 //! | `batch` | writes to one slot that go together |
 //! | `commands` | whatever cannot simply be passed on |
@@ -37,6 +37,7 @@ mod listener;
 mod look_ahead;
 mod map;
 mod output;
+mod pause;
 mod pipeline;
 mod replies;
 mod request;
@@ -158,6 +159,7 @@ impl Proxy {
         tokio::select! {
             () = serve => Ok(()),
             () = self.cluster.closes.follow() => Ok(()),
+            () = self.cluster.pauses.follow(&self.cluster.closes) => Ok(()),
             why = self.informants.follow() => Err(io::Error::other(why)),
         }
     }

@@ -21,6 +21,7 @@ use crate::input::Input;
 use crate::left_behind::{Scope, Scopes};
 use crate::look_ahead::Position;
 use crate::output::{Output, Wanted};
+use crate::pause::PULSE;
 use crate::pipeline::{Pipeline, SILENCE_MIN};
 use crate::replies::{self, OK, mistake};
 use crate::request::{Kind, Origin, Request};
@@ -75,6 +76,8 @@ struct Session {
     watch: Option<Watch>,
     subscriptions: Subscriptions,
     requests_as_unauthenticated: u8,
+    /// After a pause of the proxy, for the first write of the last read.
+    pulses_to_wait: u8,
     /// By when it must have authenticated.
     authenticate_by: Instant,
 }
@@ -107,6 +110,7 @@ pub async fn serve(
         watch: None,
         subscriptions: Subscriptions::new(&client, &pipeline),
         requests_as_unauthenticated: 0,
+        pulses_to_wait: 0,
         authenticate_by: Instant::now() + UNAUTHENTICATED_TIMEOUT,
         proxy,
         client: client.clone(),
@@ -174,6 +178,9 @@ impl Session {
         let (mut idle_since, mut number, input) = (Instant::now(), 0, self.input.clone());
         while self.read(&mut buffer).await {
             self.proxy.has_input.notify_one();
+            let cluster = &self.proxy.cluster;
+            cluster.pauses.look(&cluster.closes);
+            self.pulses_to_wait = cluster.pauses.pulses_to_wait(self.client.id);
             charge.set(buffer.capacity());
             let (mut arrived, mut start) = (Instant::now(), 0);
             // A read that has waited vouches for when its first request was sent, but not for the rest.
@@ -368,6 +375,12 @@ impl Session {
         self.proxy.cluster.counters.commands.add(1);
         let entry = self.admit(args).map_err(|error| self.spoil(error))?;
         let (name, mut caller) = (Keyword::new(args[0]), self.identity.caller);
+        if self.pulses_to_wait > 0
+            && (name.as_str() == "exec" || !self.scopes(entry, args).is_empty())
+            && !self.pipeline.has_closed.is_set()
+        {
+            Box::pin(self.await_head_start()).await?;
+        }
         caller.is_deep = self.pipeline.output.is_deep();
         let (name, origin) = (
             name.as_str(),
@@ -703,6 +716,23 @@ impl Session {
             true => Err(Error::NoEffect("its client has hung up".into())),
             false => Ok(()),
         }
+    }
+
+    /// The wait takes a place among the replies, so that a hang-up is judged as in any other. That ends it,
+    /// since others then wait for this client.
+    async fn await_head_start(&mut self) -> Result<(), Error> {
+        let (pipeline, pulses) = (
+            self.pipeline.clone(),
+            std::mem::take(&mut self.pulses_to_wait),
+        );
+        let place = pipeline.output.reserve_for_wait();
+        spawn_local(async move {
+            for _ in 0..pulses {
+                let _ = timeout(PULSE, pipeline.has_client_left.wait()).await;
+            }
+            pipeline.output.fill(place, &[]);
+        });
+        self.await_turn().await
     }
 
     /// For a command that runs alone. It also waits for the writes of clients that have hung up.

@@ -481,6 +481,42 @@ fn no_write_overtakes_one_that_has_begun_if_its_clients_close_may_be_stuck() {
     }
 }
 
+/// While the proxy is paused, a client sends more than the sockets take, closes, and writes a newer value.
+/// `first` comes before the rest of its pipeline, and the node refuses it if it is `old`.
+fn assert_newer_value_stays_after_a_pause(first: &str, end: impl FnOnce(&TcpStream)) {
+    let node = Overwriting::new(false);
+    let (mut client, mut newer) = (node.rig.connect(), node.rig.connect());
+    client.ask("PING", 1);
+    newer.ask("PING", 1);
+    node.rig.while_paused(|| {
+        // On a busy machine, the pause may begin late. A reply would turn the close into a reset.
+        sleep(PATIENCE / 2);
+        client.ask(first, 0);
+        client.0.set_write_timeout(Some(PATIENCE / 5)).unwrap();
+        let more = b"SET k later\r\n".repeat(10_000);
+        while std::io::Write::write_all(&mut client.0, &more).is_ok() {}
+        drop(client);
+        newer.ask("SET k new", 0);
+        end(&newer.0);
+    });
+    node.assert_newer_value_stays(newer, PATIENCE / 2);
+}
+
+#[test]
+fn no_write_overtakes_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused() {
+    for first in ["SET k later", "SET k old"] {
+        assert_newer_value_stays_after_a_pause(first, |_| {});
+    }
+}
+
+#[test]
+#[should_panic(expected = "an older value has come back")]
+fn known_bug_a_half_closed_write_overtakes_a_close_that_got_stuck_behind_a_paused_proxy() {
+    assert_newer_value_stays_after_a_pause("SET k later", |it| {
+        it.shutdown(Shutdown::Write).unwrap()
+    });
+}
+
 #[test]
 fn a_client_with_a_short_timeout_can_go_on_at_another_proxy() {
     let node = Overwriting::new(false);
