@@ -626,7 +626,8 @@ The check of P40 counted two lists 2 s after its clients had left. On a busy mac
 
 With the master paused during the script, or during the blocked pop, the new checks leave P29 and that check's promise undecided, and keep the rest. Without a pause, they keep all. On `8b5a952` they still break P21, and P40 with 360 of 400 elements.
 
-**Not yet reviewed.**
+**Reviewed by someone who did not write it: accepted.** A dead master must redirect, so the old checks were wrong. No death lets the audit pass. With the master paused during the check of P35 and a finding planted there, the audit printed P29 and P35 as `UNDECIDED` with their evidence, and exited with 2.
+On `8b5a952` it broke P21, and P40 with 360 of 400, and exited with 1. Lists that stand still without an element still break P40, and so does an error from `LLEN`.
 
 ## The script about a drain counted its own delays
 
@@ -635,7 +636,8 @@ Stopping the script for 300 ms at a time failed it in three of three runs, with 
 
 [The copy](../testing/reproductions/master/drain_stalls_giver.py) has the same load and limit. It sends its `PING`s from another process, and takes the time of each reply from the kernel. It behaves with and without those stops of the main process. On 3f21284 it failed in both of two runs, with 518 and 1,571 ms.
 
-**Not yet reviewed.**
+**Reviewed by someone who did not write it: accepted.** By reading, the original counts its own delay as a wait whenever the node is busy meanwhile. The copy has the same load, limit and check for a death, and leaves out only the time after the reply had arrived.
+It failed on `8b5a952`, with 976 ms, and behaved at 8a363933, with 36 ms. That does not prove what caused the original's one failure.
 
 ## The simulator's search, when a value is written twice
 
@@ -648,7 +650,8 @@ The other shortcuts are that a seen value's write did happen, and that such a va
 `the_verdict_is_that_of_trying_every_order_if_values_are_written_twice` makes 100,000 small histories, and compares the search with trying every order on those that repeat a value. They are legal and illegal, and the value is seen and unseen. The old search passes it too, so the two agree on all of them.
 `a_repeated_value_that_nobody_saw_does_not_slow_the_search` has the seed's shape. The old search had not ended it after most of a minute. A history in which a repeated value was seen still gets the slow search.
 
-**Not yet reviewed.**
+**Reviewed by someone who did not write it: accepted.** The argument holds for each shortcut of the search. We also compared it with trying every order on 1,160,129 other histories of up to 11 operations, with repeated and negative values, and with operations removed, copied or given wrong outcomes.
+The change applies to 342,353 of them, of which 57,715 are illegal. No verdict differed.
 
 ## A flush that goes ahead of a closed client
 

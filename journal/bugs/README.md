@@ -34,6 +34,7 @@ Each of these still has a test that is expected to fail.
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [old-node-cannot-settle](old-node-cannot-settle.md): During an upgrade, a write that was sent again got `-INDOUBT` in place of its error
 - [paused-clock](paused-clock.md): A master whose clocks stand still while it is paused serves a stale read
+- [paused-proxy](paused-proxy.md): A close that got stuck behind a paused proxy let older writes replace a newer one
 - [precedence](precedence.md): A node let newer writes overtake those of a client that it could not tell had gone
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [scan-outrun](scan-outrun.md): A `SCAN` of each master silently missed keys that were there throughout

@@ -58,6 +58,7 @@ A late write does no harm if it runs before the newer one, and after a wait of 1
 After 100 ms of silence, later writes to their keys through that proxy wait for them (`no_write_overtakes_one_that_has_begun_if_its_clients_close_may_be_stuck`, which fails without that). That costs others a wait for one batch of a deep pipeline, on the same key and only during a stall.
 It leaves out a write that spans slots or names no key, for which healthy keys would wait on a dead master. For the same reason it leaves out the queued writes, which are held back until a reply has shown that the client is still there.
 The tests are `known_bug_a_write_runs_late_if_a_close_stays_on_the_clients_machine_for_under_100_ms` and `known_bug_a_write_is_sent_again_while_the_close_is_still_on_the_clients_machine`.
+These waits count from the last reply. A client that reads a reply after a long wait, and closes within about 100 ms, has answered it with no reset, so its writes go on like those of a client that has not waited.
 A close that comes at once looks like a half-close, whose requests must be served. So does any close to a server whose own process was paused. A reset or a withdrawal takes time to arrive.
 
 **A shorter silence at the proxy.** The queued writes were held back only after a second of silence. On real processes, with a master paused for 230 ms, a stuck close then had 20 of 20 newer values replaced.
@@ -70,7 +71,7 @@ A client that half-closes during that pause, while its socket is between half fu
 Someone who did not write that change tried it with and without TLS, with a master paused for 240 ms. None of 40 values was replaced behind a stuck close, and all were before.
 Clients that had sent 2,200 writes, and half-closed about 60 ms after that pause, were all stopped, unless they did so straight after a request and without TLS. None was before, and none with 700 writes.
 With random pauses of 100 to 250 ms, 3 of 72 TLS loaders that half-closed were stopped, 6 before the change, and 2 at be3a1d5. Those that had their replies off or stayed open were all served, as were those without TLS.
-A pause of the proxy itself is not seen as a silence, so a stuck close replaced a value after one of 1.3 s, with and without the change. The README now says so.
+A pause of the proxy itself is not seen as a silence, so a stuck close replaced a value after one of 1.3 s, with and without the change. That is now [partly fixed](paused-proxy.md).
 In 350 random trials of other faults, one stuck close replaced a value although its client then had no reply for 370 ms. It had only 39 kB left to send, so its close may have arrived soon after the newer write. We could not repeat that.
 A proxy that stalled for the whole silence could also hold back the oldest write, and so wait for ever for a reply. We found that by reading (`a_write_whose_turn_has_come_does_not_wait_for_a_doubt_that_only_its_reply_can_end`).
 

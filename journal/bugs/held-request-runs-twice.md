@@ -13,5 +13,9 @@ which did all its work once more and could find nothing else. That was 29% of th
 
 **Cost.** None was seen. In three runs of each, at a load of 40 to 60, the median of the turns over 4 ms went from 11 to 14 ms to 7 to 9 ms. Turns of 20 ms or more went from 68, 144 and 403 to 51, 63 and 65.
 
+**Attacked.** The fix loses no fetch, but the attack found an older fault. A costly request used up the work allowed for dry runs, so those behind it were not looked at, and passed for requests to recovering slots.
+Unless the recovery made progress, a `PING` behind it then waited for up to 2 s in place of 100 ms. The front request's dry run no longer counts toward that allowance, so a turn can have one more costly dry run, within the request's time limit.
+`a_costly_request_that_is_held_does_not_hide_the_requests_behind_it` has a script, the same in `ONCE`, and a long `MGET`. It fails without that. A costly request in second place can still hide those behind it, as the next few hundred ordinary ones do.
+
 **What is left.** The longest turns are no shorter, at 61 to 103 ms against 57 to 83 ms. One run of such a request can take that long, within its limit of 150 ms, so it can still [outlast a starved node's timeout](starved-request.md).
 The repeated runs also keep the new owner's thread busy for as long as the request waits, which was 8 to 12 s with these slow disks. Its other clients are served between them.

@@ -1,0 +1,21 @@
+# A close that got stuck behind a paused proxy let older writes replace a newer one
+
+**State:** partly fixed.
+
+**How it showed.** While the proxy was stopped, a client sent 5,000 `SET`s, waited 1.5 s, closed, and wrote a newer value over another connection. The older value came back in 8 of 8 tries, as it did at `be3a1d5`.
+
+**Cause.** The close was [stuck on the client's machine](half-closed-client.md). The proxy counts a silence only from when it has read a request, so it saw none, and ran both connections side by side.
+
+**Fix.** The proxy notes every 25 ms, and at each read, that it is running. After a gap of 100 ms, the clients whose sockets are backed up get a head start of about 175 ms, during which the others' next writes wait ([`pause.rs`](../../crates/proxy/src/pause.rs)).
+By then a reply has brought a reset, or the pipeline has been silent for long enough to be doubted. The backed-up clients are not held or doubted for the pause, so it stops no loader of theirs.
+
+**Test.** `no_write_overtakes_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused` fails without the fix. The first case now keeps its value in 8 of 8 tries.
+With random pauses and clients, 20 of 385 values were replaced before, and 3 of 346 after. The one of those that we looked at had a pause of 95 ms.
+
+**Cost.** An idle proxy wakes 40 times a second. After a pause, it makes one system call for each client. If one is backed up, other clients' writes wait, and so does what is behind them on their connections.
+That wait counts toward giving up like any other. We paused a proxy for 110 to 300 ms twice a second, beside nine loaders that waited, half-closed or had their replies off. None of 1,412 loads got an error or lost a write.
+A client with one write at a time then made 447 in place of 837, and its longest wait went from 0.30 to 0.73 s. We did not try TLS.
+
+**What remains.** A pause of under 100 ms is not noticed. The newer write does not wait if its own socket is backed up, since the proxy cannot tell which pipeline is older.
+Nor does it if its client has hung up: all other writes wait for such a client, the backed-up one's too, so its wait would bring no reset.
+The test is `known_bug_a_half_closed_write_overtakes_a_close_that_got_stuck_behind_a_paused_proxy`.
