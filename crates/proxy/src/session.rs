@@ -5,6 +5,8 @@
 //! ones begin after it. A script or a transaction that may publish also waits for the earlier ones, so
 //! that its messages overtake none. If a script does not look as if it did, only its messages wait.
 
+mod waits;
+
 use crate::clients::{Charge, Client};
 use crate::commands::blocking::Blocking;
 use crate::commands::connection::{Identity, NOT_AUTHENTICATED};
@@ -21,7 +23,6 @@ use crate::input::Input;
 use crate::left_behind::{Scope, Scopes};
 use crate::look_ahead::Position;
 use crate::output::{Output, Wanted};
-use crate::pause::PULSE;
 use crate::pipeline::{Pipeline, SILENCE_MIN};
 use crate::replies::{self, OK, mistake};
 use crate::request::{Kind, Origin, Request};
@@ -328,18 +329,6 @@ impl Session {
                     self.client.may_have_left.send_replace(true);
                     answered_before_doubt = Some(output.answered());
                 }
-            }
-        }
-    }
-
-    /// Waits until memory is no longer short, or this client holds little of it.
-    async fn await_memory(&self, held: impl Fn(&Client) -> usize) {
-        let must_wait = || self.proxy.clients.must_wait(held(&self.client));
-        while must_wait() && !self.client.ending.is_set() {
-            tokio::select! {
-                () = self.proxy.clients.await_relief() => {}
-                () = self.pipeline.output.until(|_| !must_wait()) => {}
-                () = self.client.ending.wait() => {}
             }
         }
     }
@@ -707,41 +696,6 @@ impl Session {
 
     fn is_all_answered(&self) -> bool {
         self.pipeline.output.is_all_answered()
-    }
-
-    /// Fails if the client gives up meanwhile.
-    async fn await_turn(&self) -> Result<(), Error> {
-        self.await_output(Output::is_all_answered).await;
-        match self.client.has_given_up.is_set() {
-            true => Err(Error::NoEffect("its client has hung up".into())),
-            false => Ok(()),
-        }
-    }
-
-    /// The wait takes a place among the replies, so that a hang-up is judged as in any other. That ends it,
-    /// since others then wait for this client.
-    async fn await_head_start(&mut self) -> Result<(), Error> {
-        let (pipeline, pulses) = (
-            self.pipeline.clone(),
-            std::mem::take(&mut self.pulses_to_wait),
-        );
-        let place = pipeline.output.reserve_for_wait();
-        spawn_local(async move {
-            for _ in 0..pulses {
-                let _ = timeout(PULSE, pipeline.has_client_left.wait()).await;
-            }
-            pipeline.output.fill(place, &[]);
-        });
-        self.await_turn().await
-    }
-
-    /// For a command that runs alone. It also waits for the writes of clients that have hung up.
-    async fn await_turn_to_write(&self, scopes: &[Scope], origin: Origin) -> Result<(), Error> {
-        self.await_turn().await?;
-        match self.pipeline.submit_wait(scopes, origin.arrived) {
-            Some(end) => self.await_turn().await.and_then(|()| end.replace(Ok(()))),
-            None => Ok(()),
-        }
     }
 
     /// A script whose text is known goes as `EVAL`, so that no node need have seen it.
