@@ -571,6 +571,7 @@ That this refusal caused the one failure is likely but not shown, since its repl
 
 [The fix](bugs/counter-reached-again.md#late-news-and-late-pings) turned two expected failures in `forks.rs` into ordinary tests, with the same faults and times. Their forged pings now name the inquiry that the last coordinator's real map named.
 Each has a copy whose messages name none, as those of `be3a1d5` do, and the copies are still expected to fail. `a_late_ping_does_not_lift_a_fence` runs with both kinds of ping.
+The expected failure for a log that was retired in a lost commit became an ordinary test with the same script. Only its name changed.
 
 ## A correction that had to go wrong
 

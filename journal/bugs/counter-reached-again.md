@@ -117,15 +117,49 @@ So its map holds no lost commit. A standby whose read of the store fails begins 
 With the fixes, all coordinators were restarted six times, also with a master paused or restarted, and then the active one died with a master. Half the nodes, and in three rounds two coordinators, ran `be3a1d5`. Nothing broke, nor when everything was then killed.
 With `8b5a952` those rounds passed too. After everything was killed, some ends awaited `confirm-disks`, as they do without these fixes, since that release's nodes leave no proof. With this build alone, four such rounds also kept the audit's limits on waits.
 
+## An attack on 9d8fc976
+
+**What broke.** If the nodes started after the coordinators, each asked to join before a ping had reached it. So the fence named all of them, and was sent to all of them. A fence on a dead log stays until the node restarts.
+A backup searches that list for each append, and at each ping a node searched all members for each of its entries. We saw the fence in the simulator, and found those costs by reading. The cluster came back.
+
+**The fix.** A standby pings the nodes that have only asked to join, and waits up to 150 ms for them before it makes a fence. A ping now costs one pass over the members.
+`a_blackout_fences_only_the_nodes_that_stay_away` finds all nine nodes fenced without the wait.
+
+**The cost.** A node that comes back empty can put off the takeover by those 150 ms. Nodes that come back at new addresses, or take longer to answer, are still all named in the fence.
+
+**What held,** before that fix.
+
+| attack | result |
+|---|---|
+| In the simulator, five or nine nodes restart after a blackout, with up to two wiped or absent, and with up to half of the coordinators' messages lost. | In twelve seeds each, the takeover came within 0.5 s of the first node's start, and the cluster recovered. |
+| In the simulator, three standbys ask at once, and a tenth, a quarter or half of their pings and the answers are lost. | The takeover came within 0.06, 0.13 and 0.73 s. With half lost, one living node was declared dead in twelve seeds, and otherwise none. |
+| Eight real nodes under load and their coordinators are killed. Two nodes return wiped, or one, two or all at new addresses, also with one or two absent. | Every slot was served without an operator, as with 5fccc5cf, and no history was illegal. The same held with four nodes of `be3a1d5`. |
+| The same, with four nodes of `8b5a952`. | With two disks wiped, one log's end could not be proven, and the run went no further. That also happens with 5fccc5cf, since that release's nodes leave no proof. |
+| 400 real nodes and their coordinators are killed and started again, twice. | They were back after 6 and 17 s, and with 5fccc5cf after 10 and 7 s. The machine was too busy to compare those times. |
+
+With this fix and the next, `blackout`, `store-goes-back` and the rounds beside `be3a1d5` passed with real processes. In the model of a crash among 400 and 1,000 nodes, every key answered after 146 and 290 ms, and with 5fccc5cf after 143 and 249 ms, in one seed each.
+
+By reading, the updates that a coordinator sends again have no gaps, and a node applies them as it would late ones. A node that has refused several of them gets all of them once for each refusal.
+
+## A lost retirement
+
+**How it showed.** In the simulator. The backups got the order to free a dead log, but not the map that dropped it as a source. The store lost both commits unnoticed, a new owner died, and its recovery needed the freed log.
+
+**The cause.** `Retired` named no counter and no inquiry, so a node could act on a commit and then vouch for a store that lacked it.
+
+**The fix.** It now names the map's version, which the node remembers, and the node's last inquiry. The serving half reads it, since that half answers inquiries. Earlier releases skip both fields.
+
+**The tests.** `a_log_that_was_retired_in_a_lost_commit_is_not_needed_again` fails without the version, and `a_lost_retirement_that_arrives_after_the_next_takeover_frees_nothing` without the inquiry.
+`a_dead_log_is_freed_after_an_inquiry_that_no_takeover_has_followed` guards against the fix itself. With real processes, dead logs were freed beside nodes and coordinators of both earlier releases.
+
+**The cost.** A backup that refuses the order keeps the replicas until its next inventory of that log. A store that has lost those commits is now refused, as is any other that a node knows to be old.
+
 ## What is still open
 
 - **Earlier releases** neither ask for a fence nor keep one, and name no inquiry. A new node must believe their coordinators, or no cluster could be upgraded, and their messages hold nothing that shows their age
   (`known_bug_news_from_be3a1d5_of_a_lost_move_that_arrives_during_the_next_takeover_loses_writes`, `known_bug_late_pings_of_be3a1d5_that_are_a_failure_timeout_apart_lift_a_fence`).
-  There is also no fence if an operator has vouched for the store, or `confirm-disks` is `off`.
+  Their order to free a dead log is believed too, and they believe any. There is also no fence if an operator has vouched for the store, or `confirm-disks` is `off`.
 - **A lost takeover.** The fence covers the next 1,000 ids of logs. A node that was admitted after a takeover which skipped ids, and was itself lost, has a higher one, so backups serve its log (`known_bug_a_log_that_began_after_a_lost_takeover_is_served`).
   We have not made that lose a write. The node would also have to get slots in commits of which at most one other node has heard.
   A wider skip does not help, since the lost takeover's would be as wide. A prototype also fenced all higher ids. It kept the log out, but it must be lifted when the next node joins, and the log was then served as before.
   It would also make backups ignore that next node until they have the map, so it was left out.
-- **A lost retirement.** `Retired` names no counter and no inquiry. If the backups get it without the map that drops the source, the store can lose both commits unnoticed. If a new owner then dies, its recovery needs a log that has been freed
-  (`known_bug_a_log_that_was_retired_in_a_lost_commit_is_needed_again`). The keys stay unavailable. After `accept-loss` every write was there in twelve seeds, since the owner's log has its own copies.
-  No fix was built. The backup's thread reads that message, and would have to learn of each inquiry before the node answers it.

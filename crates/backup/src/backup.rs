@@ -147,6 +147,8 @@ impl Backup {
             } => self.identity.admit(cluster, incarnation),
             BackupOrder::RememberCounter(counter) => self.identity.remember_counter(counter),
             BackupOrder::Fence(logs) => self.fenced = logs,
+            BackupOrder::Retire(log) if self.membership.is_some() => self.retire(log),
+            BackupOrder::Retire(_) => {}
             BackupOrder::CompareHeads(is_needed) => self.comparisons.set_needed(is_needed),
             BackupOrder::CompareWith(inventory) => self.comparisons.heard(&inventory),
             BackupOrder::GiveWayToReplay => self.copies.give_way_to_replay(now),
@@ -223,7 +225,8 @@ impl Backup {
                     .check_prefix(&self.catalog, parties, (log, prefix))
             }
             ToBackup::Read(read) => self.serve_read(now, from, read, out),
-            ToBackup::Retired { log } => self.retire(log),
+            // The serving half checks this, and gives an order.
+            ToBackup::Retired { .. } => {}
         }
     }
 

@@ -44,7 +44,12 @@ impl Fences {
 
     /// A fresh ping has shown that this map is the active coordinator's latest.
     pub fn lift_from_the_living(&mut self, map: &ClusterMap) -> Option<BackupOrder> {
-        self.change(|it| it.silent.retain(|&(log, _)| map.master_of(log).is_none()))
+        if self.silent.is_empty() {
+            return None;
+        }
+        // This runs at every ping, and both lists may be as long as the cluster is large.
+        let living = BTreeSet::from_iter(map.up().map(|it| it.log));
+        self.change(|it| it.silent.retain(|(log, _)| !living.contains(log)))
     }
 
     /// Ids that turn up in the map were not skipped, so no takeover has followed their fence.

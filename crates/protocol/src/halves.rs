@@ -13,7 +13,7 @@
 use crate::fence::FencedLogs;
 use crate::machine::Input;
 use crate::map::MapChange;
-use crate::message::{CounterDoubt, Message};
+use crate::message::{CounterDoubt, Message, ToBackup};
 use crate::segment::Inventory;
 use crate::{ClusterId, LogId, NodeId};
 use std::time::Duration;
@@ -41,6 +41,8 @@ pub enum BackupOrder {
     RememberCounter(u64),
     /// Ignore the masters of these logs, and no others.
     Fence(FencedLogs),
+    /// Free all replicas of this log.
+    Retire(LogId),
     /// Whether the active coordinator may be one that takes the longest replica of a head unchecked.
     CompareHeads(bool),
     /// Another backup has answered this one's seal.
@@ -104,6 +106,10 @@ impl Input {
     /// does.
     pub fn divide(self) -> (Option<Input>, Option<Input>) {
         match self {
+            Input::Message {
+                message: Message::Backup(ToBackup::Retired { .. }),
+                ..
+            } => (None, Some(self)),
             Input::Message {
                 message: Message::Backup(_),
                 ..

@@ -60,7 +60,8 @@ impl Message {
             | Message::Master(
                 ToMaster::MinOpenSegmentRaised { heard_inquiry, .. }
                 | ToMaster::Manifest { heard_inquiry, .. },
-            ) => Some(heard_inquiry),
+            )
+            | Message::Backup(ToBackup::Retired { heard_inquiry, .. }) => Some(heard_inquiry),
             _ => None,
         }
     }
@@ -394,11 +395,18 @@ pub enum ToBackup {
     },
     #[n(13)]
     Read(#[n(0)] Read),
-    /// The store records that nothing needs this log any more.
+    /// The store records that nothing needs this log any more. The serving half reads this, since it
+    /// answers inquiries (rule: store-never-goes-back).
     #[n(12)]
     Retired {
         #[n(0)]
         log: LogId,
+        /// That of a map which does not need the log. Releases up to `be3a1d5` do not say.
+        #[cbor(n(1), default)]
+        map_version: u64,
+        /// See [`Message::heard_inquiry`].
+        #[n(2)]
+        heard_inquiry: Option<InquiryId>,
     },
     /// Asks whether the backup's replica of this head begins with these bytes.
     #[n(20)]

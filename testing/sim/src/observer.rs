@@ -252,7 +252,7 @@ impl Observer {
                     close.or_insert(unconfirmed).is_fragile = true;
                 }
             }
-            Message::Backup(ToBackup::Retired { log }) => {
+            Message::Backup(ToBackup::Retired { log, .. }) => {
                 self.closes.retain(|&(_, of, _), _| of != *log);
             }
             Message::Master(ToMaster::Inventory(inventory))

@@ -6,6 +6,7 @@
 //! writes would soon raise the counter past the gap.
 
 use super::fencing::Fencing;
+use super::ping;
 use crate::membership::witnesses;
 use crate::store::State;
 use crate::{Config, ConfirmDisks, Ticks, Turn};
@@ -34,6 +35,8 @@ pub struct StoreCheck {
     /// The names of those that have asked to join, perhaps from new addresses. Each has the nonces
     /// of its requests that had a doubt.
     joining: BTreeMap<String, BTreeMap<u64, CounterDoubt>>,
+    /// When it pinged those that had only asked to join.
+    pinged_joining_at: Option<Ticks>,
     /// An operator has vouched for the store.
     is_confirmed: bool,
     /// Those that may be working as backups, each with the last fence that it has confirmed, or 0.
@@ -199,6 +202,9 @@ impl StoreCheck {
             if silent.is_empty() && state.witnesses.values().all(|it| it.newcomer.is_none()) {
                 return true;
             }
+            if self.awaits_joining(&silent, state, turn) {
+                return false;
+            }
             self.fencing = Some(Fencing::new(&silent, state, turn));
         }
         let inquiry = self.inquiry(turn);
@@ -219,6 +225,22 @@ impl StoreCheck {
         awaited.is_empty()
             && (waited >= turn.config.ticks_in(|timing| timing.failure_timeout)
                 || self.fenced_and_silent(state).is_empty())
+    }
+
+    /// A node that has just started asks to join before any ping has reached it. It gets time to answer
+    /// one, or the fence would name every node after a blackout.
+    fn awaits_joining(&mut self, silent: &[&Member], state: &State, turn: &mut Turn) -> bool {
+        let is_joining = |addr| self.has_heard(addr) && !self.has_ponged(addr);
+        let joining = Vec::from_iter(silent.iter().filter(|it| is_joining(it.profile.peer_addr)));
+        if joining.is_empty() {
+            return false;
+        }
+        let inquiry = Some(self.inquiry(turn));
+        let since = *self.pinged_joining_at.get_or_insert_with(|| {
+            (joining.iter()).for_each(|node| ping(node, state, inquiry, None, turn));
+            turn.ticks
+        });
+        turn.ticks - since <= turn.config.ticks_in(Timing::probe)
     }
 
     /// The live logs that have been fenced, and whose nodes have still not answered.

@@ -223,7 +223,7 @@ mod tests {
                 from: 0,
                 to,
                 cluster: ClusterId::UNKNOWN,
-                message: ToBackup::Retired { log }.into(),
+                message: ToBackup::Seal { log }.into(),
             };
             network.transmit(&mut bench.context(), Box::new(packet));
         }
@@ -233,7 +233,7 @@ mod tests {
                 network.obstacle_ends(&mut bench.context());
                 continue;
             };
-            if let Message::Backup(ToBackup::Retired { log }) = packet.message {
+            if let Message::Backup(ToBackup::Seal { log }) = packet.message {
                 numbers.push(log.0);
             }
         }

@@ -6,9 +6,10 @@ use crate::ends::by_default;
 use crate::old_stores::with_one_master;
 use crate::on_demand::show;
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
-use scatterback_protocol::NodeId;
+use scatterback_format::replica::Key;
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToMaster, ToNode, decode};
+use scatterback_protocol::{LogId, NodeId};
 use scatterback_sim::clients::KeyKind;
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet, peer_addr};
@@ -610,8 +611,7 @@ fn is_not_served(world: &mut World, node: Id) {
 /// The backups are told to free a dead log, but no node hears of the commits that allow it. The store
 /// loses those, and a new owner that has its own copies of that log dies.
 #[test]
-#[should_panic(expected = "the freed log is needed again")]
-fn known_bug_a_log_that_was_retired_in_a_lost_commit_is_needed_again() {
+fn a_log_that_was_retired_in_a_lost_commit_is_not_needed_again() {
     play_with(by_default, |world| {
         let subject = world.subject();
         world.obstruct(Fate::Lost, SECOND * 5, |it| {
@@ -642,6 +642,99 @@ fn known_bug_a_log_that_was_retired_in_a_lost_commit_is_needed_again() {
             "the freed log is needed again"
         );
     });
+}
+
+/// The order to free the dead log arrives only after the store has lost the commits that allow it.
+#[test]
+fn a_lost_retirement_that_arrives_after_the_next_takeover_frees_nothing() {
+    play_with(by_default, |world| {
+        let subject = world.subject();
+        let keep_sources = |world: &mut World| {
+            world.obstruct(Fate::Lost, SECOND * 5, |it| {
+                matches!(
+                    it.message,
+                    Message::Coordinator(ToCoordinator::DropSources { .. })
+                )
+            })
+        };
+        keep_sources(world);
+        world.kill(subject.master);
+        world.run_for(SECOND * 5);
+        let old = world.store.clone();
+        world.obstruct(Fate::Lost, FOREVER, |it| {
+            is_retirement(it)
+                || matches!(
+                    it.message,
+                    Message::Node(ToNode::Map { .. } | ToNode::Ping { .. })
+                )
+        });
+        let late = world.await_sent(is_retirement);
+        let present = lose_commits(world, old);
+        keep_sources(world);
+        assert!(takes_over(world, present));
+        world.run_for(SECOND);
+        let replicas = replicas_of(world, subject.log);
+        for to in world.nodes() {
+            world.transmit(Box::new(Packet { to, ..late.clone() }));
+        }
+        world.run_for(SECOND);
+        assert!(replicas > 0 && replicas_of(world, subject.log) >= replicas);
+    });
+}
+
+/// The coordinator learns of the inquiry only when the backups have refused its order.
+#[test]
+fn a_dead_log_is_freed_after_an_inquiry_that_no_takeover_has_followed() {
+    play_with(by_default, |world| {
+        let subject = world.subject();
+        world.obstruct(Fate::Held, FOREVER, is_retirement);
+        world.kill(subject.master);
+        world.await_sent(is_retirement);
+        inquire_in_vain(world);
+        world.heal_network();
+        world.run_for(SECOND / 100);
+        assert!(replicas_of(world, subject.log) > 0);
+        world.run_for(SECOND * 15);
+        assert_eq!(replicas_of(world, subject.log), 0);
+    });
+}
+
+fn is_retirement(packet: &Packet) -> bool {
+    matches!(packet.message, Message::Backup(ToBackup::Retired { .. }))
+}
+
+fn replicas_of(world: &World, log: LogId) -> usize {
+    let count = |node| {
+        let disk = world.copy_disk(node);
+        let keys = disk.files().filter_map(|it| Key::from_file_name(it.0));
+        keys.filter(|it| it.log == log).count()
+    };
+    world.nodes().map(count).sum()
+}
+
+/// The nodes start last, so the coordinators hear their requests to join before any answer to a ping.
+#[test]
+fn a_blackout_fences_only_the_nodes_that_stay_away() {
+    for absent in [0, 1] {
+        play_with(by_default, |world| {
+            world.run_for(SECOND * 2);
+            world.everyone().for_each(|id| world.kill(id));
+            world.coordinators().for_each(|id| world.start(id));
+            world.run_for(SECOND);
+            world.nodes().skip(absent).for_each(|id| world.start(id));
+            let mut fenced = 0;
+            world.run_until_sent(SECOND, |it| {
+                if let Message::Node(ToNode::Ping {
+                    fence: Some(fence), ..
+                }) = &it.message
+                {
+                    fenced = fenced.max(fence.silent.len());
+                }
+                false
+            });
+            assert_eq!(fenced, absent);
+        });
+    }
 }
 
 fn is_fence(packet: &Packet) -> bool {

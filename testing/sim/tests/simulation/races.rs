@@ -153,7 +153,7 @@ pub fn zombie_wakes_after_its_backups_restarted(world: &mut World) {
     world.run_for(SECOND / 100);
     world.pause(master, Step::Receive, FOREVER);
     world.obstruct(Fate::Lost, FOREVER, move |packet| {
-        packet.message == Backup(ToBackup::Retired { log })
+        matches!(packet.message, Backup(ToBackup::Retired { log: it, .. }) if it == log)
             || packet.to == master && coordinators.contains(&packet.from)
     });
     world.await_recovery_master(subject);
