@@ -47,6 +47,15 @@ Now a client whose input has all been read notes the keys of the write that it w
 The test is `a_client_with_little_input_is_not_refused_for_having_waited_behind_a_loader`, with the three after it. At first each such client waited for a turn of the loader, and 17 of 380 were still refused behind long scripts. They now run one after another. None of 6,500 was then refused, behind loaders of 3 to 14 s. While such clients keep coming behind a slow loader, each live write still waits about a second, and the longest took 1.3 s.
 Only the client's next write is known, so one further back in its input can still be refused. So can the loader's writes to the keys of those.
 
+**That fix (75304214) was attacked** with random histories on the port's rig ([`departures.rs`](../../crates/commands/tests/port/departures.rs)), and not on real processes.
+They mix live clients, slow loaders, short clients with several writes or slow reads, scripts, flushes, deletions of absent keys and `ONCE`. They have no hidden closes, blocking pops or transactions.
+In 30,000 histories with the repair below, no write ran after a later one, every request ended in time, and the tables were empty at the end, by a temporary assertion. The test runs 400, which caught each of four faults that we put in.
+
+- One fault showed in 22 of 10,000 histories, and is fixed. A client's first write had waited with one rank, and its second waited with another. A later write to the first key then urged the client without waking it.
+  All later writes waited a second for nothing, and the client could not be urged again. It now forgets the keys of an earlier rank (`a_key_that_it_has_written_already_delays_nobody_and_does_not_use_up_its_turn`).
+- The fix costs more than we had said. Each urged client can hold all later writes for a second, and those waits add up until the claims have passed. Behind a loader, 14 short clients each had over a second of reads left, and each had a live writer of its key.
+  The last seven of those writers waited 10.4 s on the rig's clock. We keep that, since a shorter wait would have those clients' writes refused. In 4,000 random histories, no live write waited as long as 2.3 s at the front of its connection.
+
 **The fixes since `5fccc5cf` were attacked** on real processes, on a very busy machine. That found the bug above, and no other.
 
 - One producer half-closed behind 300,000 `RPUSH`es beside a consumer, and lost none. Eight with 100,000 each had 1,000 to 4,500 refused in most runs, for the backlog where we printed the reason, against up to 2,700 before. In one run of six, 24,304 more were refused because the consumer had gone first.

@@ -263,6 +263,14 @@ impl Precedence {
     }
 
     pub fn add_waiter(&mut self, client: ClientId, slot: Slot, rank: u64) {
+        // `urge` finds a waiter by its rank, so what the client wanted with an earlier one must go.
+        if let Some(number) = self.number_of(client) {
+            for &(_, hash) in self.wanted_by_claim.range((number, 0)..=(number, u64::MAX)) {
+                if (self.wanted.get(&(hash, number))).is_some_and(|it| it.1 != rank) {
+                    self.wanted.remove(&(hash, number));
+                }
+            }
+        }
         self.waiting
             .insert((self.is_patient(client), rank, client), slot);
     }

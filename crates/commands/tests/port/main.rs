@@ -3,6 +3,7 @@
 
 mod blocking;
 mod collections;
+mod departures;
 mod dumps;
 mod exactly_once;
 mod expensive;

@@ -281,6 +281,24 @@ fn nor_does_it_then_replace_a_write_that_has_gone_ahead() {
     assert!(rig.read(2).starts_with(":1 -TRYAGAIN"));
 }
 
+/// Its first write waited for one loader, and its second waits for another.
+#[test]
+fn a_key_that_it_has_written_already_delays_nobody_and_does_not_use_up_its_turn() {
+    let mut rig = Rig::new();
+    hang_up_behind(&mut rig, 1, "PING\r\n");
+    rig.send(2, "INCR first");
+    hang_up_behind(&mut rig, 3, "PING\r\n");
+    rig.send(2, "INCR second");
+    rig.clients.end_input(ClientId(2));
+    rig.serve();
+    rig.clients.close(ClientId(1));
+    rig.wait_ms(1001);
+    assert_eq!(rig.ask("INCR first"), ":2");
+    rig.wait_ms(1001);
+    assert_eq!(rig.ask("INCR second"), ":2");
+    assert_eq!(rig.read(2), ":1 :1");
+}
+
 #[test]
 #[should_panic(expected = "a slow loader's write is refused")]
 fn known_bug_a_slow_loaders_write_is_refused_if_another_client_has_since_changed_its_key() {

@@ -1,0 +1,289 @@
+//! Random clients write and hang up behind slow loaders. No write may run after one to the same key
+//! that was sent after its connection had hung up.
+
+use crate::rig::{Rig, START_MS};
+use fastrand::Rng;
+use scatterback_protocol::Time;
+use scatterback_protocol::machine::{ClientId, ClientPort};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const KEYS: [&str; 4] = ["{a}0", "{a}1", "b", "c"];
+const CLIENTS: usize = 12;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    /// Stores the request's number, and returns the one before.
+    Set(usize),
+    Delete(usize),
+    Flush,
+    /// Takes a whole turn.
+    Read,
+}
+
+#[derive(Debug)]
+struct Request {
+    action: Action,
+    /// How many connections had hung up when it was sent, and when its own did.
+    hang_ups: (usize, Option<usize>),
+    /// When it reached the port, or the front of its connection if that was later.
+    began: Time,
+    /// The turn in which it was answered, and the reply's last line.
+    reply: Option<(usize, String)>,
+    /// Its client hung up right behind it, and had no other request left.
+    is_alone: bool,
+}
+
+#[derive(Default)]
+struct Client {
+    unanswered: VecDeque<usize>,
+    /// What the driver has yet to read, once it has told of the hang-up.
+    unread: VecDeque<(Time, usize, String)>,
+    has_hung_up: bool,
+}
+
+struct Trial {
+    rig: Rig,
+    rng: Rng,
+    /// It has no flushes and no slow requests, and its loaders end in time.
+    is_gentle: bool,
+    clients: [Client; CLIENTS],
+    requests: Vec<Request>,
+    hang_ups: usize,
+    turns: usize,
+    wake: Time,
+}
+
+impl Request {
+    fn is_older_than(&self, other: &Request) -> bool {
+        self.hang_ups.1.is_some_and(|it| it < other.hang_ups.0)
+    }
+
+    /// The turn and the reply, if it has run.
+    fn success(&self) -> Option<(usize, &str)> {
+        let (turn, reply) = self.reply.as_ref()?;
+        (!reply.starts_with('-')).then_some((*turn, reply))
+    }
+}
+
+impl Trial {
+    fn compose(&mut self, action: Action) -> (usize, String) {
+        let number = self.requests.len();
+        let text = match (action, self.rng.u8(..4)) {
+            (Action::Set(key), 0) => format!(
+                "EVAL \"return redis.call('getset', '{}', '{number}')\" 0",
+                KEYS[key]
+            ),
+            (Action::Set(key), _) => format!("GETSET {} {number}", KEYS[key]),
+            (Action::Delete(key), _) => format!("GETDEL {}", KEYS[key]),
+            (Action::Flush, _) => "FLUSHALL".into(),
+            (Action::Read, _) => "GET large".into(),
+        };
+        let text = match text.starts_with("GETSET") && self.rng.u8(..4) == 0 {
+            true => format!("ONCE c{number} 1 0 {START_MS} {text}\r\n"),
+            false => text + "\r\n",
+        };
+        self.requests.push(Request {
+            action,
+            hang_ups: (self.hang_ups, None),
+            began: self.rig.clock.now,
+            reply: None,
+            is_alone: false,
+        });
+        (number, text)
+    }
+
+    fn choose(&mut self) -> Action {
+        match self.rng.u8(..40) {
+            0 if !self.is_gentle => Action::Flush,
+            0..10 => Action::Delete(self.rng.usize(..KEYS.len())),
+            _ => Action::Set(self.rng.usize(..KEYS.len())),
+        }
+    }
+
+    fn deliver(&mut self, client: usize, (number, text): (usize, String)) {
+        self.requests[number].began = self.rig.clock.now;
+        self.clients[client].unanswered.push_back(number);
+        self.rig.clients.receive(ClientId(client), text.as_bytes());
+    }
+
+    fn act(&mut self) {
+        let client = self.rng.usize(..CLIENTS);
+        if self.clients[client].has_hung_up {
+            return;
+        }
+        for _ in 0..[1, 1, 1, 2, 4][self.rng.usize(..5)] {
+            let action = self.choose();
+            let request = self.compose(action);
+            self.deliver(client, request);
+            if !self.is_gentle && self.rng.u8(..8) == 0 {
+                for _ in 0..self.rng.u8(..30) {
+                    let request = self.compose(Action::Read);
+                    self.deliver(client, request);
+                }
+            }
+        }
+        let is_loader = match self.rng.u8(..10) {
+            0..4 => return,
+            4..9 => false,
+            _ => true,
+        };
+        let mut at = self.rig.clock.now;
+        for _ in 0..4 * usize::from(is_loader) {
+            at = at
+                + Duration::from_millis(self.rng.u64(..if self.is_gentle { 1200 } else { 5000 }));
+            let action = self.choose();
+            let (number, text) = self.compose(action);
+            self.clients[client].unread.push_back((at, number, text));
+        }
+        let state = &mut self.clients[client];
+        state.has_hung_up = true;
+        let unread = state.unread.iter().map(|it| &it.1);
+        for &number in state.unanswered.iter().chain(unread) {
+            self.requests[number].hang_ups.1 = Some(self.hang_ups);
+            self.requests[number].is_alone = !is_loader && state.unanswered.len() == 1;
+        }
+        self.hang_ups += 1;
+        match is_loader {
+            true => self.rig.clients.hang_up(ClientId(client), Duration::ZERO),
+            false => self.rig.clients.end_input(ClientId(client)),
+        }
+    }
+
+    /// The port is served only if it has asked for that, so a missed wake-up shows as a long wait.
+    fn turn(&mut self) {
+        let now = self.rig.clock.now;
+        for client in 0..CLIENTS {
+            while let Some(it) = self.clients[client].unread.pop_front_if(|it| it.0 <= now) {
+                self.deliver(client, (it.1, it.2));
+                if self.clients[client].unread.is_empty() {
+                    self.rig.clients.end_input(ClientId(client));
+                }
+            }
+        }
+        if self.wake <= now || self.rig.clients.has_news() {
+            self.wake = self.rig.clients.serve(self.rig.clock, &mut self.rig.host);
+            while let Some(appended) = self.rig.host.log.take_appended(1) {
+                self.rig.host.log.mark_saved(appended.last_seq);
+                self.wake = now;
+            }
+        }
+        (0..CLIENTS).for_each(|client| self.collect(client));
+        self.turns += 1;
+        let is_busy = self.wake <= now;
+        let ms = self
+            .rng
+            .u64(..if is_busy && self.is_gentle { 3 } else { 100 });
+        let next = now + Duration::from_millis(ms);
+        self.rig.clock.now = if is_busy { next } else { next.min(self.wake) };
+    }
+
+    fn collect(&mut self, client: usize) {
+        let (now, state) = (self.rig.clock.now, &mut self.clients[client]);
+        let mut output = self.rig.clients.output(ClientId(client));
+        while let Some(end) = output.iter().position(|&it| it == b'\r') {
+            let mut line = String::from_utf8_lossy(&output[..end]).into_owned();
+            output = &output[end + 2..];
+            if let Some(Ok(length)) = line.strip_prefix('$').map(str::parse::<usize>) {
+                line = String::from_utf8_lossy(&output[..length.min(8)]).into_owned();
+                output = &output[length + 2..];
+            }
+            let request = &mut self.requests[state.unanswered.pop_front().unwrap()];
+            request.reply = Some((self.turns, line));
+            if let Some(&next) = state.unanswered.front() {
+                self.requests[next].began = now;
+            }
+        }
+        if let Some(&front) = state.unanswered.front() {
+            let limit_ms = match (state.has_hung_up, self.is_gentle) {
+                (false, true) => 1400,
+                _ => 13_000,
+            };
+            let request = &self.requests[front];
+            let is_in_time = now < request.began + Duration::from_millis(limit_ms);
+            assert!(is_in_time, "it waits for too long: {request:?}");
+        }
+        self.rig.discard_output(client);
+        if self.rig.is_closed(client) {
+            let is_served = state.unanswered.is_empty() && state.unread.is_empty();
+            assert!(is_served || !self.is_gentle, "requests were dropped");
+            *state = Client::default();
+            self.rig.clients.open(ClientId(client));
+        }
+    }
+
+    fn check_key(&mut self, key: usize) {
+        let last = self.rig.ask(&format!("GET {}", KEYS[key]));
+        let requests = &self.requests;
+        let is_relevant = |it: &&Request| {
+            [Action::Set(key), Action::Delete(key), Action::Flush].contains(&it.action)
+        };
+        let writes = || requests.iter().filter(is_relevant);
+        let replaced = |it: &Request| it.success()?.1.parse::<usize>().ok();
+        for write in writes().filter(|it| it.action != Action::Flush) {
+            let Some((turn, reply)) = write.success() else {
+                assert!(!(self.is_gentle && write.is_alone), "refused: {write:?}");
+                continue;
+            };
+            if write.action == Action::Delete(key) && reply == "$-1" {
+                continue;
+            }
+            let chain = std::iter::successors(replaced(write), |&it| replaced(&requests[it]));
+            let answered_before = writes().filter(|it| it.success().is_some_and(|it| it.0 < turn));
+            for earlier in chain.map(|it| &requests[it]).chain(answered_before) {
+                assert!(
+                    !write.is_older_than(earlier),
+                    "{write:?} ran after {earlier:?}"
+                );
+            }
+        }
+        // A value goes only to a write that returns it, to one that got no reply, or to a flush.
+        for (number, write) in requests.iter().enumerate() {
+            if write.action == Action::Set(key) && write.reply.is_some() {
+                let seen = writes().filter(|it| replaced(it) == Some(number)).count()
+                    + usize::from(last.ends_with(&format!(" {number}")));
+                let may_hide = |it: &Request| {
+                    (it.action == Action::Flush || it.reply.is_none()) && !it.is_older_than(write)
+                };
+                let expected = usize::from(write.success().is_some());
+                let is_right = seen == expected || seen == 0 && writes().any(may_hide);
+                assert!(is_right, "seen {seen} times: {write:?}");
+            }
+        }
+    }
+}
+
+fn run(seed: u64) {
+    let mut trial = Trial {
+        rig: Rig::new(),
+        rng: Rng::with_seed(seed),
+        is_gentle: seed.is_multiple_of(2),
+        clients: Default::default(),
+        requests: Vec::new(),
+        hang_ups: 0,
+        turns: 0,
+        wake: Time(0),
+    };
+    (0..CLIENTS).for_each(|it| trial.rig.clients.open(ClientId(it)));
+    trial.rig.ask("SETRANGE large 270000 v");
+    let rarity = trial.rng.u8(1..8);
+    for _ in 0..80 {
+        while trial.rng.u8(..=rarity) == 0 {
+            trial.act();
+        }
+        trial.turn();
+    }
+    while (trial.clients.iter()).any(|it| it.has_hung_up || !it.unanswered.is_empty()) {
+        trial.turn();
+    }
+    (0..KEYS.len()).for_each(|key| trial.check_key(key));
+    assert_eq!(trial.rig.ask("SET b last"), "+OK");
+}
+
+#[test]
+fn no_write_of_a_departed_client_runs_after_a_later_one_and_none_waits_for_ever() {
+    for seed in 0..400 {
+        let outcome = std::panic::catch_unwind(|| run(seed));
+        assert!(outcome.is_ok(), "seed {seed} fails");
+    }
+}
