@@ -31,7 +31,8 @@ In [`master/connection_flood`](../../testing/reproductions/master/connection_flo
 - After a pause, writes also wait until each socket with input has had a read, and for one more poll if the pause came in the middle of a turn. That finds the closes that may be hidden.
 
 The tests are in the driver's [`tests.rs`](../../crates/runtime/src/clients/tests.rs), with the port's two on deferred input, and `so_they_do_if_the_first_was_not_yet_accepted` on real processes, which was the expected failure.
-Each read is now a `recvmsg`, and the kernel stamps every packet of the machine. We did not measure that. A kernel that gives no stamps leaves the order of acceptance, and so may a clock that is stepped back between two closes.
+Each read is now a `recvmsg`, and the kernel stamps every packet of the machine. We did not measure that. A kernel that gives no stamps leaves the order of acceptance.
+A clock that is stepped back between two writes reverses their closes, if the older connection was not yet accepted. `known_bug_a_step_of_the_clock_reverses_two_closes_at_a_node` shows that by shifting the stamps. The kernel offers them by no other clock, and after such a step one stamp can stand for two moments.
 On a very busy machine, a flood delayed a `GET` by 30 ms at most, and by 400 ms before. A write's median wait rose from about 20 ms to 60 ms if the flood reset its connections, and to 400 ms if it closed them. The longest fell from 825 to 540 ms.
 Beside 1,100 pipelining clients, it fell from 1.5 s to 0.5 s, as on `be3a1d5`.
 

@@ -76,3 +76,10 @@ A sixth attack found two holes in the seventh part. In both, the recovery ended 
 In the first, the returned master had missed the last maps and pings (`nor_if_the_coordinator_has_died_before_it_told_the_returned_master_of_that_visit`). In the second, it joined before the successor had heard from the node that was scanned
 (`nor_if_the_master_returns_before_the_next_coordinator_has_heard_of_the_scan`). Both tests missed keys before, and so did 15 of 120 and 7 of 40 random schedules of those kinds. With the seventh part's last two sentences, none of 300 did, and a later scan always passed.
 On six real nodes, scans got no error after a restart of the cluster or of the coordinators, and one after a node's return. Under a coordinator of `be3a1d5`, the errors lasted until the recovery ended. The proxy's `SCAN`, `KEYS` and `DBSIZE` got none.
+
+A seventh attack found one more hole of that kind. The returned master checked for heirs only at its first ping, and could be scanned before that. If the next coordinator had not yet heard of the scan, nothing told the client.
+So 11 of 300 random schedules missed keys, all with those pings lost. A process now starts as if a ping had said that no heir knows, and none of the 300 does (`nor_if_that_master_is_visited_before_its_first_ping`, which fails without that).
+*Cost:* a node gives the error from its start until its first ping, for which a first step waits up to 500 ms. In 300 other schedules of returns, drains and deaths of coordinators, in which that node lost no ping, this changed no scan's result or time.
+While a coordinator lived, the errors in those ended within 2.4 s. In 30 of them, all coordinators stayed dead, and the errors went on for over 20 s, nearly always at the node that had just joined
+(`known_bug_a_node_that_has_just_joined_cannot_be_scanned_without_a_coordinator`). That node cannot tell whether an heir was scanned too early, so to end the errors would bring back the missed keys.
+On six real nodes with that change, scans got no error after a restart of the cluster or of the coordinators, or after a rollback of those to `be3a1d5`. After a node's return they got this error once, or for 1.3 s under that release.

@@ -58,9 +58,11 @@ In `proxy/close_order`, 60 of 160 values were replaced, and now none is. The tes
 *Cost:* the kernel reads its clock for every packet that the machine receives, and each connection that closes together with a new one takes a few more system calls. We did not measure either.
 
 A Unix stream has no times, so the proxy sees the same of two half-closes in either order (`known_bug_half_closes_on_a_unix_socket_can_count_in_the_wrong_order`). To put both in doubt would give errors to any two scripts that share a key.
-Nor can it order such a half-close and the close of a TCP connection, if the older of the two was not yet accepted.
+Nor can it order such a half-close and the close of a TCP connection, if the older of the two was not yet accepted
+(`known_bug_a_half_close_on_a_unix_socket_can_overtake_one_over_tcp`, `known_bug_a_half_close_over_tcp_can_overtake_one_on_a_unix_socket`).
 By reading, TCP has two narrow gaps. The proxy may be paused between its last `accept` and its next look at the closes. Or it may be paused between a poll and the read that takes the newer write, whose time is then known only to within 20 ms.
-The times of packets are also those of the wall clock, so a step of it between the two writes can reverse them. We did not try that, since the clock is the whole machine's.
+The times of packets are also those of the wall clock, so a step of it between the two writes can reverse them. The clock is the whole machine's, so `known_bug_a_step_of_the_clock_reverses_two_closes_at_a_proxy` shifts the times that the kernel reports.
+The kernel offers them by no other clock. After a step back, one time can stand for two moments, so even a proxy that knew of the step could not always order them.
 
 ## A client that reads late
 
@@ -147,6 +149,9 @@ Someone who did not write it compared it with the proxy before it and with be3a1
 **A deep pipeline that timed out while the proxy was paused was still taken for a loader.** The proxy went by the wait at its last look, and not by that at the close. With a pause of 200 ms, 20 of 20 values were replaced in `proxy/close_order`, and 1 of 20 at be3a1d5.
 The 250 ms are now counted up to the kernel's time of the close, and none is (`so_can_one_that_times_out_while_the_proxy_is_paused`). A client that the proxy had not seen wait 20 ms before its pause is still spared, since a pause alone should not stop a loader.
 *Cost:* a loader that had waited 20 ms, and whose input ends 250 ms into that wait while the proxy is paused, now gets errors as it would without the pause. With pauses of 350 ms at random times, none of 144 loaders was stopped.
+
+Someone else attacked that change (b4051861) with TCP loaders of 5 to 10,000 writes that half-closed straight after their last request. The proxy ran for 3 to 50 ms at a time, between pauses of 30 to 400 ms.
+None of the 252 that sent as fast as they could was stopped, and 8 were at be3a1d5. Of 228 that spread their input over up to 0.8 s, 17 got errors, and 16 at be3a1d5. None hung, or lost a reply without an error.
 
 **The order of closes** was tried with TCP, TLS and Unix sockets mixed, under a flood of connections, with and without pauses. Of about 1,600 values, none was replaced unless one of the two closes was a half-close on a Unix socket.
 Those cases failed before too, but the README named only those with two Unix sockets. A read's longest wait during a flood was 1 to 2 s with and without the change.

@@ -8,6 +8,12 @@ use std::time::{Duration, SystemTime};
 /// The longest step of the clock by which the kernel times a socket's traffic.
 const TICK_MAX: Duration = Duration::from_millis(10);
 
+#[cfg(test)]
+thread_local! {
+    /// A test may not set the machine's clock, so it has the times from this one on put back.
+    pub static STEPPED_BACK_AT: std::cell::Cell<Option<SystemTime>> = const { std::cell::Cell::new(None) };
+}
+
 /// Has the kernel record the time of each packet for as long as this socket is open, and show it there.
 #[expect(unsafe_code)]
 pub fn record_times(socket: RawFd) -> io::Result<()> {
@@ -31,7 +37,13 @@ pub fn record_times(socket: RawFd) -> io::Result<()> {
 /// When the last data came over a TCP connection. It is exact if that has not been read, and can
 /// otherwise be two ticks too early.
 pub fn of_last_data(socket: RawFd) -> SystemTime {
-    of_unread(socket).unwrap_or_else(|| SystemTime::now() - last_traffic(socket)[1] - TICK_MAX)
+    let time =
+        of_unread(socket).unwrap_or_else(|| SystemTime::now() - last_traffic(socket)[1] - TICK_MAX);
+    #[cfg(test)]
+    if STEPPED_BACK_AT.get().is_some_and(|it| time >= it) {
+        return time - Duration::from_secs(1000);
+    }
+    time
 }
 
 #[expect(unsafe_code)]

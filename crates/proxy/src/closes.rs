@@ -154,3 +154,97 @@ fn put_in_order(closed: &mut [(u64, Watched)], first_new: u64) {
     }
     closed.sort_by_key(|(id, _)| times[id]);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clients::Clients;
+    use crate::pipeline::tests::cluster;
+    use scatterback_runtime::unacknowledged_bytes;
+    use std::io::{Read, Write};
+    use std::net::{Shutdown, TcpListener, TcpStream};
+    use std::os::fd::{AsRawFd, OwnedFd};
+    use std::os::unix::net::UnixStream;
+
+    /// The proxy's end of a connection, and a way to have its client write and half-close.
+    type Connection = (OwnedFd, Box<dyn Fn()>);
+
+    fn over_unix() -> Connection {
+        let (socket, client) = UnixStream::pair().unwrap();
+        let end = move || {
+            (&client).write_all(b"SET").unwrap();
+            client.shutdown(Shutdown::Write).unwrap();
+        };
+        (socket.into(), Box::new(end))
+    }
+
+    fn over_tcp() -> Connection {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (socket, _) = listener.accept().unwrap();
+        arrival::record_times(socket.as_raw_fd()).unwrap();
+        // The kernel begins to record times a little later. Until then, it gives that of the read.
+        let is_recording = (0..10_000).any(|_| {
+            (&client).write_all(b"P").unwrap();
+            std::thread::sleep(Duration::from_millis(2));
+            let (now, mut byte) = (SystemTime::now(), [0]);
+            let has_come = unacknowledged_bytes(client.as_raw_fd()) == 0;
+            let is_recorded = has_come && arrival::of_last_data(socket.as_raw_fd()) < now;
+            (&socket).read_exact(&mut byte).unwrap();
+            is_recorded
+        });
+        assert!(is_recording);
+        let end = move || {
+            (&client).write_all(b"SET").unwrap();
+            client.shutdown(Shutdown::Write).unwrap();
+            while unacknowledged_bytes(client.as_raw_fd()) > 0 {
+                std::thread::yield_now();
+            }
+        };
+        (socket.into(), Box::new(end))
+    }
+
+    /// A client half-closes a connection that is not yet accepted, and then one that is.
+    fn assert_half_closes_count_in_order(are_tcp: [bool; 2], between: fn()) {
+        let (cluster, clients) = (cluster(), Clients::new(1 << 30, 2));
+        let [newer, older] = [(); 2].map(|()| clients.add(String::new()));
+        let [newer, older] = [newer, older].map(|it| Pipeline::new(cluster.clone(), &it));
+        let [waiting, open] = are_tcp.map(|it| if it { over_tcp() } else { over_unix() });
+        (cluster.closes.watch(&newer, open.0.as_raw_fd(), are_tcp[1])).unwrap();
+        cluster.closes.look_afresh();
+        waiting.1();
+        between();
+        open.1();
+        (cluster
+            .closes
+            .watch(&older, waiting.0.as_raw_fd(), are_tcp[0]))
+        .unwrap();
+        cluster.closes.look_afresh();
+        let numbers = [older, newer].map(|it| it.departure().unwrap().number);
+        assert!(numbers.is_sorted(), "the older write is not waited for");
+    }
+
+    #[tokio::test]
+    async fn half_closes_over_tcp_count_in_their_order() {
+        assert_half_closes_count_in_order([true, true], || {});
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the older write is not waited for")]
+    async fn known_bug_a_step_of_the_clock_reverses_two_closes_at_a_proxy() {
+        let step = || arrival::STEPPED_BACK_AT.set(Some(SystemTime::now()));
+        assert_half_closes_count_in_order([true, true], step);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the older write is not waited for")]
+    async fn known_bug_a_half_close_on_a_unix_socket_can_overtake_one_over_tcp() {
+        assert_half_closes_count_in_order([true, false], || {});
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the older write is not waited for")]
+    async fn known_bug_a_half_close_over_tcp_can_overtake_one_on_a_unix_socket() {
+        assert_half_closes_count_in_order([false, true], || {});
+    }
+}

@@ -637,7 +637,7 @@ impl Pipeline {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use crate::clients::Clients;
     use crate::hang_up::{PATIENCE_MIN, judge_before_replying, judge_hang_up};
@@ -655,7 +655,7 @@ mod tests {
     use tokio::task::{LocalSet, unconstrained, yield_now};
     use tokio::time::sleep;
 
-    fn cluster() -> Rc<Cluster> {
+    pub fn cluster() -> Rc<Cluster> {
         let config = Config {
             seeds: Vec::new(),
             splits_writes: false,

@@ -116,6 +116,12 @@ pub fn bind_address_only(socket: &Socket) -> io::Result<()> {
 /// When data reached this machine, by its calendar clock. It is zero if the kernel does not tell.
 pub type Arrival = std::time::Duration;
 
+#[cfg(test)]
+thread_local! {
+    /// A test may not set the machine's clock, so it has the times from this one on put back.
+    pub static STEPPED_BACK_AT: std::cell::Cell<Arrival> = const { std::cell::Cell::new(Arrival::MAX) };
+}
+
 /// Has the kernel note when the data of a listener's connections arrives, also before they are accepted.
 #[expect(unsafe_code)]
 pub fn note_arrivals(listener: std::os::fd::RawFd) {
@@ -182,6 +188,10 @@ fn receive(socket: std::os::fd::RawFd, target: Target, arrival: &mut Arrival) ->
     };
     if (header.cmsg_level, header.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) {
         *arrival = Arrival::new(time.tv_sec as u64, time.tv_nsec as u32);
+        #[cfg(test)]
+        if *arrival >= STEPPED_BACK_AT.get() {
+            *arrival -= Arrival::from_secs(1000);
+        }
     }
     usize::try_from(length).map_err(|_| io::Error::last_os_error())
 }

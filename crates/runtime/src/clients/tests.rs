@@ -230,6 +230,19 @@ fn closes_are_told_in_their_order_whichever_connection_was_accepted_first() {
     }
 }
 
+/// Without the step, this is a case of the test above.
+#[test]
+#[should_panic(expected = "the newer close is told first")]
+fn known_bug_a_step_of_the_clock_reverses_two_closes_at_a_node() {
+    let mut rig = Rig::new();
+    let (mut new, mut old) = (rig.accepted(), rig.connect());
+    write_and_hang_up(&mut old);
+    crate::sys::STEPPED_BACK_AT.set(std::time::UNIX_EPOCH.elapsed().unwrap());
+    write_and_hang_up(&mut new);
+    let is_in_order = rig.is_told_before((&old, CLOSE), (&new, CLOSE));
+    assert!(is_in_order, "the newer close is told first");
+}
+
 #[test]
 fn a_flood_delays_no_read_and_a_write_only_for_the_connections_that_came_before_it() {
     let mut rig = Rig::new();

@@ -451,6 +451,52 @@ fn nor_if_the_master_returns_before_the_next_coordinator_has_heard_of_the_scan()
     }
 }
 
+/// The last master crashes, and is recovered. It returns under the next coordinator, whose pings to
+/// the nodes in `deaf` are lost for 4 s.
+fn return_under_the_next_coordinator(world: &mut World, deaf: Vec<Id>) {
+    let last = world.nodes().end - 1;
+    world.kill(last);
+    world.run_for(SECOND * 20);
+    world.coordinators().for_each(|it| world.kill(it));
+    world.obstruct(Fate::Lost, SECOND * 4, move |it| {
+        deaf.contains(&it.to) && matches!(it.message, Message::Node(ToNode::Ping { .. }))
+    });
+    world.coordinators().for_each(|it| world.start(it));
+    world.start(last);
+    while ask(world, last, "DBSIZE") != Some(Reply::Integer(0)) {
+        world.run_for(SECOND / 1000);
+    }
+}
+
+#[test]
+fn nor_if_that_master_is_visited_before_its_first_ping() {
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        try_each_master(world, |world, node, _| {
+            if node == 0 {
+                let last = world.nodes().end - 1;
+                return_under_the_next_coordinator(world, vec![0, last]);
+            }
+        });
+        world.run_for(SECOND * 20);
+        assert!((0..=world.nodes().end).any(|_| try_each_master(world, |_, _, _| {}).is_some()));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the node cannot be scanned")]
+fn known_bug_a_node_that_has_just_joined_cannot_be_scanned_without_a_coordinator() {
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        return_under_the_next_coordinator(world, vec![0]);
+        world.coordinators().for_each(|it| world.kill(it));
+        world.run_for(SECOND * 10);
+        let last = world.nodes().end - 1;
+        let has_passed = (0..3).any(|_| scan(world, last).is_some());
+        assert!(has_passed, "the node cannot be scanned");
+    });
+}
+
 /// To the drained node, the second scan looks like the first one's next try.
 #[test]
 #[should_panic(expected = "a scan of each master has missed keys")]
