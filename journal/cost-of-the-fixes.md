@@ -1,6 +1,6 @@
 # What the fixes cost a request
 
-**Summary.** With the default settings, we could measure no cost of the first hundred [fixes](bugs/README.md) to reads or writes. [The later ones](#the-later-fixes-and-the-proxy) cost more, above all to writes of several keys. [With all of them](#after-release-be3a1d5), pipelines are 13 to 17% slower at a node, and about 23% through the proxy. With `--durability memory`, a lone `SET` takes 50 µs longer,
+**Summary.** With the default settings, we could measure no cost of the first hundred [fixes](bugs/README.md) to reads or writes. [The later ones](#the-later-fixes-and-the-proxy) cost more, above all to writes of several keys. [With all of them](#after-release-be3a1d5), pipelines are 12 to 21% slower at a node, and 22 to 26% through the proxy. With `--durability memory`, a lone `SET` takes 50 µs longer,
 pipelined `SET`s are 12% slower, and their 99th percentile is 20 ms instead of 8. `--confirm-lease on` takes a lone `GET` to over 100 µs, so it is not the default.
 
 Four nodes ran on one otherwise idle machine with 32 cores, and `redis-benchmark` sent values of 100 bytes to one master. The two commits took turns, three times each.
@@ -75,3 +75,16 @@ These figures are for all the fixes together. The ranges overlap only for the lo
 | Through the proxy: a lone `SET`, µs | 539 (502–637) | 685 (583–692) |
 | Through the proxy: pipelined `GET`s, thousands a second | 1,234 (1,044–1,347) | 943 (891–952) |
 | Through the proxy: pipelined `SET`s | 324 (265–340) | 251 (234–260) |
+
+The last fixes have the kernel note the time of each packet. The commits took turns five times each. Pipelines are 12 to 21% slower at a node, and 22 to 26% through the proxy.
+
+| | 3f21284 | c973a552 |
+|---|---|---|
+| A lone `GET`, µs | 53 (50–55) | 59 (52–68) |
+| A lone `SET`, µs | 485 (431–504) | 514 (464–612) |
+| Pipelined `GET`s, thousands a second | 1,380 (1,263–1,549) | 1,095 (971–1,251) |
+| Pipelined `SET`s | 494 (478–540) | 435 (357–459) |
+| Through the proxy: a lone `GET`, µs | 84 (74–97) | 82 (69–93) |
+| Through the proxy: a lone `SET`, µs | 534 (519–597) | 689 (598–797) |
+| Through the proxy: pipelined `GET`s, thousands a second | 1,159 (1,086–1,272) | 857 (765–947) |
+| Through the proxy: pipelined `SET`s | 296 (277–309) | 231 (214–276) |
