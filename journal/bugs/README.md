@@ -15,6 +15,7 @@ Each of these still has a test that is expected to fail.
 - [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
 - [drain-under-overload](drain-under-overload.md): A drain during an overload made reads of the moving slots wait for seconds
 - [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
+- [fetches-fill-a-slow-link](fetches-fill-a-slow-link.md): Repeated fetches fill a slow link, so that the end of a log is not copied
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused

@@ -59,4 +59,4 @@ The rest held. That coordinator reads "closed" only where all three backups have
 Seven real nodes of three builds ran under load and under that coordinator. Two were killed or paused at once, all were killed with and without their notes, two returned late, and coordinators of the three builds took turns. No write was lost in 24 rounds, and all keys were back within 0.9 s.
 We kept the wait for backups that cannot reach each other. It needs all three to have restarted, it ends with the partition, and a backup that gave up would let the record win.
 With an unsaved tail of 1 MB on an old backup, and one slow link for all three, the key was back after 0.8 s at 40 Mbit/s and 2.1 s at 20 Mbit/s, against 0.3 and 0.5 s at 5fccc5cf. The comparison took 4 s at 10 Mbit/s and 13 s at 5 Mbit/s, and over 30 s at 2 Mbit/s.
-At 10 Mbit/s and below, the link stayed full after the end was proven, and the key was not served in the 25 to 120 s that we waited. That was so at 5fccc5cf too, and with this build on every process. We did not find out which repeated request fills it.
+At 10 Mbit/s and below, the link stayed full after the end was proven, and the key was not served in the 25 to 120 s that we waited. That was so at 5fccc5cf too, and with this build on every process. [Repeated fetches for the copies of the end](fetches-fill-a-slow-link.md) fill it.

@@ -33,6 +33,7 @@ mod ranges;
 mod room;
 mod saturated;
 mod second_ends;
+mod slow_links;
 mod stage;
 mod stranded;
 mod torn;
