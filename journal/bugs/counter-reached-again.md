@@ -154,6 +154,20 @@ By reading, the updates that a coordinator sends again have no gaps, and a node 
 
 **The cost.** A backup that refuses the order keeps the replicas until its next inventory of that log. A store that has lost those commits is now refused, as is any other that a node knows to be old.
 
+## An attack on 30ebb5fb
+
+It broke nothing. Each simulated case ran in twelve seeds, half of them with a replication thread.
+
+| attack | result |
+|---|---|
+| After a blackout, the coordinators start first, and nine nodes follow up to 700 ms apart. Up to two are wiped, two keep restarting, or some or all answers to pings are lost or late. | The takeover came at most 0.41 s after the last start and the gap that followed it. |
+| While the order to free a dead log is under way, a backup's serving or replication thread stalls, a backup stops, the disks are full, or the active coordinator or every process is killed. In half of the seeds, a standby has inquired in vain. | Every replica was freed within 6.2 s of the network's healing, and each cluster recovered, so no coordinator kept refusing the store. |
+| A standby inquires in vain four or five times in a row. | The same. |
+| Two to seven of seven real nodes are killed under load, in 72 rounds, with coordinators of this build and both earlier releases. Some nodes have a replication thread, and in half of the rounds two run the earlier releases. | No write was lost. The two disks that we listed after each of the six runs held replicas of living logs only. |
+
+By reading, the wait for joining nodes is started once for each check of the store, so no node can prolong it. The version in `Retired` is that of a committed map, and so is never above the store's counter.
+A refused order is repeated only when that log's turn comes among the backup's inventories, which takes longer the more logs it holds. We did not try a large cluster, or real disks that were nearly full.
+
 ## What is still open
 
 - **Earlier releases** neither ask for a fence nor keep one, and name no inquiry. A new node must believe their coordinators, or no cluster could be upgraded, and their messages hold nothing that shows their age

@@ -60,3 +60,12 @@ Seven real nodes of three builds ran under load and under that coordinator. Two 
 We kept the wait for backups that cannot reach each other. It needs all three to have restarted, it ends with the partition, and a backup that gave up would let the record win.
 With an unsaved tail of 1 MB on an old backup, and one slow link for all three, the key was back after 0.8 s at 40 Mbit/s and 2.1 s at 20 Mbit/s, against 0.3 and 0.5 s at 5fccc5cf. The comparison took 4 s at 10 Mbit/s and 13 s at 5 Mbit/s, and over 30 s at 2 Mbit/s.
 At 10 Mbit/s and below, the link stayed full after the end was proven, and the key was not served in the 25 to 120 s that we waited. That was so at 5fccc5cf too, and with this build on every process. [Repeated fetches for the copies of the end](fetches-fill-a-slow-link.md) fill it.
+
+**The comparison of whole replicas was attacked** (c973a552), and held. In the simulator, below feature level 4, a master and up to all of its backups crashed under load, and one to three backups returned within 0.3 s.
+Under this coordinator the key was served within 0.6 s of the crash, also if one backup had to prove the end alone, the active coordinator died too, or half of that backup's pings were lost.
+If all of its pings were lost for 3 s, the key was served at most 0.2 s after they came through again. So the wait has no limit of its own, but it lasts only while a node can join and yet gets no ping.
+Under an old coordinator, it took up to 1.5 s with a quarter of the pings and inventories lost. The wait for three restarted backups that cannot reach each other now also applies if they have kept their notes.
+
+Two to seven of seven real nodes were killed under load, in 72 rounds, under coordinators of the three builds. No write was lost. All keys were back within 0.3 s after two deaths, and within 1.5 s if all nodes returned within half a second.
+If most nodes died and some stayed away, it took about 5 s, as with 5fccc5cf and `be3a1d5`. That is the [wait for the nodes of an outage](../../docs/guarantees.md).
+Under a coordinator of `8b5a952`, an end stayed unproven if two of its backups had restarted and the third stayed away. It did so with nodes of that release too.
