@@ -17,5 +17,8 @@ which did all its work once more and could find nothing else. That was 29% of th
 Unless the recovery made progress, a `PING` behind it then waited for up to 2 s in place of 100 ms. The front request's dry run no longer counts toward that allowance, so a turn can have one more costly dry run, within the request's time limit.
 `a_costly_request_that_is_held_does_not_hide_the_requests_behind_it` has a script, the same in `ONCE`, and a long `MGET`. It fails without that. A costly request in second place can still hide those behind it, as the next few hundred ordinary ones do.
 
+That repair (c9d4fbb9) was attacked on the port's rig, with pipelines of 1 to 40 scripts of four different costs during a recovery. All keys were fetched ahead, and each script took effect once and in order.
+No turn did more than twice a costly script's work, and that only until each script had had its dry run. All the port's tests pass with it, `expensive` and `ordering` among them.
+
 **What is left.** The longest turns are no shorter, at 61 to 103 ms against 57 to 83 ms. One run of such a request can take that long, within its limit of 150 ms, so it can still [outlast a starved node's timeout](starved-request.md).
 The repeated runs also keep the new owner's thread busy for as long as the request waits, which was 8 to 12 s with these slow disks. Its other clients are served between them.

@@ -56,6 +56,11 @@ In 30,000 histories with the repair below, no write ran after a later one, every
   All later writes waited a second for nothing, and the client could not be urged again. It now forgets the keys of an earlier rank (`a_key_that_it_has_written_already_delays_nobody_and_does_not_use_up_its_turn`).
 - The fix costs more than we had said. Each urged client can hold all later writes for a second, and those waits add up until the claims have passed. Behind a loader, 14 short clients each had over a second of reads left, and each had a live writer of its key.
   The last seven of those writers waited 10.4 s on the rig's clock. We keep that, since a shorter wait would have those clients' writes refused. In 4,000 random histories, no live write waited as long as 2.3 s at the front of its connection.
+  The test is `known_bug_a_write_waits_for_seconds_behind_several_slow_clients_that_have_hung_up`.
+
+The repair of the ranks (eeb262db) was attacked on the rig, in 60 cases. The short client's second write was a flush, a blocking pop or move, a transaction, or a write to the same key, and one of five later writes followed.
+No later write was undone, and none waited beyond the loader's second. A pop that had an element went before a later write to its list, and one that had none took nothing.
+A flush is not urged, since it names no key. It was refused or, if it had already deleted other keys, its connection was closed without a reply.
 
 **The fixes since `5fccc5cf` were attacked** on real processes, on a very busy machine. That found the bug above, and no other.
 

@@ -299,6 +299,43 @@ fn a_key_that_it_has_written_already_delays_nobody_and_does_not_use_up_its_turn(
     assert_eq!(rig.read(2), ":1 :1");
 }
 
+/// Each of the short clients has over a second of reads left, and each has a live writer of its key.
+#[test]
+#[should_panic(expected = "the waits for slow clients add up")]
+fn known_bug_a_write_waits_for_seconds_behind_several_slow_clients_that_have_hung_up() {
+    let mut rig = Rig::new();
+    rig.ask("SETRANGE large 270000 v");
+    hang_up_behind(&mut rig, 1, "PING\r\n");
+    let (short, live) = (|it: usize| ClientId(10 + it), |it: usize| ClientId(30 + it));
+    for it in 0..14 {
+        rig.clients.open(short(it));
+        let requests = format!("INCR n{it}\r\n") + &"GET large\r\n".repeat(30);
+        hang_up_behind(&mut rig, short(it).0, &requests);
+        rig.clients.end_input(short(it));
+    }
+    rig.wait_ms(1001);
+    for it in 0..14 {
+        rig.clients.open(live(it));
+        (rig.clients).receive(live(it), format!("INCR n{it}\r\n").as_bytes());
+    }
+    // Each read takes a turn, and each turn takes 100 ms.
+    let mut turns = 0;
+    while (0..14).any(|it| rig.clients.output(live(it)).is_empty()) {
+        rig.clients.serve(rig.clock, &mut rig.host);
+        while let Some(appended) = rig.host.log.take_appended(1) {
+            rig.host.log.mark_saved(appended.last_seq);
+        }
+        (0..14).for_each(|it| rig.discard_output(short(it).0));
+        rig.clock.now = rig.clock.now + Duration::from_millis(100);
+        turns += 1;
+        assert!(turns < 130, "a write waits for longer than is documented");
+    }
+    assert!(
+        turns <= 50,
+        "the waits for slow clients add up: {turns} turns"
+    );
+}
+
 #[test]
 #[should_panic(expected = "a slow loader's write is refused")]
 fn known_bug_a_slow_loaders_write_is_refused_if_another_client_has_since_changed_its_key() {

@@ -517,6 +517,34 @@ fn known_bug_a_half_closed_write_overtakes_a_close_that_got_stuck_behind_a_pause
     });
 }
 
+/// The close must come during the loader's head start, which a busy machine can miss in any one round.
+#[test]
+#[should_panic(expected = "a client is stopped although no node has kept it waiting")]
+fn known_bug_a_client_that_shuts_down_its_sending_side_just_after_a_pause_of_the_proxy_gets_errors()
+{
+    for delay_ms in [50, 100, 150, 200].repeat(5) {
+        let rig = Rig::new(1, |_| None);
+        let (mut loader, mut client) = (rig.connect(), rig.connect());
+        loader.ask("PING", 1);
+        client.ask("PING", 1);
+        rig.while_paused(|| {
+            loader.0.set_write_timeout(Some(PATIENCE / 5)).unwrap();
+            let more = format!("SET other {}\r\n", "v".repeat(10_000));
+            while std::io::Write::write_all(&mut loader.0, more.as_bytes()).is_ok() {}
+            client.ask("PING;SET k 1", 0);
+        });
+        client.read(1);
+        sleep(Duration::from_millis(delay_ms));
+        client.0.shutdown(Shutdown::Write).unwrap();
+        let reply = client.read(1);
+        let is_stopped = reply.starts_with("-UNAVAILABLE") && rig.seen("SET k").is_empty();
+        assert!(
+            !is_stopped,
+            "a client is stopped although no node has kept it waiting"
+        );
+    }
+}
+
 #[test]
 fn a_client_with_a_short_timeout_can_go_on_at_another_proxy() {
     let node = Overwriting::new(false);
