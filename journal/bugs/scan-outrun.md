@@ -83,3 +83,14 @@ So 11 of 300 random schedules missed keys, all with those pings lost. A process 
 While a coordinator lived, the errors in those ended within 2.4 s. In 30 of them, all coordinators stayed dead, and the errors went on for over 20 s, nearly always at the node that had just joined
 (`known_bug_a_node_that_has_just_joined_cannot_be_scanned_without_a_coordinator`). That node cannot tell whether an heir was scanned too early, so to end the errors would bring back the missed keys.
 On six real nodes with that change, scans got no error after a restart of the cluster or of the coordinators, or after a rollback of those to `be3a1d5`. After a node's return they got this error once, or for 1.3 s under that release.
+
+An eighth attack aimed at that change (`9d283e8b`), and found no wrong answer and no error that the costs above do not cover.
+
+- **A late first ping.** In 60 simulated returns, the node's pings were held or lost for up to 1.5 s. A delay of 300 ms only made the first step wait. With a longer one, each step got the error from 500 ms after the node's first map until a ping came, at most 470 ms after the fault. A scan of each master then had all keys.
+  So the 500 ms count from the node's joining, and not from the client's step.
+- **Just after a start.** On six real nodes, `SCAN`, `KEYS`, `DBSIZE` and `FLUSHALL` got no error after `local up` or a restart of the cluster, directly or through the proxy, with failure timeouts of 700 ms and 10 s.
+  After each of three restarts of one node with 10 s, that node gave the error once at most, and the proxy gave none. Without the change, the errors once lasted for 2.8 s, which is about the time between two pings to a node that is still taking over slots.
+- **A stuck recovery under a coordinator of `8b5a952`.** We had it lack room, and lack backups. The returned node refused direct scans for the 10 s that we watched, as it did without the change, and a node that had stayed up answered them.
+  By reading, the change widens that refusal to a recovery that has found no heir at all. We did not bring that about.
+- **The tests.** Three tests with real nodes use `KEYS` or `FLUSHALL` directly, soon after a start and without a second try: those of the users' roles, of a drain under `8b5a952`, and the comparison with Valkey. They passed 36, 7 and 6 times on two cores of a busy machine.
+  A cluster counts as ready only when each node has answered a ping, so the change could affect them only if a newer map had overtaken that ping.
