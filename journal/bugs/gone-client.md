@@ -49,3 +49,23 @@ The proxy now looks once more after a slow command that ran alone (`no_write_fol
 **Seen again.** With 379a7fa, one of four runs of `gone-clients` had two values replaced at a proxy. One client had a pipeline of 2,000 writes and went on at the same proxy. The other had a `GET` and a `SET`, and went on at another.
 Both closed within about 10 ms of when the dead master's keys came back. That fits the write that is on its way, above, since a connection that was not being read was checked only every 50 ms. We judged that from the times in the logs, and did not trace the requests.
 The scenario does not leave out such clients, so it can report P81 as broken whenever a timeout meets the end of a failover. [The case at the same proxy](unread-close.md) has since been reproduced, and fixed for the writes that the proxy has taken.
+
+**A reply that comes with the close.** [The audit at c973a552](../audit.md#the-run-at-c973a552) had one value replaced by a `GET` and a `SET`, whose client closed about 40 ms after the proxy had learnt of a failover.
+The proxy counted a client's wait from its last reply. If the `GET` was answered just as the client timed out, the client seemed not to have waited. Its `SET`, which goes only after the `GET`, was then neither withdrawn nor stopped for 250 ms, and could run after the newer one.
+The audit's own requests were not traced, but [`proxy/close_at_failover`](../../testing/reproductions/proxy/close_at_failover.py) shows the same. Its clients close in the 60 ms after the first `GET` is answered, and go on at another proxy.
+
+Now a client has also given up if it resets its connection 100 ms or more after its last request, with replies still due. An unread reply turns a close into a reset.
+The test is `a_client_that_closes_with_a_late_reply_unread_has_given_up`, which fails without the fix. The cost is that such a client's remaining writes are stopped, even if it never meant to read their replies.
+
+| build | clients that closed with the `SET` unanswered | values replaced | share in each run |
+|---|---|---|---|
+| be3a1d5 | 1,590 | 381 | 24%, 24% |
+| 5fccc5cf | 1,983 | 735 | 29%, 42% |
+| c973a552 | 677 | 267 | 39% |
+| d9f93cae | 3,262 | 1,037 | 23%, 32%, 36% |
+| the same, with the fix | 2,294 | 182 | 10%, 6% |
+
+The load was 100 to 1,300, and single failovers ranged from none to over half. So the bug is in the release, and the changes since 5fccc5cf have not measurably widened it. The runs are too few to say whether the release's lower share means anything.
+**The script still fails.** Most of the remaining clients closed before they had seen the `GET`'s reply. That fits the write that is on its way, which a busy proxy sends before it reads the close. We did not trace those.
+A client that reads the reply and then closes within 20 ms brings no reset. It looks like one that half-closes while its replies flow, and is not stopped (`known_bug_a_write_is_sent_again_if_its_client_closes_just_after_reading_a_late_reply`).
+The fix also leaves out TLS's farewell, which looks like a request, Unix sockets, which have no times, and a deep pipeline that is not being read.

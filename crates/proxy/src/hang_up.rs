@@ -1,7 +1,7 @@
 //! Judges whether a client that has hung up has given up, or has only ended its input.
 
 use crate::output::Output;
-use crate::pipeline::Pipeline;
+use crate::pipeline::{Pipeline, SILENCE_MIN};
 use crate::wait::{blocks_by_not_reading, spreads_outage};
 use scatterback_runtime::{has_gone, has_hung_up, last_traffic};
 use std::os::fd::RawFd;
@@ -82,6 +82,21 @@ pub fn judge_hang_up(
         }
     }
     note_hang_up(pipeline, socket, waited >= PATIENCE_MIN);
+}
+
+/// A reply that comes just as a client times out must not make its wait seem short. Left unread, it
+/// turns the close into a reset. `last_read` is when the proxy took the client's last request.
+pub fn has_reset_after_long_wait(
+    pipeline: &Pipeline,
+    socket: RawFd,
+    last_read: Instant,
+    was_reset: bool,
+) -> bool {
+    if pipeline.output.is_all_answered() || last_read.elapsed() < SILENCE_MIN || !has_gone(socket) {
+        return false;
+    }
+    let [_, since_data, since_close] = last_traffic(socket);
+    since_data >= SILENCE_MIN && (was_reset || since_data >= since_close + PATIENCE_MIN / 2)
 }
 
 /// For when replies are about to be sent. Their acknowledgement would replace the kernel's time of a close

@@ -16,8 +16,9 @@ use crate::commands::rename::Rename;
 use crate::commands::watch::Watch;
 use crate::commands::{info, queues, whole};
 use crate::hang_up::{
-    HANG_UP_POLL, PATIENCE_MIN, give_up_if_held_up, give_up_once_gone, judge_before_replying,
-    judge_hang_up, look_for_hang_up, note_hang_up, only_ends_input, suspect_late_hang_up,
+    HANG_UP_POLL, PATIENCE_MIN, give_up_if_held_up, give_up_once_gone, has_reset_after_long_wait,
+    judge_before_replying, judge_hang_up, look_for_hang_up, note_hang_up, only_ends_input,
+    suspect_late_hang_up,
 };
 use crate::input::Input;
 use crate::left_behind::{Scope, Scopes};
@@ -177,6 +178,7 @@ impl Session {
         let (mut buffer, mut parser) = (Vec::new(), Parser::default());
         let mut charge = Charge::new(&self.client, 0);
         let (mut idle_since, mut number, input) = (Instant::now(), 0, self.input.clone());
+        let mut last_read = idle_since;
         while self.read(&mut buffer).await {
             self.proxy.has_input.notify_one();
             let cluster = &self.proxy.cluster;
@@ -184,6 +186,7 @@ impl Session {
             self.pulses_to_wait = cluster.pauses.pulses_to_wait(self.client.id);
             charge.set(buffer.capacity());
             let (mut arrived, mut start) = (Instant::now(), 0);
+            last_read = arrived;
             // A read that has waited vouches for when its first request was sent, but not for the rest.
             let mut requests_before_look = Some(u8::from(input.has_waited.get()));
             loop {
@@ -275,6 +278,14 @@ impl Session {
             self.pipeline.seen_open_at.set(Some(Instant::now()));
         }
         if !self.client.ending.is_set() {
+            if has_reset_after_long_wait(
+                &self.pipeline,
+                self.socket,
+                last_read,
+                input.was_reset.get(),
+            ) {
+                note_hang_up(&self.pipeline, self.socket, true);
+            }
             self.note_hang_up(self.pipeline.output.whole_silence());
         }
     }

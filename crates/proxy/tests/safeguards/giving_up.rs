@@ -611,6 +611,53 @@ fn known_bug_a_write_that_is_on_its_way_replaces_one_through_another_proxy() {
     node.assert_newer_value_stays(write_newer_value(&other), PATIENCE * 20);
 }
 
+/// The client closes as soon as its first reply has come, after a long wait. It may have read that reply.
+/// Returns how often the proxy sends the write after that. On a busy machine, the close
+/// may take so long that the wait for the write counts by itself.
+fn attempts_after_a_late_reply(is_read: bool) -> usize {
+    let (barrier, refusals) = (Arc::new(Barrier::new(2)), Arc::new(Barrier::new(2)));
+    let (passed, refused, is_first) = (barrier.clone(), refusals.clone(), AtomicBool::new(true));
+    let rig = Rig::new(1, move |it| {
+        (it.command == "GET k").then(|| passed.wait());
+        let is_refused = it.command.contains("old") && is_first.swap(false, SeqCst);
+        is_refused.then(|| {
+            refused.wait();
+            "-TRYAGAIN later".into()
+        })
+    });
+    let (mut client, mut other) = (rig.connect(), rig.connect());
+    client.ask("GET k;SET k old", 0);
+    rig.await_request("GET k", 0);
+    sleep(PATIENCE / 4);
+    barrier.wait();
+    client.0.peek(&mut [0]).unwrap();
+    is_read.then(|| client.read(1));
+    rig.await_request("old", 0);
+    drop(client);
+    // The proxy has judged the close by the time that it answers.
+    (0..3).for_each(|_| drop(other.ask("PING", 1)));
+    refusals.wait();
+    assert!(await_clients(&rig, 1, 60));
+    rig.seen("old").len() - 1
+}
+
+#[test]
+fn a_client_that_closes_with_a_late_reply_unread_has_given_up() {
+    for _ in 0..3 {
+        let attempts = attempts_after_a_late_reply(false);
+        assert_eq!(attempts, 0, "its write was sent again");
+    }
+}
+
+#[test]
+#[should_panic(expected = "its write was sent again")]
+fn known_bug_a_write_is_sent_again_if_its_client_closes_just_after_reading_a_late_reply() {
+    for _ in 0..200 {
+        let attempts = attempts_after_a_late_reply(true);
+        assert_eq!(attempts, 0, "its write was sent again");
+    }
+}
+
 #[test]
 #[should_panic(expected = "an older value has come back")]
 fn known_bug_a_client_that_has_closed_at_once_cannot_go_on_at_another_proxy() {
