@@ -9,8 +9,9 @@ the memory that is kept free for recoveries, that hard disks caused long stalls,
 in one case. Those are fixed. Later runs found that a crash under bulk loaders could take over 2 s, and that a published
 message could overtake another. Those are fixed too. That audit kept all its 52 promises at be3bba2, but a review then found about a hundred bugs, and a stricter audit
 found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no illegal history. Its run at f1c3988f kept 79 promises and broke P5, which is a known issue.
-Its last whole run, at 5fccc5cf, kept 76. It also reported P21, P28 and P34 as broken, because its checks kept asking a master that an overloaded machine had got declared dead.
-Some runs before it broke P5 beside a slow disk, and P81, since a departed client's write can still replace an acknowledged one.**
+Its run at 5fccc5cf kept 76. It also reported P21, P28 and P34 as broken, because its checks kept asking a master that an overloaded machine had got declared dead.
+Its last whole run, at c973a552, kept 77. It broke P5, P57 beside two hung disks, and P81, since a departed client's write can still replace an acknowledged one.
+Some earlier runs broke P81 too, and P5 beside a slow disk.**
 
 ## The audit in this repository
 
@@ -33,6 +34,7 @@ raised priority. Before 6737967, two timed scenarios ran at once, beside untimed
 | [e7282f20](#the-run-at-e7282f20) | 8701 | 1 | 94 to 688; 55 to 121 in the timed scenarios | 26,107,956 | 463 | P5 |
 | [f1c3988f](#the-run-at-f1c3988f) | 8801 | 2 | 25 to 243; 25 to 81 in the timed scenarios | 25,196,252 | 481 | P5 |
 | [5fccc5cf](#the-run-at-5fccc5cf) | 8802 | 1 | up to 119 | 27,807,327 | 484 | P5; P21, P28 and P34 |
+| [c973a552](#the-run-at-c973a552) | 8901 | 1 | 25 to 150 | 27,242,647 | 478 | P5; P57; P81 |
 
 | finding | cause |
 |---|---|
@@ -244,6 +246,19 @@ That run also broke P40, with 399 of 400 elements. In the other two we read the 
 
 Of the review's 98 scripts, 92 behaved, four failed, and two could not set up their fault. Five of those six are as [at f1c3988f](#the-run-at-f1c3988f), among them the stale read of `loss/paused_clock`.
 The sixth is `master/drain_stalls_giver`, whose `PING` waited 302 ms while the node ran for 232. [That was probably a delay of the script itself](bugs/drain-stalls-giver.md), which is not proven.
+
+### The run at c973a552
+
+All 70 scenarios ran once, on the release build, beside the review's scripts and other work. **77 promises were kept, three were broken, and none was undecided.** P12 and P80 are not checked.
+No history was illegal, no scenario was in error, and 1,648 forgeries were caught. The longest timed waits within their limits were 0.82 s for a dead master's keys, and 0.67 s for others.
+
+| finding | cause |
+|---|---|
+| P81, in `gone-clients`: one of 478 newer values was replaced. Its client had sent a `GET` and a `SET` to one proxy, given up after 320 ms, and gone on at the other. | The system. The close came about 40 ms after the proxy had learnt of the failover. We did not trace that request, but reproduced the case, also on release `be3a1d5`. A reply that came with the close hid the client's wait. That is [partly fixed](bugs/gone-client.md), and the rest is a known issue. |
+| P57, in `hung-rack`: a write at a living master waited 1.15 s, against a limit of 1 s. | The system. Two disks of one rack hung. The master left the first after 0.40 s, took the second, and left that 0.73 s later. It is [a known issue](bugs/straggler-holds-writes.md), whose entry had spoken only of a first disk that hangs for a moment. |
+| P5, in `no-coordinator` | The system. It is [the known issue](bugs/limit-backup-fails-without-coordinator.md). |
+
+Of the review's 98 scripts, 93 behaved, three failed, and two could not set up their fault. Those five are as [at f1c3988f](#the-run-at-f1c3988f), among them the stale read of `loss/paused_clock`. All six corrected copies behaved.
 
 ## The audit of the second version
 

@@ -31,7 +31,7 @@ Disks that had been slow for 5 s gave the same figures as before, at 70, 100 and
 
 - A master cannot tell a passing delay from disks that have all turned slow. It still waits 1 s (`known_bug_a_passing_delay_makes_a_busy_master_wait_over_1_s_for_a_straggler`, `known_bug_a_passing_delay_makes_an_idle_master_wait_over_1_s_for_a_straggler`). Backups could report how long their syncs have lately taken. We have not tried that.
 - A backup that has failed a master, or been left by it, is no spare for 1.6 s unless it closes one of its heads meanwhile or confirms more of the last, because it may be out of reach. If that holds for every spare, writes wait for a straggler (`known_bug_a_master_waits_over_1_s_for_a_straggler_if_its_only_spare_has_just_been_silent`).
-- A master that leaves a straggler after 400 ms gives the spare twice as long. If that hangs too, a write waits 1.2 s, even if the straggler was back sooner (`known_bug_a_master_waits_over_1_s_if_it_leaves_a_straggler_for_a_spare_that_has_hung`).
+- A master that leaves a straggler after 400 ms gives the spare twice as long. If that hangs too, a write waits 1.2 s, even if the straggler was back sooner (`known_bug_a_master_waits_over_1_s_if_it_leaves_a_straggler_for_a_spare_that_has_hung`). [The audit](../audit.md#the-run-at-c973a552) saw 1.15 s with two disks of one rack that both stayed hung.
 - A disk that hangs after it has confirmed every write, but before it holds a counter of the store, is given as long as three late disks, at least 0.8 s, unless another write comes (`known_bug_a_write_waits_long_for_one_disk_that_hangs_before_it_holds_a_counter`).
 
 **Attacked,** at 2eb2e6db. Without each part, its test failed. The audit's `hung-disk`, `hung-rack`, `few-machines` and `failing-disks` broke no promise with seed 9341.
