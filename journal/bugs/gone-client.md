@@ -69,3 +69,23 @@ The load was 100 to 1,300, and single failovers ranged from none to over half. S
 **The script still fails.** Most of the remaining clients closed before they had seen the `GET`'s reply. That fits the write that is on its way, which a busy proxy sends before it reads the close. We did not trace those.
 A client that reads the reply and then closes within 20 ms brings no reset. It looks like one that half-closes while its replies flow, and is not stopped (`known_bug_a_write_is_sent_again_if_its_client_closes_just_after_reading_a_late_reply`).
 The fix also leaves out TLS's farewell, which looks like a request, Unix sockets, which have no times, and a deep pipeline that is not being read.
+
+**The attack on 969d4ed5.** Two proxies, with and without that fix, served one cluster of real processes at a load of 200 to 1,400. Clients sent 10 to 3,000 `INCR`s, some with a `GET` before each.
+The proxies were left alone, paused for 150 ms, or starved by twelve stops of 15 ms. The table counts the clients that lost any write. A script stood in for `cat` and `nc`.
+
+| client | proxy | clients for each build | without the fix | with it |
+|---|---|---|---|---|
+| half-closes and reads, is `redis-cli --pipe`, or turns its replies off first | all three | 837 | 0 | 0 |
+| never reads, and closes at once | left alone | 378 | 135 | 144 |
+| the same | paused | 450 | 168 | 163 |
+| the same | starved | 180 | 77 | 70 |
+| never reads, and closes after 120 ms | left alone | 189 | 0 | 1 |
+| the same, with 20 requests | paused | 62 | 0 | 27 |
+| the same, with 200 requests | starved | 30 | 0 | 25 |
+
+So the cost is real, and needs no fault: a loader that waits before it closes, and never reads, loses writes that a slow proxy used to finish. With longer pipelines, both builds lost writes of every such loader under starvation, and of most after a pause.
+The fix stays. Those writes were never acknowledged, and their client sends the same packets as one that has timed out, whose writes replaced acknowledged values.
+With both builds, a client that turned its replies off, but left an earlier reply unread, usually lost the end of 3,000 writes. None of 57 did with either once it waited for its send queue to empty, so its own reset had dropped them.
+
+The fix's test failed in 10 of 10 runs without the fix. With it, that test and the expected failure passed 81 of 81 runs on two cores, 57 of them beside 16 busy loops.
+Barriers order its steps, and a delay only lengthens the wait that it needs.
