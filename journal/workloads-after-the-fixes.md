@@ -68,6 +68,32 @@ Keys were back within 2 s in all but *churn* and *crash*, and *crash* had one fa
 
 The applications below worked on this release too, both directly and through the proxy.
 
+## On eeb262db
+
+All 28 workloads ran once with seed 1, in a release build. No answer was wrong, no process died unasked or panicked, and no healthy node lost slots. The applications worked, both directly and through `proxy --split-writes`.
+11 passed, and so did a roll from `be3a1d5`. The other 17 missed a limit on time or throughput. [The data](data/workloads-on-eeb262db.txt) has every run, with its load.
+
+The machine was busy with builds and tests, and the load was 50 or more at the start of every run. *Thousand*, *flood* and *huge* had no other workload beside them, and most of the rest ran two at a time.
+The disk nearly filled, so we stopped *blackout* and *game-day* before their verdicts and started them again. Eight large workloads then used an ext4 image in a tmpfs, as the data shows. Their times cannot be set beside those on a real disk.
+
+**Two broke the promise of 2 s.** In both, coordinators waited for cores, took over from each other 10 times or more, and found their SQLite store locked.
+
+- ***Thousand*** had keys back after 9.2 s and 5.7 s. Other keys waited 5.1 s before any fault, and three requests for them got no answer.
+- ***Flood*** had keys back after 30.4 s and 16.7 s, and 84,687 requests for other keys got no answer. Writes waited 5 s before any fault. Its 800 nodes shared the image, which may have made their syncs slower.
+  A coordinator began to declare two healthy nodes dead, but they kept their slots. On such an image, and with the processors a little busier, `be3a1d5` had the same trouble with its coordinators and could not load the data.
+  So we have no time of that release to compare with, and have not run *flood* on a quiet machine since fcd18ff.
+
+*Churn* had every key back after 332 ms, and *crash* after 1,085 ms. Both answered far less than the offered load, while the generator itself lagged by seconds.
+They and eight others had missed a limit on `be3a1d5` too: *cold*, *deep*, *first*, *game-day*, *huge*, *leaderboard*, *limping* and *sidecar*. These five had passed on it. The first runs remain their results.
+
+| workload | every key back, ms (limit) | compared with a release build of `be3a1d5` |
+|---|---|---|
+| zombie | 672 (480) | Run one after the other, both passed: 458 ms for the release, and 434 ms for eeb262db. |
+| second-crash | 888 (250) | Run one after the other, the release took 169 ms and missed its limit for other keys. eeb262db took 124 ms and passed. |
+| silent | 1,031 (600) | The release took 1,928 ms, but on a busier machine, so this decides nothing. |
+| straggler | 328 (220) | The release took 942 ms, on a busier machine too. |
+| slow-and-busy | 933 (500) | We did not compare them. |
+
 ## Applications
 
 Seven applications that others wrote ran unchanged, without faults: BullMQ, Colyseus, Django's cache, redis_exporter, express-session, a rate limiter and redis-rank.

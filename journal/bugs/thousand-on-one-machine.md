@@ -46,6 +46,8 @@ We suppose that the processors were faster or less shared, and did not run 3f212
 | be3a1d5, in the dev profile | 500 and 442 | 257 | missed: other keys waited 227 ms |
 | f1c3988f | 299 and 442 | 233 | kept |
 
+Beside builds and tests, eeb262db froze keys for 9.2 s in this workload, and for 30 s in `flood` ([the runs](../workloads-after-the-fixes.md#on-eeb262db)).
+
 **What remains.** The second fix wins back only about a fifth of the increase. We kept the disk's thread, without which a hung disk stops a node.
 `known_bug_a_crowded_machine_switches_threads_on_every_backup_for_each_write` counts its wake-ups, and no longer fails with the experiment above. No test shows the freeze itself, which depends on the machine.
 Three smaller shares are about 1 to 2% each: the two calls of `stat` for each disk job, the probes of disks, and the reading of the thread's processor time in each turn.
