@@ -34,6 +34,8 @@ struct NodeClock {
     sample: Option<Sample>,
     /// Since when its readings have given another time for the cluster's than this coordinator has.
     dissents_since_ms: Option<i64>,
+    /// The cluster's time moved then. The node is told with its first reading that was asked for since.
+    awaits_news_since: Option<Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -85,6 +87,7 @@ impl Clocks {
                     is_awaited: true,
                     sample: None,
                     dissents_since_ms: None,
+                    awaits_news_since: None,
                 }
             });
             self.nodes.insert(member.log, node);
@@ -140,11 +143,19 @@ impl Clocks {
             if self.record(reading, turn) {
                 misled.push(reading.log);
             }
+            if self.ends_wait_for_news(reading)
+                && let Some(member) = map.master_of(reading.log)
+            {
+                self.tell(member, turn);
+            }
         }
         if !misled.is_empty() || is_tick && turn.is_due(Timing::heartbeat) {
             let before = self.offset;
             self.count_votes(map, turn);
             let has_moved = !before.zip(self.offset).is_some_and(|(a, b)| agree(a, b));
+            if has_moved && before.is_some() {
+                self.ask_dissenters_again(map, turn);
+            }
             let is_misled = |it: &Member| misled.contains(&it.log) && self.may_overrule(it, map);
             for member in map.up().filter(|it| has_moved || is_misled(it)) {
                 self.tell(member, turn);
@@ -212,6 +223,30 @@ impl Clocks {
         !is_right || reading.cluster_ms != Some(reading.wall_ms)
     }
 
+    /// The offset also moves if this coordinator's monotonic clock has stood still in a pause. A reading
+    /// from before that would then be matched with a time from after it.
+    fn ask_dissenters_again(&mut self, map: &ClusterMap, turn: &mut Turn) {
+        for member in map.up() {
+            if let Some(node) = self.nodes.get_mut(&member.log)
+                && let Some((sample, offset)) = node.sample.zip(self.offset)
+                && !(agree(sample.wall(), offset) && sample.goes_by_own_clock())
+            {
+                (node.is_awaited, node.awaits_news_since) = (true, Some(turn.now));
+                ask(member.profile.peer_addr, turn);
+            }
+        }
+    }
+
+    /// This comes after [`Self::record`], which may have passed over the reading.
+    fn ends_wait_for_news(&mut self, reading: ClockReading) -> bool {
+        let Some(node) = self.nodes.get_mut(&reading.log) else {
+            return false;
+        };
+        let is_recorded = node.sample.is_some_and(|it| it.reading == reading);
+        let is_fresh = |since: &mut Time| is_recorded && Time(reading.asked_at) >= *since;
+        node.awaits_news_since.take_if(is_fresh).is_some()
+    }
+
     /// A node that has another time may be right, if this coordinator's monotonic clock has stood
     /// still in a pause. So it is overruled only once most machines have been read again.
     fn may_overrule(&self, member: &Member, map: &ClusterMap) -> bool {
@@ -257,6 +292,7 @@ impl Clocks {
 
     fn tell(&self, member: &Member, turn: &mut Turn) {
         if let (Some(offset), Some(sample)) = (self.offset, self.sample(member))
+            && self.nodes[&member.log].awaits_news_since.is_none()
             && let Ok(cluster_ms) = u64::try_from(offset.saturating_add(sample.at_ms))
         {
             let message = ToNode::TellTime {
@@ -287,6 +323,10 @@ impl Clocks {
 impl Sample {
     fn wall(self) -> i64 {
         (self.reading.wall_ms as i64).saturating_sub(self.at_ms)
+    }
+
+    fn goes_by_own_clock(self) -> bool {
+        self.told().is_none_or(|it| agree(it, self.wall()))
     }
 
     fn told(self) -> Option<i64> {

@@ -280,6 +280,32 @@ fn a_coordinator_that_was_paused_unawares_sets_no_clock_back() {
     });
 }
 
+/// All nodes but the master are read again after the pause. A clock that is ahead by the length of the
+/// pause makes its old reading look like a new one.
+#[test]
+fn a_coordinator_that_was_paused_unawares_sets_no_clock_forward() {
+    for error_ms in [0, 30_000] {
+        play_with(setup, |world| {
+            let Subject { key, master, .. } = expiring_subject(world);
+            let active = world.active_coordinator();
+            for standby in world.coordinators().filter(|&id| id != active) {
+                world.kill(standby);
+            }
+            stray(world, master, error_ms);
+            world.run_for(SECOND * 3);
+            world.pause(active, Step::Receive, FOREVER);
+            world.run_for(SECOND * 30);
+            set_expiring(world, key, SECOND * 20);
+            world.obstruct(Fate::Lost, SECOND * 3, move |packet| {
+                packet.from == master
+                    && matches!(packet.message, Coordinator(ToCoordinator::Clock(_)))
+            });
+            world.resume_unaware(active, SECOND * 30);
+            expect_its_whole_life_and_no_more(world, key);
+        });
+    }
+}
+
 #[test]
 fn keys_expire_again_after_the_watermark_has_run_into_the_future() {
     play_with(setup, watermark_runs_into_the_future);
