@@ -76,6 +76,7 @@ Each of these still has a test that is expected to fail.
 - [failback-lost-write](failback-lost-write.md): Two plain crashes lost writes that were acknowledged after both
 - [failback-stalls-heir](failback-stalls-heir.md): A node that gave slots back uncopied stalled in proportion to their size
 - [fatal-request-repeated](fatal-request-repeated.md): The proxy and the Rust client repeated a request that killed one master after another
+- [fence-on-used-ids](fence-on-used-ids.md): A fence that came after the last change of the map kept a node from backing up living masters
 - [few-backups-keeps-slots](few-backups-keeps-slots.md): A master that reached too few backups kept its slots for about 3 s
 - [first-clock-decides](first-clock-decides.md): After a restart of everything, one wrong clock could set the cluster's time, and keys expired early
 - [flip-overwrites-harm](flip-overwrites-harm.md): In the simulator, a bit flip could overwrite the record of a harmed disk
@@ -123,6 +124,7 @@ Each of these still has a test that is expected to fail.
 - [outage-never-ends](outage-never-ends.md): After an outage, one node in a crash loop kept an absent node's keys unassigned
 - [page-garbage](page-garbage.md): A node with 22 MB of data in 256 MiB answered `-OOM`, because dead pages piled up
 - [password-change](password-change.md): A write that had been applied was answered with an error of its retry
+- [paused-coordinator-sets-time](paused-coordinator-sets-time.md): After a hidden pause, a coordinator set some nodes' time forward, and keys expired early
 - [poison-collision](poison-collision.md): Two members with one hash made `SADD` take quadratic time
 - [poison-dump](poison-dump.md): `DUMP` built a payload of hundreds of megabytes before it refused it
 - [poison-long-key](poison-long-key.md): A very long key was hashed again for each member, without charge

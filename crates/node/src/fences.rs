@@ -44,12 +44,17 @@ impl Fences {
 
     /// A fresh ping has shown that this map is the active coordinator's latest.
     pub fn lift_from_the_living(&mut self, map: &ClusterMap) -> Option<BackupOrder> {
-        if self.silent.is_empty() {
+        if self.len() == 0 {
             return None;
         }
         // This runs at every ping, and both lists may be as long as the cluster is large.
         let living = BTreeSet::from_iter(map.up().map(|it| it.log));
-        self.change(|it| it.silent.retain(|(log, _)| !living.contains(log)))
+        // A fence may have come after the last change of the map.
+        let is_used = |first, last| living.range(first..).next().is_some_and(|it| *it <= last);
+        self.change(|it| {
+            it.silent.retain(|(log, _)| !living.contains(log));
+            it.unknown.retain(|&(first, last)| !is_used(first, last));
+        })
     }
 
     /// Ids that turn up in the map were not skipped, so no takeover has followed their fence.
@@ -100,6 +105,18 @@ mod tests {
     /// A coordinator of an earlier release has taken over, and has skipped no ids.
     #[test]
     fn a_fence_on_ids_that_are_given_out_after_all_is_lifted() {
+        expect_only_used_ids_to_be_lifted(Fences::follow_map);
+    }
+
+    /// The fence is from a standby that never takes over, and the map does not change again.
+    #[test]
+    fn a_ping_lifts_a_fence_on_ids_that_were_given_out_before_it_came() {
+        expect_only_used_ids_to_be_lifted(Fences::lift_from_the_living);
+    }
+
+    fn expect_only_used_ids_to_be_lifted(
+        lift: fn(&mut Fences, &ClusterMap) -> Option<BackupOrder>,
+    ) {
         let fences = &mut Fences::default();
         let fence = Fence {
             id: 1,
@@ -115,7 +132,7 @@ mod tests {
             let mut joiner = member(1);
             joiner.log = LogId(log);
             let map = map_of([MapChange::Member(joiner)]);
-            assert_eq!(serves(fences.follow_map(&map)), expected, "{log}");
+            assert_eq!(serves(lift(fences, &map)), expected, "{log}");
         }
     }
 }
