@@ -12,3 +12,6 @@ Such a fence was lifted only when the map changed, and this one came after the l
 **The test.** `a_ping_lifts_a_fence_on_ids_that_were_given_out_before_it_came` fails without the fix. The seed passes with it.
 
 **The cost.** A node that holds such a fence makes one pass over the members at each ping.
+
+**Attacked** at 4315e2bd, by reading only. We found no way to lift a fence that is still needed. A ping applies the same test to the same map as a change of the map already did.
+A map that holds one of the fenced ids is newer than the standby's state, so the node's answer to the fence carries a higher counter, and the standby loads the store again. A takeover that follows a fence skips all of its ids, so no later map holds one. Each standby's range is lifted separately.

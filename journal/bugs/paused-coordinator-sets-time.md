@@ -12,3 +12,11 @@ It then told every node the time of its last reading by the new offset, even if 
 **The test.** `a_coordinator_that_was_paused_unawares_sets_no_clock_forward` fails without the fix. The seed passes with it.
 
 **The cost.** When most clocks are stepped, the other nodes learn of it one round trip later. No message has changed.
+
+**Attacked** at cf0fd2ed, in the simulator, with nine nodes and up to twelve seeds for each case. In two ways, a hidden pause of 60 s set a master's time back, and a key that was written then expired early.
+
+- **The fix brought one.** A node that waits to be told of a move is told with its next reading, although most machines have not been read again. All clocks were stepped by 10 s while the master's readings were lost, the coordinator was then paused, and the master was the first to be read. That case passes at 558f7c24. A first pause in place of the step has the same effect.
+- **The other is older,** and also fails at 558f7c24. One clock was an hour fast, and four nodes' readings were lost for 4 s after the pause. Five fresh readings let the coordinator overrule the master, but only four agreed, which did not move the offset.
+
+An answer that was held up across the pause did no harm. Restarted nodes, one of them with a wrong clock, all had the right time 8 s after the last of four pauses, although half of the messages about time were lost for the first 25 s.
+By reading, the index in `tell` cannot panic, since the line before it has found that node's sample.
