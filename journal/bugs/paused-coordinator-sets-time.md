@@ -20,3 +20,7 @@ It then told every node the time of its last reading by the new offset, even if 
 
 An answer that was held up across the pause did no harm. Restarted nodes, one of them with a wrong clock, all had the right time 8 s after the last of four pauses, although half of the messages about time were lost for the first 25 s.
 By reading, the index in `tell` cannot panic, since the line before it has found that node's sample.
+
+**Both were then fixed.** A node that waits to be told is told at once only if its own clock agrees. Any node with another time is overruled only once most machines have been read again and bear out the offset, or all have been read again.
+The tests are `nor_does_it_set_back_a_node_that_waits_to_be_told_of_a_step` and `nor_does_it_set_back_a_node_while_too_few_fresh_readings_agree`, and each fails without its fix.
+The cost is that a joining node with a wrong clock can wait for the time until a silent machine has answered or has been declared dead, if too few others bear out the offset.

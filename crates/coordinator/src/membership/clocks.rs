@@ -145,6 +145,8 @@ impl Clocks {
             }
             if self.ends_wait_for_news(reading)
                 && let Some(member) = map.master_of(reading.log)
+                && let Some((sample, offset)) = self.sample(member).zip(self.offset)
+                && (agree(sample.wall(), offset) || self.may_overrule(member, map))
             {
                 self.tell(member, turn);
             }
@@ -248,7 +250,8 @@ impl Clocks {
     }
 
     /// A node that has another time may be right, if this coordinator's monotonic clock has stood
-    /// still in a pause. So it is overruled only once most machines have been read again.
+    /// still in a pause. So it is overruled only once most machines have been read again and bear out the
+    /// offset, or all have been read again.
     fn may_overrule(&self, member: &Member, map: &ClusterMap) -> bool {
         let Some(since_ms) = (self.nodes.get(&member.log)).and_then(|it| it.dissents_since_ms)
         else {
@@ -258,10 +261,13 @@ impl Clocks {
         for member in map.up() {
             if let Some(sample) = self.sample(member) {
                 // It is a machine's first node that votes for it.
-                (machines.entry(&member.profile.machine)).or_insert(sample.at_ms >= since_ms);
+                machines.entry(&member.profile.machine).or_insert(sample);
             }
         }
-        machines.values().filter(|&&is_fresh| is_fresh).count() * 2 > machines.len()
+        let fresh = || machines.values().filter(|it| it.at_ms >= since_ms);
+        let is_offset = |time: Option<i64>| time.zip(self.offset).is_some_and(|(a, b)| agree(a, b));
+        let supporters = fresh().filter(|it| is_offset(Some(it.wall())) || is_offset(it.told()));
+        supporters.count() * 2 > machines.len() || fresh().count() == machines.len()
     }
 
     fn count_votes(&mut self, map: &ClusterMap, turn: &Turn) {

@@ -306,6 +306,60 @@ fn a_coordinator_that_was_paused_unawares_sets_no_clock_forward() {
     }
 }
 
+/// The master has missed a step of all clocks, and is the first to be read after the pause.
+#[test]
+fn nor_does_it_set_back_a_node_that_waits_to_be_told_of_a_step() {
+    play_with(setup, |world| {
+        let Subject { key, master, .. } = expiring_subject(world);
+        let active = kill_standbys(world);
+        lose_readings(world, SECOND * 10, move |it| it == master);
+        set_all_clocks(world, 10_000);
+        world.run_for(SECOND * 3);
+        world.pause(active, Step::Receive, FOREVER);
+        world.run_for(SECOND * 60);
+        lose_readings(world, SECOND * 2, move |it| it != master);
+        world.resume_unaware(active, SECOND * 60);
+        world.run_for(SECOND);
+        set_expiring(world, key, SECOND * 20);
+        expect_its_whole_life_and_no_more(world, key);
+    });
+}
+
+/// Most machines are read again after the pause, but one has a wrong clock, so they are no majority.
+#[test]
+fn nor_does_it_set_back_a_node_while_too_few_fresh_readings_agree() {
+    play_with(setup, |world| {
+        let Subject { key, master, .. } = expiring_subject(world);
+        let active = kill_standbys(world);
+        let others = Vec::from_iter(world.nodes().filter(|&it| it != master));
+        stray(world, others[0], HOUR_MS);
+        world.run_for(SECOND * 3);
+        world.pause(active, Step::Receive, FOREVER);
+        world.run_for(SECOND * 60);
+        let silent = others[1..=others.len() / 2].to_vec();
+        lose_readings(world, SECOND * 4, move |it| silent.contains(&it));
+        world.resume_unaware(active, SECOND * 60);
+        world.run_for(SECOND * 3);
+        set_expiring(world, key, SECOND * 20);
+        expect_its_whole_life_and_no_more(world, key);
+    });
+}
+
+/// Returns the active coordinator.
+fn kill_standbys(world: &mut World) -> Id {
+    let active = world.active_coordinator();
+    for standby in world.coordinators().filter(|&id| id != active) {
+        world.kill(standby);
+    }
+    active
+}
+
+fn lose_readings(world: &mut World, duration: Duration, of: impl Fn(Id) -> bool + 'static) {
+    world.obstruct(Fate::Lost, duration, move |packet| {
+        of(packet.from) && matches!(packet.message, Coordinator(ToCoordinator::Clock(_)))
+    });
+}
+
 #[test]
 fn keys_expire_again_after_the_watermark_has_run_into_the_future() {
     play_with(setup, watermark_runs_into_the_future);
