@@ -35,6 +35,7 @@ Each of these still has a test that is expected to fail.
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [old-node-cannot-settle](old-node-cannot-settle.md): During an upgrade, a write that was sent again got `-INDOUBT` in place of its error
 - [paused-clock](paused-clock.md): A master whose clocks stand still while it is paused serves a stale read
+- [paused-coordinator-sets-time](paused-coordinator-sets-time.md): After a hidden pause, a coordinator set some nodes' time forward, and keys expired early
 - [paused-proxy](paused-proxy.md): A close that got stuck behind a paused proxy let older writes replace a newer one
 - [precedence](precedence.md): A node let newer writes overtake those of a client that it could not tell had gone
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
@@ -124,7 +125,6 @@ Each of these still has a test that is expected to fail.
 - [outage-never-ends](outage-never-ends.md): After an outage, one node in a crash loop kept an absent node's keys unassigned
 - [page-garbage](page-garbage.md): A node with 22 MB of data in 256 MiB answered `-OOM`, because dead pages piled up
 - [password-change](password-change.md): A write that had been applied was answered with an error of its retry
-- [paused-coordinator-sets-time](paused-coordinator-sets-time.md): After a hidden pause, a coordinator set some nodes' time forward, and keys expired early
 - [poison-collision](poison-collision.md): Two members with one hash made `SADD` take quadratic time
 - [poison-dump](poison-dump.md): `DUMP` built a payload of hundreds of megabytes before it refused it
 - [poison-long-key](poison-long-key.md): A very long key was hashed again for each member, without charge

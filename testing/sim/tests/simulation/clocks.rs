@@ -11,6 +11,9 @@ use scatterback_sim::world::Id;
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::world::process::Step;
 use scatterback_sim::{Setup, World};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 pub const HOUR_MS: i64 = 3_600_000;
@@ -340,6 +343,147 @@ fn nor_does_it_set_back_a_node_while_too_few_fresh_readings_agree() {
         lose_readings(world, SECOND * 4, move |it| silent.contains(&it));
         world.resume_unaware(active, SECOND * 60);
         world.run_for(SECOND * 3);
+        set_expiring(world, key, SECOND * 20);
+        expect_its_whole_life_and_no_more(world, key);
+    });
+}
+
+/// The master is the first to be read after a hidden pause of 60 s, and then writes a key.
+fn pause_and_read_master_first(world: &mut World, active: Id, subject: Subject) {
+    let Subject { key, master, .. } = subject;
+    world.pause(active, Step::Receive, FOREVER);
+    world.run_for(SECOND * 60);
+    lose_readings(world, SECOND * 2, move |it| it != master);
+    world.resume_unaware(active, SECOND * 60);
+    world.run_for(SECOND);
+    set_expiring(world, key, SECOND * 20);
+    expect_its_whole_life_and_no_more(world, key);
+}
+
+/// The master has had another time since before the pause, so readings from before it pass for fresh.
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_a_paused_coordinator_sets_back_a_node_that_dissented_before_the_pause() {
+    play_with(setup, |world| {
+        let subject @ Subject { master, .. } = expiring_subject(world);
+        let active = kill_standbys(world);
+        world.obstruct(Fate::Lost, SECOND * 20, move |packet| {
+            packet.to == master && matches!(packet.message, Node(ToNode::TellTime { .. }))
+        });
+        set_all_clocks(world, 10_000);
+        world.run_for(SECOND * 3);
+        pause_and_read_master_first(world, active, subject);
+    });
+}
+
+/// The master waits to be told of a step, and its clock is slow by the length of the pause.
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_a_paused_coordinator_sets_back_a_waiting_node_whose_slow_clock_matches_the_old_offset()
+{
+    play_with(setup, |world| {
+        let subject @ Subject { master, .. } = expiring_subject(world);
+        let active = kill_standbys(world);
+        lose_readings(world, SECOND * 10, move |it| it == master);
+        set_all_clocks(world, 10_000);
+        stray(world, master, 10_000 - 60_000);
+        world.run_for(SECOND * 3);
+        pause_and_read_master_first(world, active, subject);
+    });
+}
+
+/// No majority of the clocks agrees during the pause. They are put right once the key is written.
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_a_paused_coordinator_sets_all_nodes_back_while_there_is_no_majority() {
+    play_with(setup, |world| {
+        let key = expiring_subject(world).key;
+        let active = kill_standbys(world);
+        for node in world.nodes().take(5) {
+            stray(world, node, (node as i64 + 1) * HOUR_MS);
+        }
+        world.run_for(SECOND * 3);
+        world.pause(active, Step::Receive, FOREVER);
+        world.run_for(SECOND * 60);
+        world.resume_unaware(active, SECOND * 60);
+        world.run_for(SECOND * 3);
+        set_expiring(world, key, SECOND * 20);
+        for node in world.nodes().take(5) {
+            stray(world, node, 0);
+        }
+        expect_its_whole_life_and_no_more(world, key);
+    });
+}
+
+/// All nodes restart, and each must be told the time within 2 s of its first answer. The first
+/// `wrong` machines have clocks that are all different. The last `silent` nodes answer only once.
+fn restart_and_expect_the_time(world: &mut World, wrong: usize, silent: usize) {
+    let nodes = world.nodes().count();
+    world.nodes().for_each(|node| world.kill(node));
+    world.run_for(SECOND / 10);
+    for node in 0..wrong {
+        stray(world, node, (node as i64 + 1) * HOUR_MS);
+    }
+    let seen = Rc::new(RefCell::new((BTreeSet::new(), BTreeSet::new())));
+    let watcher = seen.clone();
+    world.obstruct(Fate::Lost, SECOND * 20, move |packet| {
+        let (answered, told) = &mut *watcher.borrow_mut();
+        match packet.message {
+            Coordinator(ToCoordinator::Clock(_)) => {
+                !answered.insert(packet.from) && packet.from >= nodes - silent
+            }
+            Node(ToNode::TellTime { .. }) => {
+                told.insert(packet.to);
+                false
+            }
+            _ => false,
+        }
+    });
+    for node in world.nodes().rev() {
+        world.start(node);
+        world.run_for(SECOND / 50);
+    }
+    let mut waited = vec![Duration::ZERO; nodes - silent];
+    for _ in 0..300 {
+        world.run_for(SECOND / 20);
+        let (answered, told) = &*seen.borrow();
+        for &node in answered.difference(told).filter(|&&it| it < nodes - silent) {
+            waited[node] += SECOND / 20;
+        }
+    }
+    assert_eq!(seen.borrow().0.len(), nodes, "not all have been asked");
+    assert!(waited.iter().all(|&it| it <= SECOND * 2), "{waited:?}");
+}
+
+/// A node with a wrong clock waits for the time while too few others bear out the offset.
+#[test]
+#[should_panic(expected = "[15s")]
+fn known_bug_a_node_with_a_wrong_clock_waits_for_the_time_while_anothers_readings_are_lost() {
+    for (nodes, wrong) in [(4, 1), (9, 4)] {
+        play_with(
+            |seed| Setup::plain(seed, nodes),
+            |world| restart_and_expect_the_time(world, wrong, 1),
+        );
+    }
+}
+
+/// The master answers at the end of the pause a question from before the others' last readings.
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_a_paused_coordinator_sets_back_a_node_that_was_asked_before_the_pause() {
+    play_with(setup, |world| {
+        let Subject { key, master, .. } = expiring_subject(world);
+        let active = kill_standbys(world);
+        let held = SECOND * 60 + SECOND / 2;
+        world.obstruct(Fate::Delayed(held), SECOND * 9 / 10, move |packet| {
+            packet.to == master && matches!(packet.message, Node(ToNode::AskTime { .. }))
+        });
+        world.run_for(SECOND * 9 / 10);
+        world.pause(active, Step::Receive, FOREVER);
+        world.run_for(SECOND * 60);
+        lose_readings(world, SECOND * 2, move |it| it != master);
+        world.resume_unaware(active, SECOND * 60);
+        world.run_for(SECOND);
         set_expiring(world, key, SECOND * 20);
         expect_its_whole_life_and_no_more(world, key);
     });
