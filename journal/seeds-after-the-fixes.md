@@ -38,7 +38,7 @@ At `f1c3988f`, 170,800 were taken from 84, 85 and 86 million on. [Five failed fo
 In one more block of 1,000, seed 3000084030552 ran to its end, but the search for a legal order of its history had no verdict after 15 minutes. The history is legal. [The search was at fault](changed-fault-tests.md#the-simulators-search-when-a-value-is-written-twice), and the seed now passes in 0.4 s.
 
 Five sweeps of 48,000 were then taken from 87 to 91 million on, at `5fccc5cf`, `d8894150`, `7f6c2f02`, `eeb262db` and `c794f5b1`. The first was cut short at about 46,000. Two seeds failed, both in the last:
-[a paused coordinator set the time forward](bugs/paused-coordinator-sets-time.md), and [a fence was never lifted](bugs/fence-on-used-ids.md). Both pass now. None of 40,000 from 92 million on failed at `4315e2bd`.
+[a paused coordinator set the time forward](bugs/paused-coordinator-sets-time.md), and [a fence was never lifted](bugs/fence-on-used-ids.md). Both pass now. None of 40,000 from 92 million on failed at `4315e2bd`, nor any of 32,000 from 93 million on at `ddeb6f8d`.
 
 On a busy machine, a second of one core ran about 2.3 storms, wide or not, 7 quiet stories, or 4.5 wide quiet ones. `scripts/soak seeds COUNT FIRST` runs any of the ranges.
 
