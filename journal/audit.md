@@ -11,7 +11,8 @@ message could overtake another. Those are fixed too. That audit kept all its 52 
 found 18 of 80 promises broken at 3f21284. **Since the fixes, it has found no illegal history. Its run at f1c3988f kept 79 promises and broke P5, which is a known issue.
 Its run at 5fccc5cf kept 76. It also reported P21, P28 and P34 as broken, because its checks kept asking a master that an overloaded machine had got declared dead.
 Its run at c973a552 kept 77. It broke P5, P57 beside two hung disks, and P81, since a departed client's write can still replace an acknowledged one.
-Its last whole run, at 12331f3d, kept 79 and broke P5. One of the 79 was checked afterwards, since its scenario could not start.
+Its run at 12331f3d kept 79 and broke P5. One of the 79 was checked afterwards, since its scenario could not start.
+Its last whole run, at 4315e2bd, also kept 79 and broke P5.
 Some earlier runs broke P81 too, and P5 beside a slow disk.**
 
 ## The audit in this repository
@@ -37,6 +38,7 @@ raised priority. Before 6737967, two timed scenarios ran at once, beside untimed
 | [5fccc5cf](#the-run-at-5fccc5cf) | 8802 | 1 | up to 119 | 27,807,327 | 484 | P5; P21, P28 and P34 |
 | [c973a552](#the-run-at-c973a552) | 8901 | 1 | 25 to 150 | 27,242,647 | 478 | P5; P57; P81 |
 | [12331f3d](#the-run-at-12331f3d) | 8902 | 2 | 39 to 177; 46 to 177 in the timed scenarios | 23,661,464 | 475 | P5. `libraries` was in error. |
+| [4315e2bd](#the-run-at-4315e2bd) | 8903 | 1 | 65 to 184; 65 to 133 in the timed scenarios | 27,002,245 | 484 | P5 |
 
 | finding | cause |
 |---|---|
@@ -276,8 +278,19 @@ P57 and P81 were kept this time. That closes neither: P57's cause is not fixed, 
 
 Of the review's 98 scripts, 93 behaved, three failed, and two could not set up their fault. Those five are as [at f1c3988f](#the-run-at-f1c3988f), among them the stale read of `loss/paused_clock`. All six corrected copies behaved.
 
-The fixes cf0fd2ed, 4315e2bd and ddeb6f8d came after this build, so no whole run covers them.
+The fixes cf0fd2ed, 4315e2bd and ddeb6f8d came after this build. The next run covers the first two.
 Eight scenarios ran once at ddeb6f8d, with seed 8903 and a load of about 130: `clocks`, `first-clock`, `zombie`, `coordinators`, `stalled-coordinators`, `store`, `old-member` and `store-goes-back`. They broke nothing, in 2,154,225 requests and 98 faults.
+
+### The run at 4315e2bd
+
+Someone who wrote none of the fixes ran all 70 scenarios once, on the release build, beside the review's scripts and other work. **79 promises were kept, P5 was broken, and none was undecided.** P12 and P80 are not checked.
+No history was illegal, no scenario was in error, and 1,642 forgeries were caught. The longest timed waits within their limits were 0.63 s for a dead master's keys, and 0.39 s for others.
+
+P5 broke once, in `no-coordinator`: a living master's keys were still waiting after 8 s. It is [the known issue](bugs/limit-backup-fails-without-coordinator.md). P57 and P81 were kept again, which closes neither.
+
+Of the review's 98 scripts, 93 behaved, three failed, and two could not set up their fault. Those five are as [at f1c3988f](#the-run-at-f1c3988f), among them the stale read of `loss/paused_clock`. All six corrected copies behaved.
+
+This build has the fixes cf0fd2ed and 4315e2bd. The fix ddeb6f8d came after it, so only [the eight scenarios above](#the-run-at-12331f3d) cover that.
 
 ## The audit of the second version
 
