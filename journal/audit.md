@@ -286,7 +286,7 @@ Eight scenarios ran once at ddeb6f8d, with seed 8903 and a load of about 130: `c
 Someone who wrote none of the fixes ran all 70 scenarios once, on the release build, beside the review's scripts and other work. **79 promises were kept, P5 was broken, and none was undecided.** P12 and P80 are not checked.
 No history was illegal, no scenario was in error, and 1,642 forgeries were caught. The longest timed waits within their limits were 0.63 s for a dead master's keys, and 0.39 s for others.
 
-P5 broke once, in `no-coordinator`: a living master's keys were still waiting after 8 s. It is [the known issue](bugs/limit-backup-fails-without-coordinator.md). P57 and P81 were kept again, which closes neither.
+P5 broke twice in `no-coordinator`, with the coordinators down and then with the store down. Each time, a living master's keys were still waiting after 8 s. It is [the known issue](bugs/limit-backup-fails-without-coordinator.md). P57 and P81 were kept again, which closes neither.
 
 Of the review's 98 scripts, 93 behaved, three failed, and two could not set up their fault. Those five are as [at f1c3988f](#the-run-at-f1c3988f), among them the stale read of `loss/paused_clock`. All six corrected copies behaved.
 
