@@ -16,6 +16,7 @@ pub mod halves;
 pub mod health;
 pub mod history;
 pub mod ids;
+pub mod late;
 pub mod latency;
 pub mod level;
 pub mod machine;

@@ -41,7 +41,7 @@ pub use live::Live;
 pub use notes::Notes;
 pub use spin::Spin;
 pub use sys::{
-    HangUps, has_gone, has_hung_up, last_traffic, raise_file_limit, take_short_turns,
+    HangUps, has_gone, has_hung_up, last_traffic, raise_file_limit, sight, take_short_turns,
     unacknowledged_bytes, yield_cpu,
 };
 

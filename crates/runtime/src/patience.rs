@@ -76,6 +76,7 @@ mod tests {
             since_packet: ms(850),
             round_trip: ms(0),
             has_unacknowledged: false,
+            packets_under_way: 0,
             unaccepted: 0,
             acknowledged_bytes: 1000,
             peer_window: 64_000,

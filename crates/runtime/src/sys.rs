@@ -2,6 +2,7 @@
 
 use rustix::event::{Timespec, epoll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use scatterback_protocol::late;
 use socket2::Socket;
 use std::fs::File;
 use std::io;
@@ -234,6 +235,28 @@ pub fn has_gone(socket: std::os::fd::RawFd) -> bool {
     has_event(socket, libc::POLLHUP)
 }
 
+/// Looks at a client's socket. Only one of TCP can date its traffic.
+#[expect(unsafe_code)]
+pub fn sight(socket: std::os::fd::RawFd) -> late::Sighting {
+    let mut unread: libc::c_int = 0;
+    // SAFETY: the call writes one `int`, or nothing if it fails.
+    unsafe { libc::ioctl(socket, libc::FIONREAD, &raw mut unread) };
+    // A reset ends the wait for an acknowledgement too, so it is looked for afterwards.
+    let info = tcp_info(socket);
+    late::Sighting {
+        socket: match has_hung_up(socket) {
+            true if has_gone(socket) => late::Socket::Reset,
+            true => late::Socket::HungUp,
+            false if unread as usize >= late::FULL_BYTES => late::Socket::Full,
+            false => late::Socket::Open,
+        },
+        since_data: info.since_data,
+        since_packet: info.since_packet,
+        // Replies that the client has no room for do not count. With those unread, its close is a reset.
+        has_unacknowledged: info.packets_under_way > 0,
+    }
+}
+
 /// Sockets that are watched for what [`has_hung_up`] shows. It is readable while it has one to report.
 pub struct HangUps(OwnedFd);
 
@@ -307,6 +330,7 @@ pub struct TcpInfo {
     /// The shortest that was measured.
     pub round_trip: std::time::Duration,
     pub has_unacknowledged: bool,
+    pub packets_under_way: u64,
     /// Of a listener, how many connections wait to be accepted.
     pub unaccepted: u64,
     pub acknowledged_bytes: u64,
@@ -332,6 +356,7 @@ pub fn tcp_info(socket: std::os::fd::RawFd) -> TcpInfo {
         since_packet: Duration::from_millis(word(56)),
         round_trip: Duration::from_micros(if is_measured { min_rtt } else { 0 }),
         has_unacknowledged: unacked + notsent_bytes > 0,
+        packets_under_way: unacked,
         unaccepted: unacked,
         acknowledged_bytes: u64::from_ne_bytes(std::array::from_fn(|it| info[120 + it])),
         peer_window: word(228),

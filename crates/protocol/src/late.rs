@@ -1,0 +1,371 @@
+//! What a sender and a master agree on, so that the write of a client that has given up does not
+//! replace a newer one.
+//!
+//! Every write has a time until which its sender vouches for the client. A master refuses it only if
+//! someone else has written one of its keys since. The sender then looks at the client's connection, and
+//! tries again with a new time unless the client has given up. The sender is a proxy, or the node itself
+//! for a direct client.
+
+use crate::Time;
+use std::time::Duration;
+
+/// No client is taken to give up sooner than this.
+pub const GRACE: Duration = Duration::from_millis(20);
+/// A socket with so much unread input may have had no room for the client's close.
+pub const FULL_BYTES: usize = 32 << 10;
+/// A close is behind at most the buffers of two sockets, so reading this much further finds it.
+pub const READ_ON_BYTES: usize = 16 << 20;
+/// A master's refusal begins with this. The next word is a reading of its clock.
+pub const LATE: &str = "LATE";
+const DOUBLINGS_MAX: u32 = 10;
+const STAMP_BYTES: usize = 18;
+
+/// What a sender says of a write. It follows the digits of `ONCE`'s `sent-ms`, in the same word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// The client had not given up by this time, on the master's clock.
+    pub until: Time,
+    /// Stands for the client's connection, whose own writes make none of its others late.
+    pub writer: u64,
+    /// The write is the rest of a transaction that has begun. It is never refused, but its plain
+    /// overwrites leave alone the keys that others have overwritten since.
+    pub finishes: bool,
+}
+
+impl Stamp {
+    pub fn encode(&self) -> [u8; STAMP_BYTES] {
+        let mut bytes = [b':'; STAMP_BYTES];
+        bytes[1] = self.finishes.into();
+        bytes[2..10].copy_from_slice(&self.until.0.to_le_bytes());
+        bytes[10..].copy_from_slice(&self.writer.to_le_bytes());
+        bytes
+    }
+
+    /// Parts a word into what comes before its stamp, and the stamp. None if that is malformed.
+    pub fn split(word: &[u8]) -> Option<(&[u8], Option<Stamp>)> {
+        let Some(start) = word.iter().position(|&byte| byte == b':') else {
+            return Some((word, None));
+        };
+        let (digits, [_, mode @ (0 | 1), numbers @ ..]) = word.split_at(start) else {
+            return None;
+        };
+        let (&[until, writer], []) = numbers.as_chunks() else {
+            return None;
+        };
+        let stamp = Stamp {
+            until: Time(u64::from_le_bytes(until)),
+            writer: u64::from_le_bytes(writer),
+            finishes: *mode == 1,
+        };
+        Some((digits, Some(stamp)))
+    }
+}
+
+/// A master's clock, as a sender knows it. Any delay of a reading makes stamps early, which costs a round
+/// trip at worst.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NodeClock {
+    reading: Time,
+    learnt_at: Time,
+}
+
+impl NodeClock {
+    /// `now` is the sender's time, from after the reply with that `reading` had arrived.
+    pub fn learn(&mut self, reading: Time, now: Time) {
+        (self.reading, self.learnt_at) = (reading, now);
+    }
+
+    /// The sender's time of the last reading.
+    pub fn learnt_at(&self) -> Time {
+        self.learnt_at
+    }
+
+    /// From the sender's clock to the master's.
+    pub fn translate(&self, own: Time) -> Time {
+        if own == Time::NEVER {
+            return own;
+        }
+        let later = self.reading + (own - self.learnt_at);
+        Time((later.0).saturating_sub(self.learnt_at.0.saturating_sub(own.0)))
+    }
+
+    /// The reading in the text of an error, if that refuses a late write.
+    pub fn reading_in(error: &str) -> Option<Time> {
+        let rest = error.strip_prefix(LATE)?.strip_prefix(' ')?;
+        rest.split(' ').next()?.parse().ok().map(Time)
+    }
+}
+
+/// What one look at a client's socket shows.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sighting {
+    pub socket: Socket,
+    /// How long ago data last came from the client.
+    pub since_data: Duration,
+    /// The same for any packet, such as its close.
+    pub since_packet: Duration,
+    /// A reply is on its way, and the client's machine has yet to acknowledge or reset it.
+    pub has_unacknowledged: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Socket {
+    #[default]
+    Open,
+    /// It seems open, but a close may be waiting for room, on the client's machine.
+    Full,
+    /// The client sends nothing more. It may have gone, or may still read.
+    HungUp,
+    Reset,
+}
+
+/// What is to become of a write that the master has found late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The sender now vouches until this time.
+    Again(Time),
+    /// An acknowledgement will tell, or else the rest of the input.
+    Undecided,
+    GivenUp,
+}
+
+/// What a sender knows of whether one client still wants its writes, on the sender's clock.
+///
+/// A client has given up if it hung up after waiting for [`GRACE`], and its machine has acknowledged no
+/// reply since. A socket that is closed answers data with a reset, so only one that is still read does.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Presence {
+    state: State,
+    /// It had not closed by then.
+    seen_at: Time,
+    waiting_since: Time,
+    replied_at: Time,
+    /// By the last look.
+    has_unacknowledged: bool,
+    never_waits: bool,
+    is_deep: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Open,
+    Full,
+    /// It was full at the look before, so the close may be on its way.
+    Emptied,
+    /// It has hung up after a wait. The flag says that a reply has been sent since.
+    Suspect(bool),
+    /// It has hung up, and wants all its writes. That never changes, or loaders would lose theirs.
+    Patient,
+    Gone,
+}
+
+impl Presence {
+    pub fn new(now: Time) -> Presence {
+        Presence {
+            seen_at: now,
+            waiting_since: now,
+            ..Presence::default()
+        }
+    }
+
+    /// Input has been read, and nothing earlier is unanswered.
+    pub fn note_request(&mut self, now: Time) {
+        (self.waiting_since, self.is_deep) = (now, false);
+    }
+
+    /// Replies have gone to the socket. If they are those of a pipeline that `is_deep`, its client
+    /// expects to wait for all of them, and its wait begins anew.
+    pub fn note_reply(&mut self, now: Time, is_deep: bool) {
+        (self.replied_at, self.has_unacknowledged) = (now, true);
+        self.is_deep |= is_deep;
+        if let State::Suspect(has_reply) = &mut self.state {
+            *has_reply = true;
+        }
+    }
+
+    /// The client has asked for no replies.
+    pub fn note_no_wait(&mut self) {
+        self.never_waits = true;
+    }
+
+    /// A read was so large, or so much is left unread, that the socket may have been full.
+    pub fn note_full(&mut self) {
+        if !self.has_hung_up() {
+            self.state = State::Full;
+        }
+    }
+
+    /// A poll at that time has reported no hang-up.
+    pub fn note_poll(&mut self, polled_at: Time) {
+        if self.is_open() {
+            self.seen_at = self.seen_at.max(polled_at);
+        }
+    }
+
+    pub fn observe(&mut self, now: Time, sighting: Sighting) {
+        use State::{Emptied, Full, Gone, Open, Patient, Suspect};
+        self.has_unacknowledged = sighting.has_unacknowledged;
+        self.state = match (self.state, sighting.socket) {
+            (Open | Emptied, Socket::Open) => Open,
+            (Full, Socket::Open) => Emptied,
+            (Open | Emptied | Full, Socket::Full) => Full,
+            (Open | Emptied | Full, _) => self.judge_close(now, sighting),
+            (Suspect(_), Socket::Reset) => Gone,
+            (Suspect(true), _) if !sighting.has_unacknowledged => Patient,
+            (settled, _) => settled,
+        };
+        self.note_poll(now);
+        if !self.has_hung_up() && !sighting.has_unacknowledged {
+            self.seen_at = self.seen_at.max(self.replied_at);
+        }
+    }
+
+    fn judge_close(&mut self, now: Time, sighting: Sighting) -> State {
+        let ago = |age: Duration| Time(now.0.saturating_sub(age.as_nanos() as u64));
+        let (data_at, is_reset) = (ago(sighting.since_data), sighting.socket == Socket::Reset);
+        // The kernel does not date a reset.
+        let closed_at = if is_reset {
+            now
+        } else {
+            ago(sighting.since_packet)
+        };
+        if self.is_open() && (self.seen_at < data_at || self.seen_at > closed_at) {
+            self.seen_at = data_at;
+        }
+        let mut since = self.waiting_since.min(data_at);
+        if self.is_deep && !is_reset {
+            since = since.max(self.replied_at);
+        }
+        match () {
+            () if self.never_waits || closed_at < since + GRACE => State::Patient,
+            () if is_reset => State::Gone,
+            () => State::Suspect(false),
+        }
+    }
+
+    /// Whether a close would have been reported by the last poll.
+    pub fn is_open(&self) -> bool {
+        self.state == State::Open
+    }
+
+    pub fn has_hung_up(&self) -> bool {
+        matches!(self.state, State::Suspect(_) | State::Patient | State::Gone)
+    }
+
+    /// Whether it may have given up, so that another look could change what is vouched for.
+    pub fn is_in_doubt(&self) -> bool {
+        matches!(self.state, State::Full | State::Emptied | State::Suspect(_))
+    }
+
+    /// Whether a reply has yet to show if the client is there.
+    pub fn awaits_acknowledgement(&self) -> bool {
+        self.has_unacknowledged
+    }
+
+    /// Until when the client wanted a write that had `arrived` by that time.
+    pub fn vouch(&self, arrived: Time) -> Time {
+        match self.state {
+            State::Open => self.seen_at.max(arrived + GRACE),
+            State::Full | State::Emptied => self.seen_at + GRACE,
+            State::Suspect(_) | State::Gone => self.seen_at,
+            State::Patient => Time::NEVER,
+        }
+    }
+
+    /// This follows a look. The write was found late so many `tries` before, and gets twice as long each
+    /// time, so that a hot key cannot starve it.
+    pub fn after_late(&self, now: Time, tries: u32) -> Verdict {
+        let until = self.seen_at + GRACE * (1 << tries.min(DOUBLINGS_MAX));
+        match self.state {
+            State::Patient => Verdict::Again(Time::NEVER),
+            State::Open => Verdict::Again(until),
+            State::Full | State::Emptied if now < self.seen_at + GRACE => Verdict::Again(until),
+            State::Full | State::Emptied | State::Suspect(true) => Verdict::Undecided,
+            State::Suspect(false) | State::Gone => Verdict::GivenUp,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Time {
+        Time(0) + Duration::from_millis(ms)
+    }
+
+    fn sighting(socket: Socket, since_data_ms: u64, since_packet_ms: u64) -> Sighting {
+        Sighting {
+            socket,
+            since_data: Duration::from_millis(since_data_ms),
+            since_packet: Duration::from_millis(since_packet_ms),
+            has_unacknowledged: false,
+        }
+    }
+
+    /// It has sent a request at 100 ms and hung up so much later, which the sender sees at 1 s.
+    fn hung_up_after(ms: u64) -> Presence {
+        let mut presence = Presence::new(at(0));
+        presence.note_request(at(1000));
+        presence.observe(at(1000), sighting(Socket::HungUp, 900, 900 - ms));
+        presence
+    }
+
+    #[test]
+    fn a_stamp_survives_its_encoding_and_a_damaged_one_is_refused() {
+        let stamp = Stamp {
+            until: Time(u64::from(b':')),
+            writer: 7,
+            finishes: true,
+        };
+        let word = [&b"123"[..], &stamp.encode()].concat();
+        assert_eq!(Stamp::split(&word), Some((&b"123"[..], Some(stamp))));
+        assert_eq!(Stamp::split(b"123"), Some((&b"123"[..], None)));
+        assert!((4..word.len()).all(|length| Stamp::split(&word[..length]).is_none()));
+    }
+
+    #[test]
+    fn times_are_translated_on_both_sides_of_a_reading() {
+        let mut clock = NodeClock::default();
+        clock.learn(NodeClock::reading_in("LATE 50000000 why").unwrap(), at(900));
+        let own = [at(0), at(890), at(910), Time::NEVER];
+        let theirs = [at(0), at(40), at(60), Time::NEVER];
+        assert_eq!(own.map(|it| clock.translate(it)), theirs);
+    }
+
+    #[test]
+    fn only_a_client_that_has_waited_has_given_up_however_late_that_is_seen() {
+        assert_eq!(hung_up_after(19).vouch(at(1000)), Time::NEVER);
+        assert_eq!(hung_up_after(20).vouch(at(1000)), at(100));
+        assert_eq!(hung_up_after(20).after_late(at(1000), 0), Verdict::GivenUp);
+    }
+
+    #[test]
+    fn an_acknowledgement_clears_it_for_good_and_a_reset_does_not() {
+        for (socket, verdict) in [
+            (Socket::HungUp, Verdict::Again(Time::NEVER)),
+            (Socket::Reset, Verdict::GivenUp),
+        ] {
+            let mut presence = hung_up_after(100);
+            presence.note_reply(at(1001), false);
+            assert_eq!(presence.after_late(at(1001), 0), Verdict::Undecided);
+            presence.observe(at(1002), sighting(socket, 902, 0));
+            assert_eq!(presence.after_late(at(9000), 0), verdict);
+        }
+    }
+
+    #[test]
+    fn input_from_a_full_socket_is_as_old_as_the_last_sign_of_its_client() {
+        let mut presence = Presence::new(at(0));
+        presence.observe(at(500), sighting(Socket::Full, 0, 0));
+        assert_eq!(presence.vouch(at(500)), at(20));
+        presence.observe(at(501), sighting(Socket::Open, 0, 0));
+        assert_eq!(presence.after_late(at(501), 0), Verdict::Undecided);
+        let mut closed = presence;
+        closed.observe(at(502), sighting(Socket::HungUp, 0, 0));
+        assert_eq!(closed.vouch(at(502)), at(0));
+        presence.observe(at(502), sighting(Socket::Open, 1, 1));
+        assert_eq!(presence.after_late(at(502), 2), Verdict::Again(at(582)));
+    }
+}
