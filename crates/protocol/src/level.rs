@@ -37,13 +37,15 @@ impl FeatureLevel {
     pub const RACKS: FeatureLevel = FeatureLevel(3);
     /// The messages and records that guard against failed disks, wrong clocks and late requests.
     pub const SAFEGUARDS: FeatureLevel = FeatureLevel(4);
+    /// Every message and record that release 0.1.0 cannot read.
+    pub const RELEASE_0_2: FeatureLevel = FeatureLevel(5);
 }
 
 impl FeatureLevels {
     /// `lowest` rises when the code for sending some old message is removed.
     pub const OF_THIS_BUILD: FeatureLevels = FeatureLevels {
         lowest: FeatureLevel::BASE,
-        highest: FeatureLevel::SAFEGUARDS,
+        highest: FeatureLevel::RELEASE_0_2,
     };
 
     /// The levels of a process of this build that acts like an older one.
