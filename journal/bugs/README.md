@@ -68,6 +68,7 @@ Each of these still has a test that is expected to fail.
 - [deaf-subscriber](deaf-subscriber.md): Subscribers of the proxy went deaf or missed messages, and were not told
 - [doubled-message](doubled-message.md): A subscriber behind the proxy got a message twice
 - [draft-names](draft-names.md): A file or folder whose name ended in `.new` was taken for a draft, and lost
+- [drain-forgotten](drain-forgotten.md): A drained node went back to work after a pause of two seconds
 - [drain-stalls-giver](drain-stalls-giver.md): A drain while the backups were behind stalled the giving node for up to 1.3 s
 - [drill-wrong-stretch](drill-wrong-stretch.md): The drill reported a later run of slow requests as the freeze
 - [embedded-store-bit](embedded-store-bit.md): One flipped bit in the embedded store made saved keys answer nil

@@ -1,7 +1,7 @@
 //! Joining the cluster: when to ask the coordinators, and what the map says of the request.
 //!
-//! There is one [`Joining`] for each incarnation. Once that has begun, the same timer asks for the
-//! map whenever the master has no lease, since it may have been declared dead.
+//! Once an incarnation has begun, the same timer asks for the map whenever the master has no lease,
+//! since it may have been declared dead.
 
 use scatterback_protocol::map::Member;
 use scatterback_protocol::{Addr, LogId, Retry, Time, Timing};
@@ -39,6 +39,12 @@ impl Joining {
             requests: 0,
             refused_since: None,
         }
+    }
+
+    /// Starts over for the process's next incarnation.
+    pub fn begin_again(&mut self) {
+        self.nonce = self.nonce.wrapping_add(1);
+        (self.ask, self.requests, self.refused_since) = (Retry::default(), 0, None);
     }
 
     pub fn nonce(&self) -> u64 {

@@ -61,7 +61,7 @@ pub struct Member {
     #[n(1)]
     pub profile: Profile,
     /// From its request to join, by which the node knows that this entry is about its present
-    /// incarnation.
+    /// incarnation. A process draws its first nonce at random, and counts up from there.
     #[n(2)]
     pub nonce: u64,
     #[n(3)]
@@ -81,7 +81,14 @@ pub struct Member {
     pub is_disk_failed: bool,
 }
 
-/// What a member is asked to do, for the rest of its present incarnation.
+impl Member {
+    /// Whether this is the nonce of the member's process, in this incarnation or a later one.
+    pub fn has_process_of(&self, nonce: u64) -> bool {
+        u32::try_from(nonce.wrapping_sub(self.nonce)).is_ok()
+    }
+}
+
+/// What a member is asked to do, for as long as its process runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, Serialize)]
 pub enum Duty {
     #[n(0)]

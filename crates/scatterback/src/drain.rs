@@ -37,7 +37,7 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
     let wanted = if cancel { Duty::Full } else { Duty::Draining };
     let style = ProgressStyle::with_template("{bar:30} {msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
-    let (mut incarnation, mut has_begun, mut ask_at) = (None, false, Instant::now());
+    let (mut first_seen, mut has_begun, mut ask_at) = (None, false, Instant::now());
     loop {
         let status = admin.status(TIMEOUT)?;
         let node = status
@@ -45,11 +45,16 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
             .iter()
             .find(|node| node.member.profile.name == *name);
         let node = node.with_context(|| format!("there is no node named {name}"))?;
-        let now = (node.member.log, node.member.up);
+        let first = first_seen.get_or_insert_with(|| node.member.clone());
         ensure!(
-            *incarnation.get_or_insert(now) == now,
-            "{name} has stopped or restarted, which ends a drain"
+            first.has_process_of(node.member.nonce),
+            "{name} has restarted, which ends a drain"
         );
+        ensure!(
+            node.member.up || !first.up,
+            "{name} has gone down. Run this command again to see what has become of it"
+        );
+        first.up = node.member.up;
         ensure!(
             node.member.duty == wanted || !has_begun,
             "the drain of {name} has been cancelled"

@@ -88,13 +88,17 @@ impl Membership {
             }
         }
         let name = profile.name.clone();
+        // Only a restart ends a drain. A verdict of death may be wrong, and must undo no decision.
+        let known = store.draft().map.members.get(&id);
+        let same = known.filter(|it| it.has_process_of(request.nonce));
+        let duty = same.map_or(Duty::Full, |it| it.duty);
         store.propose_member(Member {
             id,
             profile,
             nonce: request.nonce,
             log,
             up: true,
-            duty: Duty::Full,
+            duty,
             is_disk_low: false,
             is_disk_failed: false,
         });

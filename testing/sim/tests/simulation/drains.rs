@@ -3,10 +3,12 @@
 
 use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use scatterback_protocol::disk::DiskLane;
+use scatterback_protocol::map::Duty;
 use scatterback_protocol::message::{Message, ToNode};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::disk::DiskTrouble;
 use scatterback_sim::world::network::{Fate, Packet, peer_addr};
+use scatterback_sim::world::process::Step;
 use scatterback_sim::{Setup, World};
 
 #[test]
@@ -79,6 +81,36 @@ fn a_recovery_passes_a_drained_node_by() {
         world.kill(subject.master);
         world.kill(subject.backups[0]);
         demand_empty(world, node);
+    });
+}
+
+/// The coordinator that admits the node again knows of the drain only from the store.
+#[test]
+fn a_drain_outlasts_false_deaths_and_ends_with_a_restart() {
+    play(6, |world| {
+        world.add_traffic();
+        let node = world.subject().master;
+        world.operator().drain(node, false);
+        await_drained(world, node);
+        for restarts_coordinators in [false, true] {
+            let log = world.observer.log_of(node).expect("it is up");
+            world.pause(node, Step::Receive, FOREVER);
+            world.await_death(log);
+            for id in world.coordinators().filter(|_| restarts_coordinators) {
+                world.kill(id);
+                world.start(id);
+            }
+            world.resume(node);
+            await_drained(world, node);
+            demand_empty(world, node);
+        }
+        world.kill(node);
+        world.start(node);
+        let all_work = |world: &World| {
+            let working = world.observer.map.up().filter(|it| it.duty == Duty::Full);
+            working.count() == 6
+        };
+        assert!(world.run_until(SECOND * 10, all_work));
     });
 }
 
