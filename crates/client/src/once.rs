@@ -40,8 +40,6 @@ pub struct Ticket {
     /// A script's first key decides where the receipt lies. Nodes of release `8b5a952` may find
     /// another slot in each attempt, so the write is sent in a form that they refuse.
     pub is_placed_by_script: bool,
-    /// It is sent in that form for another reason, and the caller deals with the refusal.
-    pub needs_new_node: bool,
 }
 
 #[derive(Debug, Default)]
@@ -80,7 +78,6 @@ impl Senders {
             sent_ms: self.now_ms().max(senders.sent_ms_min),
             is_settling: false,
             is_placed_by_script: false,
-            needs_new_node: false,
         }
     }
 
@@ -183,7 +180,7 @@ impl Ticket {
             seq.format(self.seq),
             match self.is_settling {
                 true => "SETTLE",
-                false if self.is_placed_by_script || self.needs_new_node => "EARLIER",
+                false if self.is_placed_by_script => "EARLIER",
                 false => acked.format(self.seq - 1),
             },
             sent_ms.format(self.sent_ms),

@@ -71,10 +71,11 @@ use scatterback_keyspace::{outcome, view};
 use scatterback_resp::{parser, reply};
 
 pub use clients::{ClientStats, Clients};
+pub use families::channels::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events};
 pub use families::dump::{has_too_many_fields, to_rdb};
 pub use families::scripts::UNREPEATABLE;
 pub use families::server::REDIS_VERSION;
-pub use families::transactions::END_OF_BATCH;
+pub use families::transactions::{END_OF_BATCH, not_in_transaction};
 pub use host::{Access, Host, Writes};
 pub use latency::{CommandLatency, Latencies};
 pub use pubsub::Peers;

@@ -403,6 +403,7 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// Writes a value that was read, perhaps under another key or with another expiry.
     pub fn put_copy(&mut self, key: &'a [u8], value: Value, expires_at_ms: Option<u64>) {
+        self.effects.expired += u32::from(self.is_past(expires_at_ms));
         let bytes = self.keep(value.bytes);
         self.put(key, value.kind, expires_at_ms, bytes);
     }

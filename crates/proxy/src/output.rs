@@ -69,6 +69,10 @@ struct State {
     slow_replies: u32,
     /// Whole replies only, so that a published message can follow at any time.
     unsent: Vec<u8>,
+    /// Messages wait until so many requests have been answered.
+    messages_after: u64,
+    /// Those that wait, each with that number as it was when they came.
+    messages: VecDeque<(u64, Vec<u8>)>,
     sending_bytes: usize,
     charge: Charge,
 }
@@ -100,6 +104,8 @@ impl Output {
                 reply_bytes: FIRST_REPLY_BYTES,
                 slow_replies: 0,
                 unsent: Vec::new(),
+                messages_after: 0,
+                messages: VecDeque::new(),
                 sending_bytes: 0,
                 charge: Charge::new(client, 0),
             }),
@@ -139,7 +145,9 @@ impl Output {
     pub fn reserve_for_wait(&self) -> Place {
         let wanted = self.state.borrow().wanted;
         let place = self.reserve(0);
-        self.state.borrow_mut().wanted = wanted;
+        let state = &mut *self.state.borrow_mut();
+        state.wanted = wanted;
+        state.messages_after += u64::from(state.messages_after > place.0);
         place
     }
 
@@ -222,6 +230,9 @@ impl Output {
         loop {
             state.pending.pop_front();
             state.first += 1;
+            while let Some((_, message)) = state.messages.pop_front_if(|it| it.0 <= state.first) {
+                state.unsent.extend(message);
+            }
             let Some(Pending::Reply(next)) = state.pending.front() else {
                 break;
             };
@@ -243,8 +254,17 @@ impl Output {
         if !self.client.killed.is_set() {
             let state = &mut *self.state.borrow_mut();
             state.charge.add(message.len());
-            self.append(&mut state.unsent, message);
+            match state.messages_after > state.first {
+                true => (state.messages).push_back((state.messages_after, message.to_vec())),
+                false => self.append(&mut state.unsent, message),
+            }
         }
+    }
+
+    /// The next request may publish. As in Valkey, its client gets the reply before the message.
+    pub fn put_messages_behind_next(&self) {
+        let Place(place) = self.next_place();
+        self.state.borrow_mut().messages_after = place + 1;
     }
 
     /// Whether another request may begin.
@@ -396,7 +416,7 @@ impl Output {
     /// Frees the replies of a client that has been killed.
     pub fn discard(&self) {
         let state = &mut *self.state.borrow_mut();
-        state.unsent = Vec::new();
+        (state.unsent, state.messages) = Default::default();
         state.charge.set(state.request_bytes);
         for pending in &mut state.pending {
             if let Pending::Reply(reply) = pending {

@@ -262,28 +262,6 @@ impl<'c> Attempts<'c> {
         Ok(reply)
     }
 
-    /// As [`Self::run`], but a node of release `8b5a952` runs the write only after `turn`.
-    pub async fn run_later_at_old_nodes(
-        &mut self,
-        request: &Request<'_>,
-        turn: impl Future<Output = ()>,
-    ) -> Result<Vec<u8>, Error> {
-        self.need_new_node(true);
-        let reply = self.until_answered(request).await?;
-        self.need_new_node(false);
-        if frames::error(&reply).is_none_or(|text| text != UNKNOWN_WORD) {
-            return self.confirm(request, reply).await;
-        }
-        turn.await;
-        self.run(request).await
-    }
-
-    fn need_new_node(&mut self, is_needed: bool) {
-        if let Some(ticket) = &mut self.retries.ticket {
-            ticket.needs_new_node = is_needed;
-        }
-    }
-
     /// As [`Self::run`], but an error reply may concern only the last attempt.
     pub async fn until_answered(&mut self, request: &Request<'_>) -> Result<Vec<u8>, Error> {
         loop {
@@ -300,7 +278,7 @@ impl<'c> Attempts<'c> {
             {
                 let told = await_all_told(self.cluster, self.arrived, Some(node));
                 let mut until = Instant::now() + self.cluster.map().last_delivery;
-                // A longer wait spares the subscribers, and the nodes of older releases need it.
+                // A longer wait spares the subscribers.
                 if self.caller.may_publish {
                     until = until.max(self.retries.deadline);
                 }

@@ -32,7 +32,7 @@ use futures_util::FutureExt;
 use futures_util::future::FusedFuture;
 use scatterback_client::routing::Stream;
 use scatterback_client::{Command, Error};
-use scatterback_commands::{Command as Entry, Role};
+use scatterback_commands::{Command as Entry, Role, not_in_transaction};
 use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
@@ -440,6 +440,9 @@ impl Session {
         args: Args<'_>,
         origin: Origin,
     ) -> Dispatched {
+        if matches!(name, "exec" | "publish" | "spublish") || name.starts_with("eval") {
+            self.pipeline.output.put_messages_behind_next();
+        }
         let is_subscriber = !origin.caller.resp3 && !self.subscriptions.is_empty();
         let reply = match (name, &args[1..]) {
             ("quit", _) => {
@@ -664,12 +667,12 @@ impl Session {
                 self.subscriptions
                     .subscribe(&proxy.hub, origin, family, &args[1..])
                     .await?;
-                return Ok(None);
+                Ok(Vec::new())
             }
             "unsubscribe" | "punsubscribe" | "sunsubscribe" => {
                 self.subscriptions
                     .unsubscribe(origin.caller, family, &args[1..]);
-                return Ok(None);
+                Ok(Vec::new())
             }
             "publish" | "spublish" => proxy.hub.publish(origin, family, args).await,
             "pubsub" => proxy.hub.pubsub(origin, args).await,
@@ -682,6 +685,11 @@ impl Session {
             "flushall" | "flushdb" => whole::flush(cluster, origin, args).await,
             "config" if subcommand.as_str() == "set" => {
                 whole::tell_all(cluster, origin, args).await
+            }
+            "config" if subcommand.as_str() == "resetstat" => {
+                let reply = whole::tell_all(cluster, origin, args).await;
+                proxy.sums.forget();
+                reply
             }
             "command" | "config" | "slowlog" => question().await,
             _ if entry.fits_transaction() && self.writes(entry) => ask(Kind::WriteAnywhere).await,
@@ -781,9 +789,7 @@ impl Session {
 
     fn queue(&mut self, entry: &Entry, name: &str, args: Args) -> Result<Vec<u8>, Error> {
         if !entry.fits_transaction() && name != "unwatch" || needs_several_nodes(name, args) {
-            return Err(self.spoil(mistake(format!(
-                "ERR Command '{name}' not allowed inside a transaction"
-            ))));
+            return Err(self.spoil(mistake(not_in_transaction(args))));
         }
         if let ("script", [_, load, text]) = (name, args)
             && load.eq_ignore_ascii_case(b"load")

@@ -43,7 +43,7 @@ pub enum Malformed {
     Length,
     #[error("expected '$', got '{}'", .0.escape_ascii())]
     NotAString(u8),
-    #[error("a string is longer than its length")]
+    #[error("invalid CRLF in request")]
     Terminator,
     #[error("too big inline request")]
     LongLine,
@@ -225,7 +225,10 @@ impl Parser {
                 Err(malformed)
             };
         };
-        let number = rest[..end].strip_suffix(b"\r").and_then(parse_integer);
+        let number = match rest[..end].iter().position(|&byte| byte == b'\r') {
+            Some(at) if at + 1 < end => return Err(Malformed::Terminator),
+            at => at.and_then(|at| parse_integer(&rest[..at])),
+        };
         let number = number
             .filter(|&number| number <= i32::MAX.into())
             .ok_or(malformed)?;
@@ -287,13 +290,9 @@ fn unquote_word(text: &mut [u8]) -> Result<(usize, usize), Malformed> {
                 continue;
             }
             (Some(_), []) => return Err(Malformed::Quotes),
-            (Some(mark), [byte, rest @ ..]) if *byte == mark => {
-                let ends_word = rest.first().is_none_or(u8::is_ascii_whitespace);
-                return if ends_word {
-                    Ok((read + 1, written))
-                } else {
-                    Err(Malformed::Quotes)
-                };
+            (Some(mark), [byte, ..]) if *byte == mark => {
+                (quote, read) = (None, read + 1);
+                continue;
             }
             (Some(b'"'), [b'\\', escaped, rest @ ..]) => unescape(*escaped, rest),
             (Some(b'\''), [b'\\', b'\'', ..]) => (b'\'', 2),

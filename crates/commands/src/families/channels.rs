@@ -1,13 +1,14 @@
 //! The commands of publish and subscribe. How messages travel is in `pubsub`.
 
-use crate::arguments::{Keyword, unknown_subcommand};
+use super::session;
+use crate::arguments::{Args, Keyword, unknown_subcommand};
 use crate::glob::Budget;
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error_from, refused, wrong_arity};
 use crate::pubsub::{Publication, Scope};
 use crate::request::{Call, Request};
 use crate::table::{Command, common_slot};
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX};
-use scatterback_protocol::{FeatureLevel, Slot};
+use scatterback_protocol::Slot;
 use std::time::Duration;
 
 /// A subscription is confirmed after this long, even if a node that should know of it is silent.
@@ -17,6 +18,9 @@ const CHANNEL_BYTES_MAX: usize = 4096;
 const SUBSCRIBED_BYTES_MAX: usize = 16 << 20;
 const NAMES_PER_REQUEST_MAX: usize = 10_000;
 
+/// The error for a subscription that [`asks_for_keyspace_events`].
+pub const NO_KEYSPACE_EVENTS: &str =
+    "ERR keyspace notifications are not supported, so this subscription would get no events";
 const NAME_TOO_LONG: Stop = refused("ERR a channel or pattern may have 4096 bytes");
 const TOO_MANY: Stop = refused("ERR there are too many subscriptions");
 
@@ -59,7 +63,8 @@ pub fn pubsub(call: &mut Call) -> Outcome {
     if call.args[1].eq_ignore_ascii_case(b"withhold") && !call.is_scripted {
         match call.args[2..] {
             [] => return withhold(call),
-            [word] if word.eq_ignore_ascii_case(b"anywhere") => return can_all_withhold(call),
+            // A proxy of release 0.1.0 asks whether every node can withhold.
+            [word] if word.eq_ignore_ascii_case(b"anywhere") => return session::accept(call),
             _ => {}
         }
     }
@@ -104,13 +109,17 @@ pub fn pubsub(call: &mut Call) -> Outcome {
     Ok(())
 }
 
-/// Only the feature level shows that no slot can go to a node which cannot withhold.
-fn can_all_withhold(call: &mut Call) -> Outcome {
-    if call.shared.feature_level < Some(FeatureLevel::SAFEGUARDS) {
-        return Err(refused("ERR the feature level is below 4"));
-    }
-    call.reply.ok();
-    Ok(())
+/// Whether one of these channels or patterns is meant for keyspace events, which its subscriber would
+/// await in vain. A pattern that is as good for other channels, such as `*`, is not.
+pub fn asks_for_keyspace_events(names: Args, are_patterns: bool) -> bool {
+    names.iter().any(|name| {
+        let is_wildcard = |byte: &u8| are_patterns && b"*?[".contains(byte);
+        let fixed = name.split(is_wildcard).next().unwrap_or_default();
+        let is_cut_short = fixed.len() < name.len() && fixed.starts_with(b"__key");
+        [b"__keyspace@", b"__keyevent@"]
+            .iter()
+            .any(|prefix| fixed.starts_with(*prefix) || is_cut_short && prefix.starts_with(fixed))
+    })
 }
 
 /// Takes back the messages of the transaction so far, and returns the commands that would publish
@@ -176,6 +185,9 @@ fn add(request: &mut Request, scope: Scope) -> Outcome {
     let since = session.subscribing_since.take().unwrap_or(now);
     if names.iter().any(|name| name.len() > CHANNEL_BYTES_MAX) {
         return Err(NAME_TOO_LONG);
+    }
+    if scope != Scope::Shard && asks_for_keyspace_events(names, scope == Scope::Pattern) {
+        return Err(refused(NO_KEYSPACE_EVENTS));
     }
     if names.len() > NAMES_PER_REQUEST_MAX || session.subscribed.footprint() > SUBSCRIBED_BYTES_MAX
     {

@@ -89,11 +89,11 @@ pub fn hdel(call: &mut Call) -> Outcome {
 }
 
 pub fn hgetdel(call: &mut Call) -> Outcome {
-    let names = &call.args[4..];
+    let (count, names) = (integer(call.args[3])?, &call.args[4..]);
     if Keyword::new(call.args[2]).as_str() != "fields" {
         return Err(SYNTAX);
     }
-    if integer(call.args[3])? != names.len() as i64 {
+    if count != names.len() as i64 {
         return Err(error(
             "ERR numfields should be greater than 0 and match the provided number of fields",
         ));

@@ -7,7 +7,7 @@
 
 use crate::arguments::{Args, Keyword, integer, unknown_subcommand};
 use crate::connection::Session;
-use crate::outcome::Outcome;
+use crate::outcome::{Outcome, error};
 use crate::request::Request;
 use crate::table::Command;
 use scatterback_probes::Stopwatch;
@@ -44,7 +44,9 @@ pub fn slowlog(request: &mut Request) -> Outcome {
     let (entries, reply) = (&mut request.shared.slowlog.entries, &mut *request.reply);
     match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
         ("get", count @ ([] | [_])) => {
-            let count = count.first().map_or(Ok(10), |count| integer(count))?;
+            let count = count.first().map_or(Ok(10), |count| integer(count));
+            let count = (count.ok().filter(|&count| count >= -1))
+                .ok_or(error("ERR count should be greater than or equal to -1"))?;
             let count = usize::try_from(count)
                 .unwrap_or(usize::MAX)
                 .min(entries.len());

@@ -42,8 +42,9 @@ fn run(call: &mut Call, may_store: bool) -> Outcome {
             .filter(|it| matches!(it.type_of(), Type::List | Type::Set | Type::SortedSet))
             .ok_or(WRONG_TYPE)?,
     };
-    // A set has no order of its own that would be worth storing.
-    if options.is_unsorted && source.type_of() == Type::Set && options.destination.is_some() {
+    // A set has no order of its own that would be worth storing, or that a script should rely on.
+    let needs_order = options.destination.is_some() || call.is_scripted;
+    if options.is_unsorted && source.type_of() == Type::Set && needs_order {
         (options.is_unsorted, options.is_alphabetic, options.by) = (false, true, None);
     }
     let ranks = options

@@ -163,11 +163,16 @@ pub fn forbid_in_transaction(request: &mut Request) -> Outcome {
         return Ok(());
     }
     spoil(request.session);
-    let name = Keyword::new(request.args[0]);
-    Err(error_from(format!(
-        "ERR Command '{}' not allowed inside a transaction",
-        name.as_str()
-    )))
+    Err(error_from(not_in_transaction(request.args)))
+}
+
+/// The error for a command that `MULTI` does not take. As in Valkey, it names a subcommand too.
+pub fn not_in_transaction(args: Args) -> String {
+    let mut name = Keyword::new(args[0]).as_str().to_owned();
+    if let ("client" | "cluster" | "config" | "slowlog", Some(word)) = (&*name, args.get(1)) {
+        name = format!("{name}|{}", Keyword::new(word).as_str());
+    }
+    format!("ERR Command '{name}' not allowed inside a transaction")
 }
 
 impl Transaction {

@@ -198,15 +198,29 @@ fn a_new_map_costs_the_same_however_many_sharded_channels_a_slot_has() {
 }
 
 #[test]
-fn a_node_says_that_all_can_withhold_messages_only_at_feature_level_4() {
-    use scatterback_protocol::FeatureLevel;
-    let mut rig = Rig::new();
-    for (level, answer) in [
-        (FeatureLevel::RACKS, "-ERR the feature level is below 4"),
-        (FeatureLevel::SAFEGUARDS, "+OK"),
+fn a_node_tells_a_proxy_of_the_last_release_that_all_can_withhold_messages() {
+    assert_eq!(Rig::new().ask("PUBSUB WITHHOLD ANYWHERE"), "+OK");
+}
+
+#[test]
+fn only_subscriptions_that_are_meant_for_keyspace_events_are_refused() {
+    for (request, is_refused) in [
+        ("SUBSCRIBE news __keyevent@0__:expired", true),
+        ("SUBSCRIBE __keyspace@0__:key", true),
+        ("PSUBSCRIBE __keyspace@*__:user:*", true),
+        ("PSUBSCRIBE __key*__:*", true),
+        ("PSUBSCRIBE __keyevent*", true),
+        ("PSUBSCRIBE *", false),
+        ("PSUBSCRIBE __*", false),
+        ("PSUBSCRIBE __keyboard*", false),
+        ("PSUBSCRIBE __key", false),
+        ("SUBSCRIBE __key*", false),
     ] {
-        rig.host.map.as_mut().unwrap().feature_level = level;
-        assert_eq!(rig.ask("PUBSUB WITHHOLD ANYWHERE"), answer);
+        let mut rig = Rig::new();
+        let replies = rig.ask(&format!("{request};PING"));
+        let is_told = replies.starts_with("-ERR keyspace notifications");
+        assert_eq!(is_told, is_refused, "{request}: {replies}");
+        assert_eq!(replies.ends_with("+PONG"), is_refused, "{replies}");
     }
 }
 

@@ -98,6 +98,10 @@ fn own_sections(proxy: &Proxy) -> Vec<Section> {
 }
 
 impl Sums {
+    pub fn forget(&self) {
+        self.0.take();
+    }
+
     async fn get(&self, proxy: &Proxy, origin: Origin) -> Vec<Section> {
         let now = Instant::now();
         let nodes = proxy.cluster.map().nodes().len();

@@ -12,7 +12,6 @@ use crate::pipeline::Pipeline;
 use crate::replies::{self, OK, mistake, unexpected};
 use crate::request::{Body, Kind, Origin, Request};
 use foldhash::HashMap;
-use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, stream};
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
@@ -28,7 +27,6 @@ const PARTS_AT_ONCE: usize = 256;
 
 pub const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot: give them the same hash tag, as in {user1}coins and {user1}items";
 const NEEDS_FLAG: &str = ", or start the proxy with --split-writes if it need not be atomic";
-const NEEDS_UPGRADE: &str = "ERR a transaction across slots cannot have scripts in several slots, or in the watched one, until all nodes are upgraded and the feature level is raised";
 
 pub struct Plan {
     is_transaction: bool,
@@ -109,10 +107,6 @@ impl Slots {
 
 pub fn needs_flag() -> Error {
     mistake(format!("{CROSS_SLOT}{NEEDS_FLAG}"))
-}
-
-fn withhold() -> Command {
-    Command::keyless("PUBSUB").arg("WITHHOLD")
 }
 
 async fn unless_stopped<T>(
@@ -264,11 +258,7 @@ impl Plan {
             return Err(needs_flag());
         }
         match &mut self.parts[..] {
-            [only] => {
-                // It could not be sent again if an old node refused to withhold.
-                let is_watched_script = watched.is_some() && !only.scripts.is_empty();
-                only.may_publish |= is_watched_script || !self.messages.is_empty();
-            }
+            [only] => only.may_publish |= !self.messages.is_empty(),
             _ => {
                 self.move_messages_last();
                 self.order_scripts(watched.map(|slot| self.by_slot[&slot]));
@@ -305,7 +295,8 @@ impl Plan {
             for (position, command) in std::mem::take(&mut part.commands).into_iter().enumerate() {
                 part.commands.push(command);
                 if part.scripts.contains_key(&position) {
-                    part.commands.push(withhold());
+                    part.commands
+                        .push(Command::keyless("PUBSUB").arg("WITHHOLD"));
                 }
             }
         }
@@ -343,21 +334,7 @@ impl Plan {
         self.parts.len() - 1
     }
 
-    /// An older node would run a script, publish its messages, and only then refuse to withhold them.
-    /// A slot may move at any time, so there must be no such node, now or later.
-    async fn check_nodes_withhold(&self, cluster: &Cluster, origin: Origin) -> Result<(), Error> {
-        let ask = async |part| {
-            let (slot, question) = (self.request(part).slot, withhold().arg("ANYWHERE"));
-            let question = Request::new(slot, Kind::Question, &question);
-            let answer = replies::unless_error(question.run(cluster, origin).await?);
-            answer.map_err(|why| mistake(format!("{NEEDS_UPGRADE} ({why})")))
-        };
-        try_join_all(self.parts_with_scripts().map(ask))
-            .await
-            .map(drop)
-    }
-
-    /// Takes the answers to [`withhold`] out of a part's reply.
+    /// Takes the answers to `PUBSUB WITHHOLD` out of a part's reply.
     fn take_withheld(&self, part: usize, reply: Vec<u8>, withheld: &mut Withheld) -> Vec<u8> {
         let scripts = &self.parts[part].scripts;
         if !self.withholds || scripts.is_empty() {
@@ -413,10 +390,6 @@ impl Plan {
                 Some(&(_, channel_slot, _)) => channel_slot,
                 None => any_node::slot(&cluster, origin).await?,
             };
-        }
-        if self.withholds && self.parts.len() > 1 {
-            let checked = self.check_nodes_withhold(&cluster, origin);
-            client.unless_given_up(checked).await?;
         }
         let (mut withheld, is_split) = (Withheld::new(), self.parts.len() > 1);
         let mut results: Vec<Option<Result<Vec<u8>, Error>>> = vec![None; self.parts.len()];
@@ -511,15 +484,7 @@ impl Plan {
         let request = self.request(part);
         let mut attempts = request.attempts(cluster, origin);
         attempts.retries.in_doubt = must_persist;
-        let reply = match &self.behind {
-            // An old node would publish a script's messages at once.
-            Some((pipeline, place)) if !self.parts[part].scripts.is_empty() => {
-                let turn = pipeline.output.await_earlier(*place);
-                attempts.run_later_at_old_nodes(&request, turn).await
-            }
-            _ => attempts.run(&request).await,
-        };
-        reply.and_then(replies::unless_error)
+        attempts.run(&request).await.and_then(replies::unless_error)
     }
 
     fn may_have_effect(&self, results: &[Option<Result<Vec<u8>, Error>>]) -> bool {

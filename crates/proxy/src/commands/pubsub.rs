@@ -3,8 +3,7 @@
 //! The proxy subscribes once for all its clients of one user that want a channel or a pattern, at
 //! the owner of the name's slot. When that node dies it subscribes again, and what was published in
 //! between is missed. Whenever a subscription lapses for any other reason, its clients' connections
-//! are closed. So is one that could get a message without a stamp twice. A `PUBLISH` that may have
-//! gone out is never repeated.
+//! are closed. A `PUBLISH` that may have gone out is never repeated.
 
 use super::whole;
 use crate::any_node;
@@ -19,7 +18,7 @@ use crate::replies::{self, unless_error};
 use crate::request::{Attempts, Kind, Origin, unless_refused};
 use foldhash::HashMap;
 use scatterback_client::{Command, Error};
-use scatterback_commands::glob;
+use scatterback_commands::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events, glob};
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
@@ -79,18 +78,6 @@ struct Topic {
 struct Listener {
     pipeline: Rc<Pipeline>,
     resp3: bool,
-    got: Got,
-}
-
-/// What a listener has got that another node could deliver again. A message that has passed through
-/// a node of release 8b5a952 has no stamp, so its repeat cannot be recognised.
-#[derive(Clone, Copy)]
-enum Got {
-    Nothing,
-    Stamped,
-    /// All have stamps, and some came from an earlier feed.
-    StampedEarlier,
-    Unstamped,
 }
 
 /// A link in RESP3 that carries only subscriptions.
@@ -315,7 +302,7 @@ impl Hub {
     }
 
     fn dismiss_listeners(&self, key: &TopicKey) {
-        self.find(key).inspect(|topic| topic.advance(|_| None));
+        self.find(key).inspect(|topic| topic.dismiss_listeners());
     }
 
     async fn subscribe(self: &Rc<Hub>, key: &TopicKey) -> Result<Rc<Feed>, Error> {
@@ -331,7 +318,6 @@ impl Hub {
             let feed = self.feed(attempts.next_node().await?, caller);
             if let Some(topic) = self.find(key) {
                 topic.feed.replace(Some(feed.clone()));
-                topic.advance(Got::after_renewal);
             }
             let confirmed = feed.command(&format!("{}subscribe", family.letter()), name);
             match attempts.in_time(confirmed).await {
@@ -411,10 +397,6 @@ impl Hub {
         {
             return None;
         }
-        // A sharded channel's messages reach only one node.
-        if family != Family::Shard {
-            topic.advance(|got| got.after_message(stamp.is_some()));
-        }
         // Both counts have one digit.
         let body = &push[2..push.len() - stamp.map_or(0, <[u8]>::len)];
         let [as_array, as_push] = [b'*', b'>'].map(|it| [&[it, b'0' + count as u8], body].concat());
@@ -475,27 +457,6 @@ impl Feed {
     }
 }
 
-impl Got {
-    /// None if any message from now on may be a repeat.
-    fn after_renewal(self) -> Option<Got> {
-        match self {
-            Got::Nothing => Some(Got::Nothing),
-            Got::Stamped | Got::StampedEarlier => Some(Got::StampedEarlier),
-            Got::Unstamped => None,
-        }
-    }
-
-    /// None if the message may be a repeat.
-    fn after_message(self, is_stamped: bool) -> Option<Got> {
-        match (self, is_stamped) {
-            (Got::Nothing, true) => Some(Got::Stamped),
-            (_, true) => Some(self),
-            (Got::StampedEarlier, false) => None,
-            (_, false) => Some(Got::Unstamped),
-        }
-    }
-}
-
 impl Topic {
     /// Its own node counts it as one subscriber, however many clients share it, and others as none.
     fn uncounted_by(&self, node: Option<Node>) -> i64 {
@@ -504,17 +465,11 @@ impl Topic {
         (self.listeners.borrow().len()).saturating_sub(is_counted.into()) as i64
     }
 
-    /// Notes what each listener has got, and dismisses those for which `step` returns None. As at a
-    /// node, a closed connection tells a subscriber that it may have missed messages.
-    fn advance(&self, step: impl Fn(Got) -> Option<Got>) {
-        self.listeners.borrow_mut().retain(|_, listener| {
-            let next = step(listener.got);
-            match next {
-                Some(got) => listener.got = got,
-                None => listener.pipeline.output.client().ending.set(),
-            }
-            next.is_some()
-        });
+    /// As at a node, a closed connection tells a subscriber that it may have missed messages.
+    fn dismiss_listeners(&self) {
+        for listener in self.listeners.take().into_values() {
+            listener.pipeline.output.client().ending.set();
+        }
     }
 
     /// Notes a message's stamp, and returns whether it is later than all from its node so far.
@@ -565,6 +520,9 @@ impl Subscriptions {
         family: Family,
         names: Args<'_>,
     ) -> Result<(), Error> {
+        if family != Family::Shard && asks_for_keyspace_events(names, family == Family::Pattern) {
+            return Err(replies::mistake(NO_KEYSPACE_EVENTS));
+        }
         let (caller, mut wanted) = (origin.caller, Vec::new());
         for name in names.iter().take_while(|_| !self.client.killed.is_set()) {
             let charge = Charge::new(&self.client, 3 * name.len() + SUBSCRIPTION_BYTES);
@@ -580,16 +538,13 @@ impl Subscriptions {
             let made = made.ok().and_then(|state| state.ok()?.clone());
             made.unwrap_or_else(|| Err(Error::NoEffect("no node took the subscription".into())))?;
             let was_subscribed = self.topics.contains_key(&(family, name.to_vec()));
-            let got = match self.remove(family, name) {
-                Some(earlier) => earlier.got,
-                // It has been dismissed, and must hear no more before its connection closes.
-                None if was_subscribed => break,
-                None => Got::Nothing,
-            };
+            // It has been dismissed, and must hear no more before its connection closes.
+            if self.remove(family, name).is_none() && was_subscribed {
+                break;
+            }
             let listener = Listener {
                 pipeline: self.pipeline.clone(),
                 resp3: caller.resp3,
-                got,
             };
             (topic.listeners.borrow_mut()).insert(self.client.id, listener);
             self.topics.insert((family, name.to_vec()), (topic, charge));
@@ -630,10 +585,11 @@ impl Subscriptions {
         topic.listeners.borrow_mut().remove(&self.client.id)
     }
 
+    /// Like a message, it is sent even to a client whose replies are off.
     fn confirm(&self, caller: Caller, family: Family, verb: &str, name: Option<&[u8]>) {
         self.pipeline
             .output
-            .push(&replies::build(caller.resp3, |reply| {
+            .interject(&replies::build(caller.resp3, |reply| {
                 reply.encoded(if caller.resp3 { b">3\r\n" } else { b"*3\r\n" });
                 reply.bulk(format!("{}{verb}", family.letter()));
                 reply.optional(name);

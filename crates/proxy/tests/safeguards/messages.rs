@@ -1,7 +1,6 @@
 //! Commands that cannot go inside `ONCE`, and subscriptions.
 
 use crate::rig::{Connection, Request, Rig, stay_silent};
-use scatterback_client::routing::UNKNOWN_WORD;
 use std::io::Read;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -241,18 +240,6 @@ fn a_subscriber_is_closed_if_its_subscription_cannot_be_renewed() {
 }
 
 #[test]
-fn a_node_that_does_not_know_of_stamps_takes_subscriptions() {
-    let rig = Rig::new(1, |it| {
-        (it.command == "CLIENT ORDERED ON").then(|| "-ERR unknown subcommand".into())
-    });
-    let mut subscriber = rig.connect();
-    assert!(subscriber.ask("SUBSCRIBE news", 1).ends_with("news :1"));
-    let feed = rig.await_request("subscribe news", 0);
-    feed.write(b">3\r\n+message\r\n+news\r\n+hello\r\n");
-    assert_eq!(subscriber.read(1), "*3 +message +news +hello");
-}
-
-#[test]
 fn a_message_is_passed_on_once_although_two_nodes_deliver_it() {
     let rig = Rig::new(2, |_| None);
     let (mut subscriber, channel) = (rig.connect(), rig.name_at(0));
@@ -276,54 +263,16 @@ fn a_message_is_passed_on_once_although_two_nodes_deliver_it() {
     assert_eq!(subscriber.read(1), format!("*3 +message +{channel} +8.1"));
 }
 
-/// A message as a node delivers it, which has no stamp if it has passed through an old node.
-fn push(kind: &str, channel: &str, number: u8, is_stamped: bool) -> Vec<u8> {
-    let count = 3 + u8::from(is_stamped);
-    let mut push = format!(">{count}\r\n+{kind}\r\n+{channel}\r\n+{number}\r\n");
-    if is_stamped {
-        push += &format!("$20\r\n{number:020}\r\n");
-    }
-    push.into_bytes()
-}
-
-#[test]
-fn a_subscriber_is_closed_once_if_a_message_without_a_stamp_may_come_twice() {
-    for (is_first_stamped, is_repeat_stamped) in [(false, false), (false, true), (true, false)] {
-        let rig = Rig::new(2, |_| None);
-        let (mut subscriber, channel) = (rig.connect(), rig.name_at(0));
-        let push = |number, is_stamped| push("message", &channel, number, is_stamped);
-        subscriber.ask(&format!("SUBSCRIBE {channel}"), 1);
-        (rig.await_request("subscribe name", 0)).write(&push(1, is_first_stamped));
-        assert!(subscriber.read(1).ends_with("+1"));
-        // Subscribing again makes no difference.
-        subscriber.ask(&format!("SUBSCRIBE {channel}"), 1);
-        let mut newcomer = rig.connect();
-        newcomer.ask(&format!("SUBSCRIBE {channel}"), 1);
-        rig.declare_dead(0);
-        let feed = rig.await_request("subscribe name", 1);
-        feed.write(&push(1, is_repeat_stamped));
-        assert!(
-            subscriber.is_closed_by_the_proxy(),
-            "a message has come twice"
-        );
-        assert!(newcomer.read(1).ends_with("+1"));
-
-        subscriber = rig.connect();
-        subscriber.ask(&format!("SUBSCRIBE {channel}"), 1);
-        for number in 2..6 {
-            feed.write(&push(number, number == 3));
-            for it in [&mut subscriber, &mut newcomer] {
-                assert!(it.read(1).ends_with(&format!("+{number}")));
-            }
-        }
-    }
+/// A message as a node delivers it. That of a sharded channel has no stamp.
+fn push(kind: &str, channel: &str, number: u8) -> Vec<u8> {
+    format!(">3\r\n+{kind}\r\n+{channel}\r\n+{number}\r\n").into_bytes()
 }
 
 /// Its `SUBSCRIBE` names the channel again, between two others whose nodes are slow.
 #[test]
 fn a_subscriber_that_is_being_closed_does_not_get_its_channel_back() {
-    let is_renewed = Arc::new(AtomicBool::new(false));
-    let may_answer = is_renewed.clone();
+    let is_dismissed = Arc::new(AtomicBool::new(false));
+    let may_answer = is_dismissed.clone();
     let rig = Rig::new(4, move |it| {
         let is_held = || it.node == 3 || it.node == 2 && !may_answer.load(SeqCst);
         while it.command.contains("subscribe ") && is_held() {
@@ -333,21 +282,25 @@ fn a_subscriber_that_is_being_closed_does_not_get_its_channel_back() {
     });
     let (mut subscriber, mut newcomer) = (rig.connect(), rig.connect());
     let [channel, slow, stuck] = [0, 2, 3].map(|node| rig.name_at(node));
-    let message = push("message", &channel, 1, false);
+    let message = push("message", &channel, 1);
     subscriber.ask(&format!("SUBSCRIBE {channel}"), 1);
-    rig.await_request("subscribe name", 0).write(&message);
+    let mut witness = rig.connect();
+    witness.ask(&format!("SUBSCRIBE {channel}"), 1);
+    let feed = rig.await_request("subscribe name", 0);
+    feed.write(&message);
+    assert!(witness.read(1).ends_with("+1"));
     assert!(subscriber.read(1).ends_with("+1"));
     subscriber.ask(&format!("SUBSCRIBE {slow} {channel} {stuck}"), 0);
     rig.await_request("subscribe name", 2);
-    rig.declare_dead(0);
-    let feed = rig.await_request("subscribe name", 3);
+    feed.write(format!(">2\r\n+missed\r\n+{channel}\r\n").as_bytes());
+    assert!(witness.is_closed_by_the_proxy());
     newcomer.ask(&format!("SUBSCRIBE {channel}"), 1);
-    is_renewed.store(true, SeqCst);
+    is_dismissed.store(true, SeqCst);
     let mut heard = subscriber.read(1);
     feed.write(&message);
     assert!(newcomer.read(1).ends_with("+1"));
     subscriber.0.read_to_string(&mut heard).unwrap();
-    assert!(!heard.contains("message"), "it has come twice: {heard}");
+    assert!(!heard.contains("message"), "it has heard more: {heard}");
 }
 
 /// A sharded channel's messages have no stamps, and reach only one node.
@@ -356,7 +309,7 @@ fn a_subscriber_stays_if_no_message_can_come_twice() {
     for (prefix, has_heard_one) in [("", false), ("s", true)] {
         let rig = Rig::new(2, |_| None);
         let (mut subscriber, channel) = (rig.connect(), rig.name_at(0));
-        let push = |number| push(&format!("{prefix}message"), &channel, number, false);
+        let push = |number| push(&format!("{prefix}message"), &channel, number);
         subscriber.ask(&format!("{prefix}subscribe {channel}"), 1);
         if has_heard_one {
             rig.await_request("subscribe name", 0).write(&push(1));
@@ -502,80 +455,4 @@ fn scripts_in_two_slots_of_a_split_transaction_publish_after_its_writes() {
 fn a_script_in_the_watched_slot_publishes_after_the_writes_of_other_slots() {
     let commands = "WATCH KEY0;MULTI;EVAL concealed(news) 1 KEY0;SET KEY2 slow;EXEC";
     assert!(!is_overtaken(commands, 5));
-}
-
-#[test]
-fn scripts_whose_messages_an_old_node_cannot_withhold_are_refused_before_any_write() {
-    let rig = Rig::new(3, |it| {
-        (it.node == 2 && it.command.starts_with("PUBSUB WITHHOLD"))
-            .then(|| "-ERR unknown subcommand".into())
-    });
-    let [new, old] = [0, 2].map(|node| rig.name_at(node));
-    let replies = rig
-        .connect()
-        .ask(&format!("MULTI;EVAL a 1 {new};EVAL b 1 {old};EXEC"), 4);
-    assert!(
-        replies.contains("until all nodes are upgraded"),
-        "{replies}"
-    );
-    assert!(rig.seen("EXEC").is_empty());
-    // One slot's scripts can simply run last.
-    let replies = rig
-        .connect()
-        .ask(&format!("MULTI;SET {new} 1;EVAL b 1 {old};EXEC"), 4);
-    assert!(replies.ends_with("*2 :1 :1"), "{replies}");
-}
-
-/// As [`is_overtaken`], with nodes of release `8b5a952`.
-fn is_overtaken_at_old_nodes(commands: &str, replies: usize) -> bool {
-    let (is_done, is_overtaken) = (AtomicBool::new(false), Arc::new(AtomicBool::new(false)));
-    let noted = is_overtaken.clone();
-    let rig = Rig::new(3, move |it| {
-        if it.needs_new_node {
-            return Some(format!("-{UNKNOWN_WORD}"));
-        } else if it.command.starts_with("PUBSUB WITHHOLD") {
-            return Some("-ERR unknown subcommand".into());
-        } else if it.command.contains("slow") {
-            std::thread::sleep(Duration::from_millis(300));
-            is_done.store(true, SeqCst);
-        } else if it.command.contains("news") && !is_done.load(SeqCst) {
-            noted.store(true, SeqCst);
-        }
-        let withholds = it.command.ends_with(",PUBSUB WITHHOLD,EXEC");
-        withholds.then(|| "*2\r\n:1\r\n-ERR unknown subcommand".into())
-    });
-    let commands = commands.replace("KEY0", &rig.name_at(0));
-    let commands = commands.replace("KEY2", &rig.name_at(2));
-    let answers = rig.connect().ask(&commands, replies);
-    let runs = rig.seen("news").into_iter().filter(|it| !it.needs_new_node);
-    assert!(!answers.contains('-') && runs.count() == 1, "{answers}");
-    is_overtaken.load(SeqCst)
-}
-
-#[test]
-fn at_an_old_node_a_script_waits_for_the_earlier_commands() {
-    for (commands, replies) in [
-        ("SET KEY2 slow;EVAL concealed(news) 1 KEY0", 2),
-        ("SET KEY2 slow;MULTI;EVAL concealed(news) 1 KEY0;EXEC", 4),
-        (
-            "WATCH KEY0;SET KEY2 slow;MULTI;EVAL concealed(news) 1 KEY0;EXEC",
-            5,
-        ),
-    ] {
-        assert!(!is_overtaken_at_old_nodes(commands, replies), "{commands}");
-    }
-}
-
-#[test]
-fn scripts_in_two_slots_are_refused_while_a_slot_could_go_to_an_old_node() {
-    // The present owners are new nodes, below feature level 4.
-    let rig = Rig::new(3, |it| {
-        let is_question = it.command == "PUBSUB WITHHOLD ANYWHERE";
-        is_question.then(|| "-ERR the feature level is below 4".into())
-    });
-    let [a, b] = [0, 2].map(|node| rig.name_at(node));
-    let commands = format!("MULTI;EVAL publish(news) 1 {a};EVAL publish(slow) 1 {b};EXEC");
-    let replies = rig.connect().ask(&commands, 4);
-    assert!(replies.contains("feature level is raised"), "{replies}");
-    assert!(rig.seen("EXEC").is_empty());
 }

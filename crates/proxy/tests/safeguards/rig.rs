@@ -43,8 +43,6 @@ pub struct Request {
     pub command: String,
     /// How often this command has come before, at any node.
     pub repeats: usize,
-    /// Its `ONCE` has a word that nodes of release `8b5a952` refuse.
-    pub needs_new_node: bool,
     pub socket: Arc<TcpStream>,
 }
 
@@ -230,14 +228,13 @@ impl Nodes {
             let words = parser.arguments().iter().map(|it| &bytes[it.clone()]);
             let words = Vec::from_iter(words.map(String::from_utf8_lossy));
             let command = words[if words[0] == "ONCE" { 5 } else { 0 }..].join(" ");
-            let needs_new_node = words[0] == "ONCE" && words[3] == "EARLIER";
             bytes.drain(..parser.finish());
             let answer = match (&*command, &mut queued) {
                 ("MULTI", _) => {
                     queued = Some(String::new());
                     "+OK".into()
                 }
-                ("EXEC", _) => self.answer(node, queued.take()? + "EXEC", needs_new_node, &socket),
+                ("EXEC", _) => self.answer(node, queued.take()? + "EXEC", &socket),
                 (_, Some(queued)) => {
                     *queued += &format!("{command},");
                     "+QUEUED".into()
@@ -248,7 +245,7 @@ impl Nodes {
                         self.map_without(&[])
                     }
                     Some(digest) => self.next_map(digest.parse().unwrap()),
-                    None => self.answer(node, command, needs_new_node, &socket),
+                    None => self.answer(node, command, &socket),
                 },
             };
             (&*socket)
@@ -257,19 +254,12 @@ impl Nodes {
         }
     }
 
-    fn answer(
-        &self,
-        node: usize,
-        command: String,
-        needs_new_node: bool,
-        socket: &Arc<TcpStream>,
-    ) -> String {
+    fn answer(&self, node: usize, command: String, socket: &Arc<TcpStream>) -> String {
         let mut seen = self.seen.lock().unwrap();
         let request = Request {
             node,
             repeats: seen.iter().filter(|it| it.command == command).count(),
             command,
-            needs_new_node,
             socket: socket.clone(),
         };
         seen.push(request.clone());

@@ -1,6 +1,7 @@
 //! The proxy, in front of real nodes. What it does with each kind of answer is tested in its own
 //! crate, and random faults by `scatterback-bench chaos --proxy`.
 
+mod answers;
 mod games;
 pub mod rig;
 

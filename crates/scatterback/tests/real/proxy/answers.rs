@@ -1,0 +1,61 @@
+//! Answers in which the proxy must agree with Valkey.
+
+use super::rig::Proxy;
+use crate::fixture::Fixture;
+use scatterback::local::Settings;
+
+#[test]
+fn it_answers_as_valkey_does_where_it_once_did_not() {
+    let fixture = Fixture::start_with_fixed_slots(Settings {
+        nodes: 4,
+        ..Settings::default()
+    });
+    let proxy = Proxy::start(&fixture, "");
+    for (requests, ending) in [
+        (
+            "SADD s c a b;EVAL \"return redis.call('SORT',KEYS[1],'BY','nosort')\" 1 s",
+            "*3 a b c",
+        ),
+        ("SLOWLOG GET -2", "greater than or equal to -1"),
+        ("ECHO \"a\"b' c'", "ab c"),
+        ("HGETDEL h a b c", "not an integer or out of range"),
+        ("HGETDEL h a 1 c", "syntax error"),
+        (
+            "MULTI;CLIENT REPLY OFF",
+            "'client|reply' not allowed inside a transaction",
+        ),
+        ("*1\rx", "invalid CRLF in request"),
+        ("SUBSCRIBE a __keyevent@0__:expired", "would get no events"),
+        ("PSUBSCRIBE __key*__:*", "would get no events"),
+        ("PSUBSCRIBE *", "psubscribe * :1"),
+    ] {
+        let replies = proxy.connect().ask(requests);
+        assert!(replies.ends_with(ending), "{requests}: {replies}");
+    }
+
+    let mut line = proxy.connect();
+    line.ask(&Vec::from_iter((0..100).map(|it| format!("GET key:{it}"))).join(";"));
+    let info = line.ask("CONFIG RESETSTAT;INFO stats");
+    assert!(info.contains("keyspace_hits:0\r"), "{info}");
+    let info = line.ask("EXPIRE key:1 -1;GETEX key:2 PXAT 1;EXPIRE none -1;INFO stats");
+    assert!(info.contains("expired_keys:2\r"), "{info}");
+
+    line.send("CLIENT REPLY OFF;SUBSCRIBE a;UNSUBSCRIBE;CLIENT REPLY ON");
+    assert_eq!(line.read(3), "*3 subscribe a :1 *3 unsubscribe a :0 +OK");
+    line.send("CLIENT REPLY SKIP;SUBSCRIBE a b;PING c");
+    let replies = line.read(3);
+    assert_eq!(replies, "*3 subscribe a :1 *3 subscribe b :2 *2 pong c");
+
+    let mut line = proxy.connect();
+    line.ask("HELLO 3;SUBSCRIBE news");
+    for (requests, reply) in [
+        ("PUBLISH news 1", ":"),
+        ("MULTI;PUBLISH news 1;EXEC", "*1 :"),
+        ("MULTI;GET a;PUBLISH news 1;EXEC", "*2 _ :"),
+        ("EVAL \"redis.call('PUBLISH','news',1)\" 1 a", "_"),
+    ] {
+        let replies = line.ask(requests);
+        assert!(replies.contains(reply), "{requests}: {replies}");
+        assert_eq!(line.read(1), ">3 message news 1", "{requests}");
+    }
+}
