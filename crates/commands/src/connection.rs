@@ -1,5 +1,7 @@
 //! One client: runs its requests in order, and keeps each reply back until it may be sent.
 
+pub mod freshness;
+
 use crate::blocking::Wait;
 use crate::families::auth::{UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX};
 use crate::families::channels::ANNOUNCING_MAX;
@@ -23,6 +25,7 @@ use crate::table::Command;
 use crate::users::Role;
 use crate::watches::Watched;
 use bumpalo::Bump;
+use freshness::Freshness;
 use scatterback_keyspace::read_ahead::read_ahead;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::machine::ClientId;
@@ -92,8 +95,7 @@ pub struct Session {
     pub requests: u64,
     /// When the front request was first run, if that was in an earlier turn.
     pub began: Option<Time>,
-    /// The front request had arrived by then. It is noted only if the lease is confirmed for each.
-    pub arrived: Time,
+    pub freshness: Freshness,
     /// What the front request is blocked for.
     pub wait: Option<Box<Wait>>,
     /// The client sends nothing more, and nothing tells whether it is still there. If it has gone, it
@@ -247,7 +249,10 @@ impl Connection {
             && matches!(outcome, Err(Stop::Blocked(_) | Stop::Held(..)))
             && !matches!(
                 outcome,
-                Err(Stop::Held(_, Cause::Precedence | Cause::Reset))
+                Err(Stop::Held(
+                    _,
+                    Cause::Precedence | Cause::Reset | Cause::Unconfirmed
+                ))
             )
         {
             self.stop_waiting();
@@ -514,9 +519,7 @@ impl Connection {
 
     fn run(&mut self, context: &mut Context) -> (Outcome, Tally) {
         context.arena.reset();
-        if context.shared.config.confirms_lease {
-            self.session.arrived = self.input.arrived(|| context.host.ask_confirmation());
-        }
+        (self.session.freshness).note_input(self.input.ends(), context.host);
         if let Some(upcoming) = self
             .input
             .upcoming(&mut context.shared.lookahead_parser, context.arena)

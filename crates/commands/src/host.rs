@@ -18,17 +18,19 @@ pub trait Host {
     /// Already accounts for the lease, at this poll's time.
     fn access(&self, slot: Slot) -> Access<'_>;
 
-    /// Requests that had arrived by this time may be run. Unless the node confirms its lease for
-    /// each request, that is all of them (rule: wait-out-the-lease).
+    /// The ticket for input that has arrived by now. No message to the backups has had it yet.
+    fn next_ticket(&self) -> Time {
+        Time(0)
+    }
+
+    /// No other node had answered for this one's slots when this ticket was given out
+    /// (rule: wait-out-the-lease).
     fn confirmed_at(&self) -> Time {
         Time::NEVER
     }
 
-    /// The time to note for the requests that have arrived by now, and has the lease confirmed for
-    /// them. It is called only if [`Self::confirmed_at`] can hold a request.
-    fn ask_confirmation(&mut self) -> Time {
-        Time(0)
-    }
+    /// A request waits until [`Self::confirmed_at`] has reached this ticket.
+    fn ask_confirmation(&mut self, _ticket: Time) {}
 
     /// Whether a write may be appended now.
     fn writes(&self) -> Writes;

@@ -51,8 +51,6 @@ pub struct Input {
 struct Arrivals {
     /// Kept only from when a request is held, and only roughly.
     held: VecDeque<(usize, Time)>,
-    /// For [`Input::arrived`], which must never name too early a time.
-    exact: VecDeque<(usize, Time)>,
     /// The earlier values of [`Input::ranked`] that still cover a request.
     ranks: VecDeque<(usize, u64)>,
     stall: Stall,
@@ -245,18 +243,10 @@ impl Input {
         self.arrivals.as_ref()?.held.front().map(|&(_, at)| at)
     }
 
-    /// A time by which the front request had arrived. Input that is new since the last call gets
-    /// the time that `now` returns.
-    pub fn arrived(&mut self, now: impl FnOnce() -> Time) -> Time {
-        let (front_end, end) = (self.offset + self.parser.extent(), self.offset + self.len());
-        let stamps = &mut self.arrivals.get_or_insert_default().exact;
-        if stamps.back().is_none_or(|&(reached, _)| reached < end) {
-            stamps.push_back((end, now()));
-        }
-        while stamps.len() > 1 && stamps[0].0 < front_end {
-            stamps.pop_front();
-        }
-        stamps[0].1
+    /// Where in the whole stream the front request ends, and where all input so far does.
+    #[inline]
+    pub fn ends(&self) -> (usize, usize) {
+        (self.offset + self.parser.extent(), self.offset + self.len())
     }
 
     pub fn defer(&mut self, bytes: usize) {

@@ -162,8 +162,11 @@ impl<'a> Request<'a> {
         body: impl FnOnce(&mut Call<'a, '_>) -> Outcome<T>,
     ) -> Outcome<T> {
         let final_above = slot.map_or(Ok(None), |slot| self.admit(slot))?;
+        if (self.tally.command).is_some_and(|it| self.session.freshness.expects_read(it)) {
+            self.confirm(slot)?;
+        }
         let mut call = self.call(slot, final_above);
-        let slot = slot.unwrap_or_default();
+        let (slot_if_any, slot) = (slot, slot.unwrap_or_default());
         // Writing adds work without checking the limit, so that is checked once more at the end.
         let result = body(&mut call).and_then(|result| call.keys.charge(0).map(|()| result));
         let result = result.and_then(|result| {
@@ -176,6 +179,9 @@ impl<'a> Request<'a> {
         self.tally.work += effects.work;
         let result = match result {
             Ok(result) => result,
+            Err(stop @ Stop::Error(_)) if effects.awaited.is_empty() => {
+                return self.confirm(slot_if_any).and(Err(stop));
+            }
             Err(stop) if effects.awaited.is_empty() => return Err(self.unless_blocked(stop)),
             Err(stop) => return Err(self.fetch(slot, &effects.awaited).err().unwrap_or(stop)),
         };
@@ -190,6 +196,10 @@ impl<'a> Request<'a> {
             || effects
                 .only_expiries
                 .is_some_and(|at_ms| self.may_expire_unwritten(at_ms));
+        if needs_no_append {
+            (self.session.freshness).note_read(self.tally.command, effects.work);
+            self.confirm(slot_if_any)?;
+        }
         if let Some(rank) = self.rank.filter(|_| self.shared.precedence.has_claims()) {
             let is_change = effects.only_expiries.is_none();
             let writes = if is_change { &effects.writes[..] } else { &[] };
@@ -287,6 +297,7 @@ impl<'a> Request<'a> {
         if self.admit(slot)?.is_some() && !Mutant::ScanDuringReplay.is_on() {
             return Err(self.unless_blocked(Stop::Held(slot, Cause::NotReady)));
         }
+        self.confirm(Some(slot))?;
         self.tally.work += STEP_WORK / 4;
         self.tally.shown = self.tally.shown.max(self.host.log().last_seq());
         Ok(())
@@ -296,12 +307,6 @@ impl<'a> Request<'a> {
     /// replayed, returns the number above which entries are final.
     pub fn admit(&self, slot: Slot) -> Outcome<Option<Seq>> {
         match self.host.access(slot) {
-            Access::Open | Access::Restoring { .. }
-                if self.session.arrived > Time(0)
-                    && self.session.arrived > self.host.confirmed_at() =>
-            {
-                Err(Stop::Held(slot, Cause::Unconfirmed))
-            }
             Access::Open => Ok(None),
             Access::Restoring { final_above, .. } => Ok(Some(final_above)),
             Access::Wait => Err(Stop::Held(slot, Cause::NotReady)),
@@ -311,6 +316,14 @@ impl<'a> Request<'a> {
                 format!("MOVED {slot} {}:{}", to.ip(), to.port()).into(),
             )),
         }
+    }
+
+    /// A reply that shows a slot, and waits for no write of its own, must pass this
+    /// (rule: wait-out-the-lease).
+    #[inline]
+    fn confirm(&mut self, slot: Option<Slot>) -> Outcome {
+        let unconfirmed = slot.filter(|_| !self.session.freshness.confirm(self.host));
+        unconfirmed.map_or(Ok(()), |slot| Err(Stop::Held(slot, Cause::Unconfirmed)))
     }
 
     /// A read has met an unsaved write, and its reply would have to wait. Replaces that reply, if
@@ -473,6 +486,7 @@ impl<'a> Request<'a> {
         if effects.only_expiries.is_none() {
             self.shared.precedence.note_writes(writes, rank);
         }
+        self.session.freshness.note_write();
         self.shared.watches.note(writes);
         self.shared.waiters.note(writes);
         self.shared.new_keys.note(writes, self.clock.now);

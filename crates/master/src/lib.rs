@@ -179,10 +179,14 @@ impl Master {
         self.replication.lease_confirmed_at()
     }
 
-    /// Has the lease renewed at the end of this turn. Returns the time that
-    /// [`Self::lease_confirmed_at`] will reach only by a request that has yet to be sent.
-    pub fn confirm_lease(&mut self, now: Time) -> Time {
-        self.replication.confirm_lease(now)
+    /// A time that [`Self::lease_confirmed_at`] will reach only by a request that has yet to be sent.
+    pub fn next_ticket(&self, now: Time) -> Time {
+        self.replication.next_ticket(now)
+    }
+
+    /// Has the backups asked at the end of this turn, unless they have been for this ticket.
+    pub fn ask_confirmation(&mut self, ticket: Time) {
+        self.replication.ask_confirmation(ticket);
     }
 
     pub fn has_lease(&self, now: Time) -> bool {

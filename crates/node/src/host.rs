@@ -98,15 +98,25 @@ impl Host for NodeHost<'_> {
         self.config.timing
     }
 
+    fn next_ticket(&self) -> Time {
+        let master = self.master.as_deref();
+        let ticket = master.map_or(self.now, |master| master.next_ticket(self.now));
+        match self.config.clients.confirms_lease {
+            true => ticket,
+            false => Time(0),
+        }
+    }
+
     fn confirmed_at(&self) -> Time {
         let master = self.master.as_deref();
         let master = master.filter(|_| self.config.clients.confirms_lease);
-        master.map_or(Time::NEVER, Master::lease_confirmed_at)
+        master.map_or(Time(0), Master::lease_confirmed_at)
     }
 
-    fn ask_confirmation(&mut self) -> Time {
-        let master = self.master.as_deref_mut();
-        master.map_or(self.now, |master| master.confirm_lease(self.now))
+    fn ask_confirmation(&mut self, ticket: Time) {
+        if let Some(master) = self.master.as_deref_mut() {
+            master.ask_confirmation(ticket);
+        }
     }
 
     fn writes(&self) -> Writes {

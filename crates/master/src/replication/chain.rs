@@ -47,6 +47,7 @@ pub struct Chain {
     driven: Time,
     /// A client waits for a renewal that is sent at this time or later.
     renewal_wanted: Time,
+    renewal_asked: Time,
     hedging: Hedging,
     /// Records of which the present head does not have all yet.
     unsent: VecDeque<Appended>,
@@ -124,6 +125,7 @@ impl Chain {
             lease: Lease::new(timing, now),
             driven: now,
             renewal_wanted: Time::NEVER,
+            renewal_asked: Time(0),
             hedging: Hedging::new(timing, now),
             unsent: VecDeque::new(),
             last_appended: Seq(0),
@@ -152,10 +154,15 @@ impl Chain {
         &self.lease
     }
 
-    /// Returns a time that no request to the backups has had yet, and has one sent then.
-    pub fn confirm_lease(&mut self, now: Time) -> Time {
-        self.renewal_wanted = now.max(self.driven + Duration::from_nanos(1));
-        self.renewal_wanted
+    /// A time that no request to the backups has had yet.
+    pub fn next_ticket(&self, now: Time) -> Time {
+        now.max(self.driven + Duration::from_nanos(1))
+    }
+
+    pub fn ask_confirmation(&mut self, ticket: Time) {
+        if ticket > self.renewal_asked {
+            (self.renewal_asked, self.renewal_wanted) = (ticket, ticket);
+        }
     }
 
     pub fn last_appended(&self) -> Seq {

@@ -76,8 +76,12 @@ impl Replication {
         self.chain.lease().confirmed_at()
     }
 
-    pub fn confirm_lease(&mut self, now: Time) -> Time {
-        self.chain.confirm_lease(now)
+    pub fn next_ticket(&self, now: Time) -> Time {
+        self.chain.next_ticket(now)
+    }
+
+    pub fn ask_confirmation(&mut self, ticket: Time) {
+        self.chain.ask_confirmation(ticket);
     }
 
     pub fn takes_writes(&self) -> bool {

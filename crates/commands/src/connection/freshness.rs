@@ -1,0 +1,91 @@
+//! Shows that this master still owned its slots after a request was sent (rule: wait-out-the-lease).
+//!
+//! Its own clock cannot show that, since it may have stood still during a pause. So all input gets a
+//! *ticket* when it arrives, and is *confirmed* once the backups have answered a message with that
+//! ticket or a later one. A request that appends needs nothing more, because its reply waits for the
+//! backups anyway. Nor do the requests that had arrived behind it, whose replies wait for that one.
+
+use crate::host::Host;
+use crate::table::{Command, Run};
+use scatterback_protocol::Time;
+
+/// A request that does this much work takes about as long as a confirmation.
+const COSTLY_WORK: usize = 128 << 10;
+
+#[derive(Default)]
+pub struct Freshness {
+    /// The input that has the front request, and all that has come since.
+    front: Batch,
+    newest: Batch,
+    /// This command could have written, but last did much work and only read.
+    costly_read: Option<&'static Command>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Batch {
+    /// Where in the whole stream it ends.
+    end: usize,
+    ticket: Time,
+}
+
+impl Freshness {
+    /// The front request is about to run. It ends at `front_end`, and all input so far at `end`.
+    #[inline]
+    pub fn note_input(&mut self, (front_end, end): (usize, usize), host: &dyn Host) {
+        // A request whose ticket rose with each arrival behind it might never be confirmed.
+        if self.front.end < front_end && front_end <= self.newest.end {
+            self.front = self.newest;
+        }
+        if self.newest.end < end {
+            let ticket = host.next_ticket();
+            self.newest = Batch { end, ticket };
+        }
+        if self.front.end < front_end {
+            self.front = self.newest;
+        }
+    }
+
+    /// Whether the front request may be answered without appending. If not, it soon may.
+    #[inline]
+    pub fn confirm(&mut self, host: &mut dyn Host) -> bool {
+        if self.newest.ticket == Time(0) {
+            return true;
+        }
+        let confirmed_at = host.confirmed_at();
+        if self.newest.ticket <= confirmed_at {
+            self.confirm_all();
+        } else {
+            // A deep pipeline's next batch is confirmed while this one runs.
+            host.ask_confirmation(self.newest.ticket);
+        }
+        self.front.ticket <= confirmed_at
+    }
+
+    /// Whether to confirm a request before it runs. Any other is run to see whether it writes, and
+    /// if it does not, once more after its confirmation.
+    #[inline]
+    pub fn expects_read(&self, command: &'static Command) -> bool {
+        !command.writes && matches!(command.run, Run::Keys(_))
+            || self.costly_read.is_some_and(|it| std::ptr::eq(it, command))
+    }
+
+    /// The front request has done this work, and appends nothing.
+    #[inline]
+    pub fn note_read(&mut self, command: Option<&'static Command>, work: usize) {
+        if work >= COSTLY_WORK && command.is_some_and(|it| !self.expects_read(it)) {
+            self.costly_read = command;
+        }
+    }
+
+    /// The front request has appended, and the backups will be sent that after now.
+    #[inline]
+    pub fn note_write(&mut self) {
+        self.confirm_all();
+        self.costly_read = None;
+    }
+
+    fn confirm_all(&mut self) {
+        self.newest.ticket = Time(0);
+        self.front = self.newest;
+    }
+}
