@@ -1,4 +1,4 @@
-# Prometheus alerts for one cluster. docs/operations.md says what to do about each.
+# Prometheus alerts for one cluster. docs/runbook.md says what to do about each.
 # They expect a job named "scatterback" that scrapes --metrics-addr of every node and coordinator.
 groups:
   - name: scatterback

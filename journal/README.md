@@ -112,6 +112,7 @@ master's keys waited until its whole log had been replayed.
 - [starting-a-thousand-nodes.md](starting-a-thousand-nodes.md): 1,000 nodes on one machine
 - [web-page.md](web-page.md): the status page, its history of events, and cheap latency metrics
 - [tagged-formats.md](tagged-formats.md): messages and files that can change, and feature levels
+- [changes-up-to-0.1.0.md](changes-up-to-0.1.0.md): every change and fix from before releases had numbers
 - [releases.md](releases.md): the commits from which a cluster can be upgraded
 
 ## Checking
@@ -126,6 +127,7 @@ master's keys waited until its whole log had been replayed.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what their fixes cost a read and a write
 - [workloads-after-the-fixes.md](workloads-after-the-fixes.md): the 28 workloads and seven applications, run again after the fixes
 - [second-hunt.md](second-hunt.md): a second hunt on real processes, and what held
+- [unexplained-delays.md](unexplained-delays.md): delays that were seen once, and never traced
 - [suspicions.md](suspicions.md): what became of the suspicions that came from reading alone
 - [changed-fault-tests.md](changed-fault-tests.md): what we do when a fault test fails, and the review of every change
   to one

@@ -338,7 +338,7 @@ promise, requests waited up to 2.8 s.
 | Slots that moved to a node just as it was cut off from the coordinators were unavailable for 2.1 s, until it asked its neighbours for the map. | Fixed: the two sides of a move now tell each other (52733cd, 2d0b04c). |
 | A node that returned with an empty disk did not end [the delay of repairs](fewer-bytes.md). | Fixed. |
 | A node that woke after its declared death delivered an old published message after later ones. | Fixed (eb9b58d). |
-| Through the proxy, a published message overtook the one before it, probably while its channel's slot moved. | **Not fixed.** [docs/proxy.md](../docs/proxy.md) now allows it. |
+| Through the proxy, a published message overtook the one before it, probably while its channel's slot moved. | **Not fixed.** [docs/applications.md](../docs/applications.md#through-the-proxy) now allows it. |
 | A message overtook the one before it although no slot had moved. | [Fixed](publishing.md#the-details-that-matter) (65a2782). The finding above may have had this cause too. |
 | A member of etcd with a damaged database stops once before it rejoins. | **Not fixed.** Its second start succeeds. |
 

@@ -25,7 +25,7 @@ stopped and disabled the etcd and Prometheus that it had installed. We did not t
 ## The units
 
 Seven `systemd-nspawn` containers on a bridge stood for six machines and the operator's computer, with real `ssh` and
-`sudo`. We ran every block of [operations.md](../docs/operations.md) as it was written then, except the build, whose
+`sudo`. We ran every block of [../docs/operating.md](../docs/operating.md) as it was written then, except the build, whose
 program came from the runs above. We did that on Debian 13 (systemd 257, etcd 3.5), and then, after the first, second
 and fourth fixes below, on Debian 12 (systemd 252, etcd 3.4).
 

@@ -105,7 +105,7 @@ not help a single slot that fills a node. Seeds 65003182 and 65004523 ended so, 
 The loan is taken only when the replay would otherwise stop, and it is repaid as the sweeper drops the tombstones
 ([`budget.rs`](../crates/log/src/memory/budget.rs)). Values and the index stay within the old limit, and clients get no more room to grow.
 The price is memory beyond `--memory`. So the loan is at most an eighth of that, and at most 512 MiB, which fits in
-[the RAM that operators allow](../docs/operations.md#sizing). The two seeds pass with loans of 1.0 and 1.4% of the memory. The largest among 7,983
+[the RAM that operators allow](../docs/deploying.md#sizing). The two seeds pass with loans of 1.0 and 1.4% of the memory. The largest among 7,983
 crowded seeds was 2.9%. The test is `a_slot_that_fits_is_replayed_although_its_tombstones_do_not`.
 
 ## Each new owner filled the same room

@@ -11,7 +11,7 @@ pipeline's order through retries. Each client has one request under way for each
 it go together as a transaction.
 
 [stock-clients.md](stock-clients.md) has the clients' behaviour without the proxy. Much software has no cluster client
-at all. [docs/proxy.md](../docs/proxy.md) says what the proxy promises.
+at all. [docs/applications.md](../docs/applications.md#through-the-proxy) says what the proxy promises.
 
 ## Keeping order through retries
 

@@ -93,5 +93,5 @@ exceptions:
 - BullMQ's `drain()` of 20,000 jobs is one script, and takes too long. With 2,000 jobs it works, and so does
   `obliterate()`, which goes in batches.
 - Libraries whose scripts span slots, such as Bee-Queue and Celery 5.7, need a hash tag in their prefix, as on any Redis
-  Cluster. [docs/proxy.md](../docs/proxy.md#libraries-that-were-written-for-a-lone-server) lists those that we tried.
+  Cluster. [docs/applications.md](../docs/applications.md#libraries-that-were-written-for-a-lone-server) lists those that we tried.
 - `limits` resets its counters with a script that calls `KEYS`, which does not work.

@@ -115,7 +115,7 @@ These results are worse than the rest:
   the replay's delay again.
 - **After the rack's loss, some request was slow for 6.7 s on end**, although none waited over 1.5 s. The five replays that `status` listed took 10 to 22 s.
 - **After the power cut of everything, keys waited for 20 s.** The machines were off for 5 s. The store then took 11 s to elect a leader,
-  because its members [wait 5 s for the silent ones](../docs/operations.md#the-store-has-no-quorum), two never came, and a look for those took 2 s. The new owners answered 0.7 to 2.5 s after that
+  because its members [wait 5 s for the silent ones](../docs/runbook.md#the-store-has-no-quorum), two never came, and a look for those took 2 s. The new owners answered 0.7 to 2.5 s after that
   (`answering_ms`, with a median of 1.2 s), where it had been 3.6 to 14.7 s before [key directories were synced](after-a-power-cut.md). The replays took 19 to 37 s. These
   figures are of the 59 logs that had their new copies when the run ended, three minutes later. The fullest disk held 6.7 GB.
 - **During most of the faults, `status` said that the loss of a rack could not be borne**, because up to 45 of about 16,000 segments had all their backups
@@ -131,7 +131,7 @@ This is one run of 27 minutes at 37dd3f0. [The data file](data/separate-machines
   timed, and one TCP stream carried 231 and 76 MB/s. The network was tunnelled, at the cost of the machines' own cores, and
   the host at times withheld about 40% of the processor time of three nodes.
 - **The settings.** `scatterback generate` made every host's files from one description, as in
-  [operations.md](../docs/operations.md#setting-up), with TLS, a password, `memory = "2GiB"`, `disk-rate = "100MB"` and the
+  [../docs/deploying.md](../docs/deploying.md#setting-up), with TLS, a password, `memory = "2GiB"`, `disk-rate = "100MB"` and the
   default `failure-timeout`. Each host's own `install` script put them in place. We did not use `fleet`, and a loop stood in for systemd.
 - **The load.** Each master had 1 GB of keys and values, and the dead logs had 1.0 to 1.3 GB. The drill sent 9,000 timed
   requests a second, and about 4,000 more for its checks. The median read took 2.3 ms, and the median write 6.5 ms.
@@ -189,7 +189,7 @@ A power cut on these machines drops all unsynced writes.
 
 Each node had one core, `--memory 1GiB` and `--disk-rate 100MB`. With 7 and 10 nodes, three of the machines also ran a
 coordinator and etcd, and the larger runs gave those three machines of their own. At 27005ba each machine was installed
-as [operations.md](../docs/operations.md) then described, with a stand-in for `ssh`. **The machines had no running
+as [../docs/operating.md](../docs/operating.md) then described, with a stand-in for `ssh`. **The machines had no running
 systemd**, so a loop ran each unit's command as its user, and restarted it after 2 s. The units themselves were [tried
 later](bare-machine.md).
 

@@ -56,4 +56,10 @@ only one for each large collection, and [few for a slot that has little data](bu
 The migration tool RedisShake stops at the first `MOVED` reply. Our balancer used to move slots under it when a cluster
 was a thousandth full, and now leaves an even cluster alone until a node is 5% full. That was not enough: writing
 straight to six nodes, RedisShake still died after some 400,000 commands. Through [the proxy](proxy.md) it rode out both
-the moves and two killed nodes, so that is [the recipe](../docs/snapshots.md#moving-in-from-a-live-redis).
+the moves and two killed nodes, so that was the manual's recipe up to release 0.1.0. We ran it with RedisShake 4.2, a `sync_reader` on one Redis 7.0 under load, and a `redis_writer`
+on `proxy --split-writes`. All 202,028 keys had the same values on both sides. RedisShake splits transactions, and sends the first copy's expiries as durations, which came out up to 224 ms off.
+Version 4.2 cannot follow Valkey 9, and its `scan_reader` left a deleted key behind in both of our runs.
+
+**We have withdrawn that recipe, because it loses keys in silence.** If the first copy lasts longer than a key's time to live, the key expires at the target, and its renewals then find nothing to renew.
+With 3 s to live and a copy of 10 s, 0 of 500 sessions arrived, although RedisShake printed `diff=[0]`. A Valkey as the target lost them too, so the fault is in the method.
+Version 4.9 also stops at a sorted set of 50,000 members, unless `target_redis_proto_max_bulk_len = 0` is set under `[advanced]`, and at any command of the source that exceeds our limits on work.

@@ -4,7 +4,7 @@
 minute, and all four counted an `INCR` twice without reporting an error. None needed a change to the server. Shorter
 timeouts, a retry loop and `ONCE`, our wrapper that makes a repeated write return its first reply, were enough. This
 entry records what was subtle in the examples, and how we made their test able to fail.
-[docs/clients.md](../docs/clients.md) has the settings and the figures.
+[docs/applications.md](../docs/applications.md#directly) has the settings and the figures.
 
 ## A trade needs more than `ONCE ... EXEC`
 

@@ -98,7 +98,7 @@ They and eight others had missed a limit on `be3a1d5` too: *cold*, *deep*, *firs
 
 Seven applications that others wrote ran unchanged, without faults: BullMQ, Colyseus, Django's cache, redis_exporter, express-session, a rate limiter and redis-rank.
 All six that have a cluster client work directly. All six that can use a lone server work through `proxy --split-writes`.
-Without that flag, Django's `set_many` gets `-CROSSSLOT`, as [the manual](../docs/proxy.md) says. It does so with 3f21284 too.
+Without that flag, Django's `set_many` gets `-CROSSSLOT`, as [the manual](../docs/applications.md#through-the-proxy) says. It does so with 3f21284 too.
 
 ## The load generator
 

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file tells of one bug: how it showed, its cause, the fix, the test, and what the fix cost. Most were found by a review of 3f21284, and the others by attacks on the fixes.
-A name such as `disk/dead_disk_counts` is that of a script from the review. [The README](../../README.md#known-issues) says what the open bugs mean for a user, worst first.
+A name such as `disk/dead_disk_counts` is that of a script from the review. [The README](../../docs/known-issues.md) says what the open bugs mean for a user, worst first.
 [what-our-checks-missed.md](../what-our-checks-missed.md) says why we had not found them, and [cost-of-the-fixes.md](../cost-of-the-fixes.md) has the measurements.
 
 ## Open or partly fixed

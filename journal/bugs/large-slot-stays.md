@@ -3,7 +3,7 @@
 **State:** fixed.
 
 **How it showed.** A node with one slot of 4.1 GiB was drained, while five nodes of 7 GiB were empty. Its other slots left, and that one stayed without a word of explanation. [`master/large_slot_stays`](../../testing/reproductions/master/large_slot_stays.py)
-does the same with 38 MiB. By calculation, the roll of a rack in [the sizing example](../../docs/operations.md#sizing) would meet it too, with the third slot that a node is to take.
+does the same with 38 MiB. By calculation, the roll of a rack in [the sizing example](../../docs/deploying.md#sizing) would meet it too, with the third slot that a node is to take.
 
 **Cause.** A move brings a node at most half of its free memory, which leaves room for the index and for growth. That is prudent for rebalancing, but a node that leaves has no choice.
 

@@ -14,7 +14,7 @@ Older nodes do none of that, so the proxy and the Rust client send such a script
 `a_script_without_keys_is_never_repeated_where_its_slot_may_vary`, in [the client's outcomes.rs](../../crates/client/tests/outcomes.rs).
 
 **Cost.** Such a script takes one more round trip, and gets `-INDOUBT` if its reply is lost. At an old node, so does every script without keys. A client that uses `ONCE` itself must declare a key for it.
-An old proxy or Rust client passes a new node's refusal on, so an operator who has such scripts must [upgrade the proxies first](../../docs/operations.md#upgrades).
+An old proxy or Rust client passes a new node's refusal on, so an operator who has such scripts must [upgrade the proxies first](../../docs/operating.md#upgrades).
 
 **What would not do.** Answering `TIME` with `sent-ms` would give scripts the client's clock for the server's. Refusing only from feature level 4 on spared old proxies, but let the script run twice until then: a node cannot tell an old proxy's second attempt from its first.
 

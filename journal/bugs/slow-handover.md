@@ -3,7 +3,7 @@
 **State:** fixed.
 
 **How it showed.** In [`master/slow_handover`](../../testing/reproductions/master/slow_handover.py), slow disks make each slot's move take long. The node exited 32 s after SIGTERM, and left all its 301 MB to a recovery. Nothing was lost.
-[The manual](../../docs/operations.md#changing-settings) promises a hand-over for nodes of 60 GB, whose first slots would by its own figures take minutes.
+[The manual](../../docs/operating.md#changing-settings) promises a hand-over for nodes of 60 GB, whose first slots would by its own figures take minutes.
 
 **Cause.** A stopping node gave up when the number of its slots had not changed for 32 s. A slot counts until its new owner has replayed and copied all of it, and up to eight move at once.
 

@@ -10,6 +10,6 @@
 
 **Test.** `a_login_or_a_script_without_keys_finds_the_one_node_of_six_that_answers` in `crates/proxy/tests/safeguards`.
 
-**Cost.** While logins are slow at every node, each is checked by more nodes. Other questions, such as `CONFIG GET`, keep the limit of three, as [the manual](../../docs/proxy.md) now says. They go first to the node that answered last.
+**Cost.** While logins are slow at every node, each is checked by more nodes. Other questions, such as `CONFIG GET`, keep the limit of three, as [the manual](../../docs/applications.md#through-the-proxy) now says. They go first to the node that answered last.
 
 **Attacked.** The test fails when the fix is taken out. The fix was only read, and nothing was found.

@@ -8,7 +8,7 @@
 
 **Fix.** The rule [`no-torn-transactions`](../../docs/rules.md#no-torn-transactions), from feature level 4 on. Each entry of a record with several keys lists the others ([`ties.rs`](../../crates/keyspace/src/ties.rs)), and a write that reads the key carries the list on.
 The list is in the entry itself, so it cannot be lost apart from it, and needs no sweeper. After an accepted loss, the check withholds each key that has a missing or older partner. Nothing is deleted: the key gets `-TORN` until it is
-[replaced, deleted or released](../../docs/snapshots.md#after-a-loss), and `status` and the node's log name it. In one run of the script, 6192 pairs were whole, 123 were gone and none was half there. The other 1685 were refused.
+[replaced, deleted or released](../../docs/runbook.md#data-is-gone-for-good), and `status` and the node's log name it. In one run of the script, 6192 pairs were whole, 123 were gone and none was half there. The other 1685 were refused.
 
 A write to one large collection could be torn too, if one of its pages went back to a version with as many items and bytes. The header now has the sum of the items' hashes, and a collection that does not match it is withheld
 (`a_write_to_several_pages_of_one_collection_is_not_left_half_applied`). That costs 8 bytes in each write to a large collection, and a checksum of each item that is added or removed. For a list it is a checksum of each leaf that changes, before and after.
@@ -48,7 +48,7 @@ The proxy's ledger of moves across slots has ties too. If it is withheld, such m
   An era also ends after 2^46 writes, and none is begun after the 512th. Nodes of `8b5a952` took over slots with such numbers when a mixed cluster was rolled back after a loss.
 - *Why 313 of 344 keys were withheld.* A key keeps a tie to every partner since it was last replaced, and each further transaction takes about 12 of the list's 128 bytes. After a dozen partners it is unlisted for good, and any loss in its master's log withholds it.
   On real processes, 2000 transfers among 100 accounts left all 100 withheld, and as many among 50 fixed pairs left none. One `DEL` of two keys in a pipeline at the proxy had the 98 `SET`s of its batch withheld.
-  We found no simple way to narrow that. Old ties cannot be dropped, since a loss can take an entry of any age, and nothing that survives says which slots a lost segment held. The [manual](../../docs/snapshots.md#after-a-loss) and the command now warn of it.
+  We found no simple way to narrow that. Old ties cannot be dropped, since a loss can take an entry of any age, and nothing that survives says which slots a lost segment held. The [manual](../../docs/runbook.md#data-is-gone-for-good) and the command now warn of it.
   The manual also shows how to release all keys at once, with `RENAME key key` for each key of a `SCAN`, which we ran.
 - *The sums held.* `every_command_that_changes_a_collection_keeps_its_sum_right` runs each writing command of the five types on large collections, and the check after each.
 - *Ties and sums hold no node.* `neither_ties_nor_sums_hold_the_thread_for_long` has the worst requests that we could think of, whose longest turn was 23 ms in a test build. `listing_the_partners_of_a_transaction_shortens_the_turn` shows that lists count as work.

@@ -93,7 +93,7 @@ fn doubts_of_all(admin: &Admin) -> anyhow::Result<StoreStatus> {
         ensure!(
             store.behind.is_none(),
             "the coordinator at {coordinator} knows that the store has lost writes, so nothing was \
-             done; see \"The store has gone back\" in docs/operations.md"
+             done; see \"The store has gone back\" in docs/runbook.md"
         );
         all.unheard.extend(store.unheard);
         all.doubtful.extend(store.doubtful);

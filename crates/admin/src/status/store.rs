@@ -21,7 +21,7 @@ pub(crate) fn describe_store(store: &StoreStatus) -> Vec<String> {
         ));
         lines.push(
             "The coordinators wait, and no crash is recovered. Restart no node, and see \
-             \"The store has gone back\" in docs/operations.md."
+             \"The store has gone back\" in docs/runbook.md."
                 .into(),
         );
     }
@@ -70,7 +70,7 @@ pub(crate) fn describe_store(store: &StoreStatus) -> Vec<String> {
                 .into(),
             count => format!(
                 "No crash is recovered meanwhile. Start {} more on their own disks. If those are \
-                 gone for good, see \"The store has no quorum\" in docs/operations.md.",
+                 gone for good, see \"The store has no quorum\" in docs/runbook.md.",
                 quorum - count
             ),
         });

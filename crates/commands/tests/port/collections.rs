@@ -290,7 +290,7 @@ fn items_can_be_removed_although_memory_is_full() {
     assert_eq!(rig.ask("EXISTS z; EXISTS l; XLEN x"), ":0 :0 :0");
 }
 
-/// The header of each type is the one in docs/commands.md. `%` stands for the bytes that are tried.
+/// The header of each type is the one in docs/internals.md. `%` stands for the bytes that are tried.
 #[test]
 fn the_largest_elements_are_those_that_the_documents_name() {
     const MOST: usize = 1 << 20;

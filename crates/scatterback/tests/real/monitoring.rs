@@ -16,7 +16,8 @@ use std::time::Duration;
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../deploy/dashboard.json");
-const MANUAL: &str = include_str!("../../../../docs/operations.md");
+const MANUAL: &str = include_str!("../../../../docs/runbook.md");
+const METRICS: &str = include_str!("../../../../docs/metrics.md");
 
 #[test]
 fn a_crash_shows_in_the_metrics_and_in_one_line_of_the_log() {
@@ -216,6 +217,11 @@ fn expect(addr: Addr, path: &str, text: &str) -> anyhow::Result<String> {
 }
 
 fn check_with_promtool(page: &str) {
+    // The list is made from the source, so a metric that is exported in a new way could be missed.
+    for family in page.lines().filter_map(|line| line.strip_prefix("# TYPE ")) {
+        let row = format!("| `{} |", family.replace(' ', "` | "));
+        assert!(METRICS.contains(&row), "docs/metrics.md lacks {family}");
+    }
     let mut promtool = Command::new("promtool");
     let mut promtool = promtool
         .args(["check", "metrics"])

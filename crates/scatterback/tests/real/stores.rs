@@ -281,7 +281,7 @@ fn known_bug_three_members_wait_for_two_that_showed_a_last_write_and_failed() {
     }
 }
 
-/// This is the remedy that docs/operations.md gives.
+/// This is the remedy that docs/runbook.md gives.
 #[test]
 fn members_that_wait_for_two_better_logs_go_on_once_they_are_restarted() {
     let (mut members, written) = lose_the_only_two_with_the_last_writes();
@@ -518,7 +518,7 @@ fn a_lone_disk_is_believed_only_on_an_operators_word() {
 }
 
 /// This is the limit `store-loses-a-commit` of docs/guarantees.md, and the remedy that
-/// docs/operations.md gives for it.
+/// docs/runbook.md gives for it.
 #[test]
 fn a_store_that_has_gone_back_is_restored_from_a_log_that_was_set_aside() {
     let (mut members, written) = commit_without_the_last_two();
