@@ -1,5 +1,8 @@
 //! The command line.
 
+#[cfg(test)]
+mod flag_list;
+
 use crate::{
     accept_loss, certs, config, confirm_disks, drain, generate, local, logging, raise_level,
     server, snapshots, status, store_member, users,

@@ -58,8 +58,12 @@ impl Metrics {
     pub(super) fn build_info(&mut self) {
         let mut metric = gauge(true);
         metric.set_label(label("version", env!("CARGO_PKG_VERSION").into()));
-        let help = "The program's version";
-        self.add("build_info", MetricType::GAUGE, vec![metric], help);
+        self.add(
+            "build_info",
+            MetricType::GAUGE,
+            vec![metric],
+            "The program's version",
+        );
     }
 
     pub(super) fn encode(&self) -> String {
