@@ -517,10 +517,9 @@ impl Backup {
         if self.copies.is_empty() {
             return Time::NEVER;
         }
-        if !self.housekeeping.space().takes_copies() {
-            let failed = self.copies.fail_for_lack_of_room();
-            self.end_copies(failed, out);
-        }
+        let space = self.housekeeping.space();
+        let failed = self.copies.fail_for_lack_of_room(|it| space.room_for(it));
+        self.end_copies(failed, out);
         let is_refused = |log| refuses_copies(self.membership, &self.seals, log);
         for key in self.copies.cancel(is_refused) {
             self.delete_if_unfinished(key);
@@ -752,6 +751,7 @@ impl Backup {
             me: self.membership,
             is_loaded: self.startup.is_loaded(),
             heads: &self.heads,
+            seals: &self.seals,
             catalog: &mut self.catalog,
             checkpoints: &mut self.checkpoints,
             directories: &mut self.directories,

@@ -210,6 +210,23 @@ impl Catalog {
         self.files.len()
     }
 
+    /// The sizes of the files of the chosen logs, and of all others.
+    pub fn bytes_by(&self, is_chosen: impl Fn(LogId) -> bool) -> (u64, u64) {
+        let (mut chosen, mut others) = (0, 0);
+        for log in self.logs() {
+            let sum = if is_chosen(log) {
+                &mut chosen
+            } else {
+                &mut others
+            };
+            *sum += self
+                .of_log(log)
+                .map(|it| it.1.file_bytes as u64)
+                .sum::<u64>();
+        }
+        (chosen, others)
+    }
+
     pub fn get(&self, key: Key) -> Option<&Stored> {
         self.files.get(&key)
     }

@@ -19,6 +19,7 @@ use crate::heads::Heads;
 use crate::journal::Journal;
 use crate::membership::Membership;
 use crate::scheduler::Scheduler;
+use crate::seals::Seals;
 use crate::spares::Spares;
 use deletions::Deletions;
 use scatterback_format::replica::Key;
@@ -47,6 +48,7 @@ pub struct Context<'a> {
     pub me: Option<Membership>,
     pub is_loaded: bool,
     pub heads: &'a Heads,
+    pub seals: &'a Seals,
     pub catalog: &'a mut Catalog,
     pub checkpoints: &'a mut Checkpoints,
     pub directories: &'a mut Directories,
@@ -167,7 +169,10 @@ impl Housekeeping {
                 }
                 Chore::MeasureSpace => {
                     if let Ok(DiskValue::FreeSpace(bytes)) = results[ops.start] {
-                        (self.space).measured(bytes, cx.now, self.timing.lastingly_roomy());
+                        // Dead logs are freed as the live ones grow by their copies.
+                        let (dead, live) = cx.catalog.bytes_by(|log| cx.seals.is_sealed(log));
+                        let kept = live.saturating_sub(dead);
+                        (self.space).measured(bytes, kept, cx.now, self.timing.lastingly_roomy());
                     }
                 }
                 Chore::WriteDirectories => {

@@ -1,22 +1,23 @@
 //! Keeping the disk from filling up.
 //!
-//! A master that cannot open a head has no lease, and so cannot even serve reads. The last of the
-//! disk is therefore kept for heads. Clients' writes go elsewhere well before that, and copies may
-//! use the room in between, because finishing them is what lets sources and the cleaner's victims
-//! be freed. If no disk has more room, deletes may use half of that, since they make such victims.
+//! The fuller it is, the more a write must do for the cluster to be let in:
 //!
-//! ```text
-//!                     | low on disk: no new heads or copies, if others have room |
-//! free:  ... anything |      deletes and copies     |           copies           | heads only |
-//!                    32 segments                   24                           16            0
-//! ```
+//! | write | leaves free | because |
+//! |---|---|---|
+//! | a client's | 32 segments, and room to copy all live logs once more | A restart of the whole cluster frees no log before it has copied it. |
+//! | a repair, or the copy of a replay | 26 segments | It frees nothing until all like it are done. |
+//! | a delete | 24 segments | It makes garbage. |
+//! | the cleaner's | 16 segments | It frees that garbage. |
+//! | a head, or the end of a dead log | nothing | Without a head, a master has no lease and serves no reads. |
 
 use scatterback_protocol::Time;
+use scatterback_protocol::message::Purpose;
 use std::time::Duration;
 
 const DISK_LOW_BELOW_SEGMENTS: u64 = 32;
 /// Higher, because each change is sent to the whole cluster. Less room has to last for a while.
 const ROOMY_FROM_SEGMENTS: u64 = 40;
+const NO_MORE_COPIES_BELOW_SEGMENTS: u64 = 26;
 const NO_REMOVALS_BELOW_SEGMENTS: u64 = 24;
 const HEADS_ONLY_BELOW_SEGMENTS: u64 = 16;
 
@@ -25,8 +26,7 @@ pub struct Space {
     is_disk_low: bool,
     /// When it was last found to have too little room for writes.
     short_at: Time,
-    takes_removals: bool,
-    takes_copies: bool,
+    free_segments: u64,
     /// When it was last measured, and how much the backup had written by then.
     measured: Option<(Time, u64)>,
 }
@@ -37,8 +37,7 @@ impl Space {
             segment_bytes: segment_bytes as u64,
             is_disk_low: false,
             short_at: Time(0),
-            takes_removals: true,
-            takes_copies: true,
+            free_segments: u64::MAX,
             measured: None,
         }
     }
@@ -50,11 +49,17 @@ impl Space {
 
     /// Whether there is room for writes that only remove data.
     pub fn takes_removals(&self) -> bool {
-        self.takes_removals
+        self.free_segments >= NO_REMOVALS_BELOW_SEGMENTS
     }
 
-    pub fn takes_copies(&self) -> bool {
-        self.takes_copies
+    /// How many copies there is room for.
+    pub fn room_for(&self, purpose: Purpose) -> u64 {
+        let kept = match purpose {
+            Purpose::Repair | Purpose::Replayed => NO_MORE_COPIES_BELOW_SEGMENTS,
+            Purpose::Merged => HEADS_ONLY_BELOW_SEGMENTS,
+            Purpose::End => return u64::MAX,
+        };
+        self.free_segments.saturating_sub(kept)
     }
 
     /// Says whether to measure now: after each segment's worth of writes, and after `pause`,
@@ -70,8 +75,13 @@ impl Space {
         is_due
     }
 
-    pub fn measured(&mut self, free_bytes: u64, now: Time, lasting: Duration) {
-        let free = free_bytes / self.segment_bytes;
+    /// `kept_bytes` is what a restart of the whole cluster would add to the disk.
+    pub fn measured(&mut self, free_bytes: u64, kept_bytes: u64, now: Time, lasting: Duration) {
+        self.free_segments = free_bytes / self.segment_bytes;
+        // A restart's copies may also use the room between the limits for clients and for copies.
+        let shared = DISK_LOW_BELOW_SEGMENTS - NO_MORE_COPIES_BELOW_SEGMENTS;
+        let kept = (kept_bytes / self.segment_bytes).saturating_sub(shared);
+        let free = self.free_segments.saturating_sub(kept);
         let is_short = free < DISK_LOW_BELOW_SEGMENTS;
         if is_short {
             self.short_at = now;
@@ -81,11 +91,11 @@ impl Space {
         if is_disk_low && !self.is_disk_low {
             tracing::warn!(
                 free_bytes,
+                kept_bytes,
                 "the disk is nearly full; asking masters to use other backups"
             );
         }
-        self.takes_removals = free >= NO_REMOVALS_BELOW_SEGMENTS;
-        (self.is_disk_low, self.takes_copies) = (is_disk_low, free >= HEADS_ONLY_BELOW_SEGMENTS);
+        self.is_disk_low = is_disk_low;
     }
 }
 
@@ -106,8 +116,8 @@ mod tests {
             (40, false, true),
         ];
         for (free, is_low, takes_copies) in steps {
-            space.measured(free, Time(0), SECOND);
-            let found = (space.is_disk_low(), space.takes_copies());
+            space.measured(free, 0, Time(0), SECOND);
+            let found = (space.is_disk_low(), space.room_for(Purpose::Merged) > 0);
             assert_eq!(found, (is_low, takes_copies), "{free}");
         }
     }
@@ -117,7 +127,7 @@ mod tests {
         let mut space = Space::new(1);
         let steps = [(31, true), (32, true), (31, true), (39, true), (32, false)];
         for (second, (free, is_low)) in (0..).zip(steps) {
-            space.measured(free, Time(0) + SECOND * second, SECOND * 2);
+            space.measured(free, 0, Time(0) + SECOND * second, SECOND * 2);
             assert_eq!(space.is_disk_low(), is_low, "{second}");
         }
     }

@@ -150,13 +150,18 @@ impl Copies {
         chosen
     }
 
-    /// Ends the copies that need more room, on a disk that is nearly full. The end of a dead log is
-    /// a head, and may use the heads' room.
-    pub fn fail_for_lack_of_room(&mut self) -> Vec<Ended> {
-        let refused = self.jobs.iter().filter(|(_, job)| {
-            job.received < job.order.segment.length && job.order.purpose != Purpose::End
-        });
-        let refused = refused.map(|(key, _)| *key).collect();
+    /// Ends the copies for which there is no `room`, which is in segments. Those that have all their
+    /// bytes are spared, and take the room first.
+    pub fn fail_for_lack_of_room(&mut self, room: impl Fn(Purpose) -> u64) -> Vec<Ended> {
+        let is_fetched = |job: &Job| job.received >= job.order.segment.length;
+        let mut taken = self.jobs.values().filter(|job| is_fetched(job)).count() as u64;
+        let mut refused = Vec::new();
+        for (&key, job) in self.jobs.iter().filter(|(_, job)| !is_fetched(job)) {
+            match taken < room(job.order.purpose) {
+                true => taken += 1,
+                false => refused.push(key),
+            }
+        }
         self.end_all(refused, CopyOutcome::CannotStore)
     }
 

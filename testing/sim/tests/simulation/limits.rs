@@ -108,12 +108,70 @@ fn deleting_keys_frees_full_disks() {
         let cold = world.keys(|key| key.kind == KeyKind::Cold);
         cold.into_iter().for_each(|key| world.delete(key));
         world.run_for(SECOND * 10);
-        assert!(world.observer.map.up().all(|it| !it.is_disk_low));
+        for node in world.nodes() {
+            let disk = &world.processes[node].disk;
+            let free_bytes = disk.capacity_bytes.expect("it is set") - disk.used_bytes();
+            assert!(free_bytes >= 32 * world.setup.segment_bytes as u64);
+        }
         world.set(key);
         world
             .nodes()
             .for_each(|node| world.processes[node].disk.capacity_bytes = None);
     });
+}
+
+/// Something else has filled the disks, so the dead master's data has no room for its new copies.
+#[test]
+fn after_a_crash_on_full_disks_deletes_are_taken_and_free_them() {
+    play_with(much_data, |world| {
+        let subject = world.subject();
+        grow_until_refused(world);
+        give_room(world, world.nodes(), 30);
+        world.run_for(SECOND * 8);
+        world.kill(subject.master);
+        world.run_for(SECOND * 25);
+        world.start(subject.master);
+        world.run_for(SECOND * 20);
+        let cold = world.keys(|key| key.kind == KeyKind::Cold);
+        cold.into_iter().for_each(|key| world.delete(key));
+        world.run_for(SECOND * 20);
+        world.set(subject.key);
+        give_unlimited_room(world);
+    });
+}
+
+#[test]
+fn disks_that_clients_have_filled_have_room_for_a_restart_of_everything() {
+    play_with(much_data, |world| {
+        let key = world.subject().key;
+        give_room(world, world.nodes(), 120);
+        grow_until_refused(world).expect("the disks fill before the memory does");
+        world.everyone().for_each(|id| world.kill(id));
+        world.end_faults();
+        world.run_for(SECOND * 30);
+        let mut assignments = world.observer.map.assignments();
+        assert!(
+            assignments.all(|it| it.sources.is_empty()),
+            "the copies are stuck"
+        );
+        drop(assignments);
+        world.delete(key);
+        give_unlimited_room(world);
+    });
+}
+
+fn much_data(seed: u64) -> Setup {
+    Setup {
+        memory_bytes: 512 << 10,
+        absorb: 0,
+        ..small_memories(seed)
+    }
+}
+
+fn give_unlimited_room(world: &mut World) {
+    for node in world.nodes() {
+        world.processes[node].disk.capacity_bytes = None;
+    }
 }
 
 #[test]
