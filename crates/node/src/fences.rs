@@ -12,7 +12,8 @@ use std::collections::BTreeSet;
 #[derive(Default)]
 pub struct Fences {
     silent: BTreeSet<(LogId, Addr)>,
-    unknown: BTreeSet<(LogId, LogId)>,
+    /// Nodes that no map names may then know of a lost commit.
+    was_asked: bool,
     /// The highest counter of the store that a standby has asked with.
     counter: u64,
     /// When a coordinator was first heard to be active since the last request.
@@ -26,13 +27,11 @@ impl Fences {
         self.version
     }
 
-    /// Returns the order for the backup, if anything has changed. So do the two that lift fences.
+    /// Returns the order for the backup, if anything has changed. So does the one that lifts fences.
     pub fn add(&mut self, fence: &Fence, counter: u64) -> Option<BackupOrder> {
         (self.counter, self.hears_leader_since) = (self.counter.max(counter), None);
-        self.change(|it| {
-            it.silent.extend(&fence.silent);
-            it.unknown.insert(fence.unknown);
-        })
+        self.was_asked = true;
+        self.change(|silent| silent.extend(&fence.silent))
     }
 
     /// The pings of earlier releases name no inquiry. If their map is no newer than the fence, they may
@@ -44,28 +43,17 @@ impl Fences {
 
     /// A fresh ping has shown that this map is the active coordinator's latest.
     pub fn lift_from_the_living(&mut self, map: &ClusterMap) -> Option<BackupOrder> {
-        if self.len() == 0 {
+        if self.silent.is_empty() {
             return None;
         }
         // This runs at every ping, and both lists may be as long as the cluster is large.
         let living = BTreeSet::from_iter(map.up().map(|it| it.log));
-        // A fence may have come after the last change of the map.
-        let is_used = |first, last| living.range(first..).next().is_some_and(|it| *it <= last);
-        self.change(|it| {
-            it.silent.retain(|(log, _)| !living.contains(log));
-            it.unknown.retain(|&(first, last)| !is_used(first, last));
-        })
-    }
-
-    /// Ids that turn up in the map were not skipped, so no takeover has followed their fence.
-    pub fn follow_map(&mut self, map: &ClusterMap) -> Option<BackupOrder> {
-        let is_used = |first, last| map.up().any(|it| (first..=last).contains(&it.log));
-        self.change(|it| it.unknown.retain(|&(first, last)| !is_used(first, last)))
+        self.change(|silent| silent.retain(|(log, _)| !living.contains(log)))
     }
 
     /// Whether these changes to `map` cannot stem from a lost commit that a fenced node passes on.
     pub fn admits_map(&self, from: Addr, changes: &[MapChange], map: &ClusterMap) -> bool {
-        if self.len() == 0 {
+        if !self.was_asked {
             return true;
         }
         let new_leader = changes.iter().rev().find_map(|change| match change {
@@ -78,61 +66,16 @@ impl Fences {
             || (map.up()).any(|it| it.profile.peer_addr == from && !is_fenced(it.log))
     }
 
-    fn len(&self) -> usize {
-        self.silent.len() + self.unknown.len()
-    }
-
     /// `edit` must only add, or only remove.
-    fn change(&mut self, edit: impl FnOnce(&mut Fences)) -> Option<BackupOrder> {
-        let before = self.len();
-        edit(self);
-        (self.len() != before).then(|| {
+    fn change(&mut self, edit: impl FnOnce(&mut BTreeSet<(LogId, Addr)>)) -> Option<BackupOrder> {
+        let before = self.silent.len();
+        edit(&mut self.silent);
+        (self.silent.len() != before).then(|| {
             self.version += 1;
-            let silent = self.silent.iter().map(|&(log, _)| (log, log));
             BackupOrder::Fence(FencedLogs {
                 version: self.version,
-                ranges: silent.chain(self.unknown.iter().copied()).collect(),
+                logs: self.silent.iter().map(|it| it.0).collect(),
             })
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::fixtures::{map_of, member};
-
-    /// A coordinator of an earlier release has taken over, and has skipped no ids.
-    #[test]
-    fn a_fence_on_ids_that_are_given_out_after_all_is_lifted() {
-        expect_only_used_ids_to_be_lifted(Fences::follow_map);
-    }
-
-    /// The fence is from a standby that never takes over, and the map does not change again.
-    #[test]
-    fn a_ping_lifts_a_fence_on_ids_that_were_given_out_before_it_came() {
-        expect_only_used_ids_to_be_lifted(Fences::lift_from_the_living);
-    }
-
-    fn expect_only_used_ids_to_be_lifted(
-        lift: fn(&mut Fences, &ClusterMap) -> Option<BackupOrder>,
-    ) {
-        let fences = &mut Fences::default();
-        let fence = Fence {
-            id: 1,
-            silent: Vec::new(),
-            unknown: (LogId(50), LogId(1049)),
-        };
-        let serves = |order| match order {
-            Some(BackupOrder::Fence(logs)) => Some(!logs.contains(LogId(50))),
-            _ => None,
-        };
-        assert_eq!(serves(fences.add(&fence, 1)), Some(false));
-        for (log, expected) in [(49, None), (1050, None), (50, Some(true))] {
-            let mut joiner = member(1);
-            joiner.log = LogId(log);
-            let map = map_of([MapChange::Member(joiner)]);
-            assert_eq!(serves(lift(fences, &map)), expected, "{log}");
-        }
     }
 }

@@ -2,11 +2,12 @@
 //!
 //! [`scatterback_protocol::halves`] says why the two may run on different threads.
 
+use crate::early_opens::EarlyOpens;
 use scatterback_backup::Backup;
 use scatterback_protocol::halves::{BackupOrder, BackupStatus};
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, MapChange};
-use scatterback_protocol::message::Message;
+use scatterback_protocol::message::{Message, ToBackup};
 use scatterback_protocol::{Clock, ClusterId, FeatureLevel, FeatureLevels, Time};
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(10);
 pub struct BackupLink {
     /// None once it has become a [`BackupHalf`].
     here: Option<Backup>,
+    early_opens: EarlyOpens,
     orders: Vec<BackupOrder>,
     /// What the backup half last said, with the effects of the orders that it has been given.
     told: BackupStatus,
@@ -27,6 +29,7 @@ pub struct BackupLink {
 /// A backup that has a driver of its own.
 pub struct BackupHalf {
     backup: Backup,
+    early_opens: EarlyOpens,
     map: ClusterMap,
     told: BackupStatus,
     next_status: Time,
@@ -37,6 +40,7 @@ impl BackupLink {
         BackupLink {
             told: backup.status(Time(0)),
             here: Some(backup),
+            early_opens: EarlyOpens::default(),
             orders: Vec::new(),
             levels,
         }
@@ -47,6 +51,7 @@ impl BackupLink {
         assert!(!backup.is_loaded(), "it is divided before its first turn");
         BackupHalf {
             backup,
+            early_opens: EarlyOpens::default(),
             map: ClusterMap::default(),
             told: self.told,
             next_status: Time(0),
@@ -103,9 +108,9 @@ impl BackupLink {
     }
 
     /// Takes what [`Input::divide`] gives to the backup half, unless that has a driver of its own.
-    pub fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
+    pub fn handle(&mut self, now: Time, input: Input, map: &ClusterMap, out: &mut Outbox) {
         if let Some(backup) = &mut self.here {
-            hand_to(backup, now, input, out);
+            hand_to((backup, &mut self.early_opens), now, input, map, out);
         }
     }
 
@@ -122,7 +127,9 @@ impl BackupLink {
 
     pub fn poll(&mut self, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {
         let here = self.here.as_mut();
-        here.map_or(Time::NEVER, |backup| backup.poll(now, map, out))
+        here.map_or(Time::NEVER, |backup| {
+            poll((backup, &mut self.early_opens), now, map, out)
+        })
     }
 
     pub fn send_orders(&mut self, out: &mut Outbox) {
@@ -146,12 +153,23 @@ impl Machine for BackupHalf {
                 }
                 self.map.version = version;
             }
-            input => hand_to(&mut self.backup, now, input, out),
+            input => hand_to(
+                (&mut self.backup, &mut self.early_opens),
+                now,
+                input,
+                &self.map,
+                out,
+            ),
         }
     }
 
     fn poll(&mut self, Clock { now, .. }: Clock, out: &mut Outbox) -> Time {
-        let due = self.backup.poll(now, &self.map, out);
+        let due = poll(
+            (&mut self.backup, &mut self.early_opens),
+            now,
+            &self.map,
+            out,
+        );
         let status = self.backup.status(now);
         // What the files show of the cluster counts only once they have all been seen.
         if status == self.told || !(status.is_loaded || status.has_stopped) {
@@ -177,13 +195,35 @@ pub fn is_only_for_backup(input: &Input) -> bool {
     }
 }
 
-fn hand_to(backup: &mut Backup, now: Time, input: Input, out: &mut Outbox) {
+type Parts<'a> = (&'a mut Backup, &'a mut EarlyOpens);
+
+fn poll((backup, early_opens): Parts, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {
+    for (from, open) in early_opens.release(map) {
+        backup.handle(now, from, ToBackup::Open(open), out);
+    }
+    backup.poll(now, map, out)
+}
+
+fn hand_to(
+    (backup, early_opens): Parts,
+    now: Time,
+    input: Input,
+    map: &ClusterMap,
+    out: &mut Outbox,
+) {
     match input {
         Input::Message {
             from,
             cluster,
             message: Message::Backup(message),
-        } if cluster == backup.identity().cluster => backup.handle(now, from, message, out),
+        } if cluster == backup.identity().cluster => match message {
+            ToBackup::Open(open) => {
+                if let Some(open) = early_opens.screen(from, open, map) {
+                    backup.handle(now, from, ToBackup::Open(open), out);
+                }
+            }
+            message => backup.handle(now, from, message, out),
+        },
         Input::Disconnected { peer, .. } => backup.disconnected(now, peer),
         Input::Disk(done) => backup.disk_done(now, done, out),
         Input::BackupOrder(order) => backup.obey(now, order),

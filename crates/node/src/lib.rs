@@ -20,6 +20,7 @@
 
 mod clock_panel;
 mod cluster_time;
+mod early_opens;
 mod expiry;
 mod fences;
 #[cfg(test)]

@@ -3,6 +3,7 @@
 
 use crate::{Addr, LogId};
 use minicbor::{Decode, Encode};
+use std::collections::BTreeSet;
 
 /// Names one round of questions, by which a standby that has lost sight of the store finds out whether
 /// any node knows of a later commit.
@@ -23,21 +24,22 @@ pub struct Fence {
     /// The last known log and the address of each node that has not answered.
     #[n(1)]
     pub silent: Vec<(LogId, Addr)>,
-    /// The first and the last id of the logs that may have begun in lost commits.
+    /// The first and the last id of the logs that may have begun in lost commits. Only release 0.1.0
+    /// reads this, since later backups serve no log that their map lacks.
     #[n(2)]
     pub unknown: (LogId, LogId),
 }
 
-/// The logs that a backup does not serve, as ranges of ids.
+/// The logs that a backup does not serve.
 #[derive(Clone, Debug, Default)]
 pub struct FencedLogs {
     /// Rises with each change.
     pub version: u64,
-    pub ranges: Vec<(LogId, LogId)>,
+    pub logs: BTreeSet<LogId>,
 }
 
 impl FencedLogs {
     pub fn contains(&self, log: LogId) -> bool {
-        (self.ranges.iter()).any(|&(first, last)| (first..=last).contains(&log))
+        self.logs.contains(&log)
     }
 }

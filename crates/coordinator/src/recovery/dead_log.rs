@@ -283,7 +283,9 @@ impl Recovery {
         self.report.note_harm(&report.removed, &report.withheld);
         let located = self.locator.as_ref().and_then(Locator::located);
         let (checksum, expects_gap) = (located.map(|it| it.checksum), self.expects_gap());
-        let lacks_manifest = self.recovery_masters.heard(report, checksum, expects_gap);
+        let lacks_manifest = self
+            .recovery_masters
+            .heard(owner, report, checksum, expects_gap);
         let (progress, took) = (self.recovery_masters.progress(), turn.now - self.declared);
         if progress >= Some(Progress::Answering) {
             self.report.answering.get_or_insert(took);

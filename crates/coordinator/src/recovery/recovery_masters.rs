@@ -112,8 +112,16 @@ impl RecoveryMasters {
 
     /// `manifest` is the checksum of the newest. Returns whether the report is a live owner's that
     /// has no manifest at all.
-    pub fn heard(&mut self, report: TakeoverReport, manifest: Option<u32>, has_gap: bool) -> bool {
-        let Some(heard) = self.assignments.get_mut(&report.assignment) else {
+    pub fn heard(
+        &mut self,
+        from: Addr,
+        report: TakeoverReport,
+        manifest: Option<u32>,
+        has_gap: bool,
+    ) -> bool {
+        // Another node may have had this id in a commit that the store has lost.
+        let heard = self.assignments.get_mut(&report.assignment);
+        let Some(heard) = heard.filter(|it| it.owner == from) else {
             return false;
         };
         *self.tally.entry(heard.progress).or_default() -= 1;

@@ -1,7 +1,7 @@
 //! A standby's request that the nodes fence those that have not answered it
 //! (rule: store-never-goes-back).
 
-use super::{IDS_SKIPPED, ping};
+use super::{LOGS_SKIPPED, ping};
 use crate::store::State;
 use crate::{Ticks, Turn};
 use scatterback_protocol::fence::{Fence, InquiryId};
@@ -18,7 +18,7 @@ pub struct Fencing {
 
 impl Fencing {
     pub fn new(silent: &[&Member], state: &State, turn: &mut Turn) -> Fencing {
-        let last_skipped = LogId(state.last_log.0 + u64::from(IDS_SKIPPED));
+        let last_skipped = LogId(state.last_log.0 + LOGS_SKIPPED.start);
         Fencing {
             fence: Fence {
                 id: turn.rng.u64(1..),

@@ -15,16 +15,16 @@ use scatterback_protocol::map::{Leader, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::{Addr, AssignmentId, ClusterId, LogId, Time, Timing};
+use std::ops::Range;
 use store_check::{Lacking, StoreCheck};
 
 pub use store_check::RESTART_MIN;
 
 /// A standby that wants to take over pings so many nodes at each tick.
 const NODES_SAMPLED: usize = 8;
-/// Far more ids than the commits can have given out of which fewer than three machines have heard.
-const IDS_SKIPPED: u32 = 1000;
-/// Coordinators that keep restarting must not use up the ids of assignments, which have 32 bits.
-const SKIPPED_ASSIGNMENT_MAX: AssignmentId = AssignmentId(1 << 30);
+/// Far more ids of logs than the commits can have given out of which fewer than three machines have
+/// heard. The distance is drawn from so many that two takeovers from one state do not meet.
+const LOGS_SKIPPED: Range<u64> = 1000..1 << 24;
 
 pub struct Standby {
     step: Step,
@@ -222,8 +222,11 @@ impl Standby {
                 was_answered: true,
                 ..
             } if may_trust => {
-                let silent = self.store_check.fenced_and_silent(state);
-                let store = claim(std::mem::take(&mut **state), has_followed, &silent, turn);
+                let mut unsure = self.store_check.fenced_and_silent(state);
+                if !has_followed {
+                    unsure.extend(self.store_check.forgetful(state, turn.config));
+                }
+                let store = claim(std::mem::take(&mut **state), has_followed, &unsure, turn);
                 self.step = Step::Claiming(Box::new(store));
             }
             Step::AskingNodes { state, .. } if is_tick => {
@@ -394,9 +397,10 @@ fn ping(
     turn.out.send(member.profile.peer_addr, ping);
 }
 
-/// The `silent` logs' masters may know of commits that the store has lost, and nothing could tell
-/// those from the next ones. So they die with this write (rule: store-never-goes-back).
-fn claim(state: State, has_followed: bool, silent: &[LogId], turn: &mut Turn) -> Store {
+/// The `unsure` logs' masters may have acted on commits that the store has lost, and nothing could tell
+/// those from the next ones. So they die with this write (rule: store-never-goes-back). The id of a lost
+/// assignment may then be used again, since it tells entries apart only within one log.
+fn claim(state: State, has_followed: bool, unsure: &[LogId], turn: &mut Turn) -> Store {
     let mut store = Store::new(state);
     if store.draft().cluster == ClusterId::UNKNOWN {
         store.propose(Change::Found {
@@ -414,7 +418,7 @@ fn claim(state: State, has_followed: bool, silent: &[LogId], turn: &mut Turn) ->
     if !has_followed && store.draft().map.is_formed() {
         skip_ids(&mut store, turn);
     }
-    for &log in silent {
+    for &log in unsure {
         Membership::default().declare_dead(log, &mut store);
     }
     store.write(turn.out);
@@ -425,14 +429,11 @@ fn claim(state: State, has_followed: bool, silent: &[LogId], turn: &mut Turn) ->
 /// began in one of them may have left heads behind, which would pass for the end of a later log with
 /// its id (rule: store-never-goes-back). The distance is random, since this write may be lost too.
 fn skip_ids(store: &mut Store, turn: &mut Turn) {
-    let (state, skipped) = (store.draft(), IDS_SKIPPED + turn.rng.u32(..IDS_SKIPPED));
-    let after_gap = AssignmentId(state.last_assignment.0.saturating_add(skipped));
+    let state = store.draft();
     store.propose(Change::Found {
         cluster: state.cluster,
-        last_log: LogId(state.last_log.0 + u64::from(skipped)),
-        last_assignment: after_gap
-            .min(SKIPPED_ASSIGNMENT_MAX)
-            .max(state.last_assignment),
+        last_log: LogId(state.last_log.0 + turn.rng.u64(LOGS_SKIPPED)),
+        last_assignment: state.last_assignment,
     });
 }
 
@@ -466,29 +467,19 @@ mod tests {
 
     #[test]
     fn coordinators_that_keep_restarting_do_not_use_up_the_ids_of_assignments() {
-        for (last, skips) in [(4, true), (1 << 31, false), (u32::MAX - 1, false)] {
-            let mut state = testing::store(4).committed().clone();
-            state.last_assignment = AssignmentId(last);
-            let mut store = Store::new(state);
-            skip_ids(&mut store, &mut Driver::new().turn());
-            assert_eq!(store.draft().last_assignment.0 != last, skips);
-            assert!(store.draft().last_log.0 > IDS_SKIPPED.into());
-        }
+        let state = testing::store(4).committed().clone();
+        let store = claim(state.clone(), false, &[], &mut Driver::new().turn());
+        assert_eq!(store.draft().last_assignment, state.last_assignment);
     }
 
+    /// The first takeover is lost, and so are the admissions that followed it.
     #[test]
-    #[should_panic(expected = "the id of a forgotten assignment is used again")]
-    fn known_bug_after_very_many_takeovers_the_id_of_a_forgotten_assignment_is_used_again() {
-        let mut state = testing::store(4).committed().clone();
-        state.last_assignment = SKIPPED_ASSIGNMENT_MAX;
-        // The commit that gave out this id is lost.
-        let forgotten = Store::new(state.clone()).next_epoch();
-        let mut store = Store::new(state);
-        skip_ids(&mut store, &mut Driver::new().turn());
-        assert!(
-            store.next_epoch() > forgotten,
-            "the id of a forgotten assignment is used again"
-        );
+    fn two_takeovers_from_one_state_give_out_ids_of_logs_that_are_far_apart() {
+        let (state, mut driver) = (testing::store(4).committed().clone(), Driver::new());
+        let mut take_over = || claim(state.clone(), false, &[], &mut driver.turn());
+        let mut last_log = || take_over().draft().last_log.0;
+        let close = (0..1000).filter(|_| last_log().abs_diff(last_log()) < 100);
+        assert_eq!(close.count(), 0);
     }
 
     #[test]

@@ -250,6 +250,18 @@ impl StoreCheck {
         (silent.map(|it| it.log).filter(|&log| is_fenced(log))).collect()
     }
 
+    /// The live logs whose nodes have restarted, and may have forgotten a commit that they acted on.
+    pub fn forgetful(&self, state: &State, config: &Config) -> Vec<LogId> {
+        if self.is_confirmed || config.confirm_disks == ConfirmDisks::Never {
+            return Vec::new();
+        }
+        let is_forgetful = |it: &&Member| {
+            !self.running.contains(&it.profile.peer_addr)
+                && self.answer(&it.profile.name, Some(it), it.nonce) == Some(false)
+        };
+        (state.map.up().filter(is_forgetful).map(|it| it.log)).collect()
+    }
+
     fn is_silent(&self, member: &Member) -> bool {
         let addr = member.profile.peer_addr;
         !self.has_ponged(addr) || self.mute.contains(&addr)

@@ -136,12 +136,6 @@ fn late_pings_that_are_a_failure_timeout_apart_do_not_lift_a_fence() {
     ping_late_twice(as_it_is);
 }
 
-#[test]
-#[should_panic(expected = "a write under the lost move is gone")]
-fn known_bug_late_pings_of_be3a1d5_that_are_a_failure_timeout_apart_lift_a_fence() {
-    ping_late_twice(as_of_be3a1d5);
-}
-
 /// A second round of late pings comes a failure timeout after the first.
 fn ping_late_twice(change: fn(&mut Message)) {
     lose_a_move(Move::sides, |world, lost| {
@@ -536,15 +530,14 @@ fn a_log_that_began_in_a_lost_commit_is_not_served_if_its_node_seems_to_be_joini
     });
 }
 
-/// The lost commits include a takeover, which has skipped more ids than the next fence covers.
+/// The lost commits include a takeover, which has skipped ids.
 #[test]
-#[should_panic(expected = "a backup serves the lost log")]
-fn known_bug_a_log_that_began_after_a_lost_takeover_is_served() {
+fn a_log_that_began_after_a_lost_takeover_is_not_served() {
     play_with(by_default, |world| {
         let node = world.subject().master;
         world.run_for(SECOND * 2);
         kill_coordinators(world);
-        let old = world.store.clone();
+        let (old, old_map) = (world.store.clone(), world.observer.map.clone());
         let coordinators = world.coordinators();
         world.obstruct(Fate::Lost, FOREVER, move |it| {
             coordinators.contains(&it.from)
@@ -556,8 +549,10 @@ fn known_bug_a_log_that_began_after_a_lost_takeover_is_served() {
         assert!(takes_over(world, old.clone()));
         admit_and_pause(world, node);
         let present = lose_commits(world, old);
+        // The observer would take the next maps for those that it has seen.
+        world.observer.map = old_map;
         assert!(takes_over(world, present));
-        // This lifts any fence on the ids above the skipped ones.
+        // Ids above the skipped ones are now in use.
         let other = world
             .nodes()
             .find(|it| *it != node)
@@ -566,6 +561,26 @@ fn known_bug_a_log_that_began_after_a_lost_takeover_is_served() {
         world.start(other);
         world.run_for(SECOND);
         is_not_served(world, node);
+    });
+}
+
+/// For all that the coordinator can tell, the node has written under an assignment that the store has
+/// lost, whose id will be given out again. Its requests to join are lost, so only the takeover can end
+/// its log.
+#[test]
+fn a_log_whose_node_may_have_forgotten_a_lost_assignment_dies_with_the_takeover() {
+    play_with(by_default, |world| {
+        let subject = world.subject();
+        world.cut_power(subject.master);
+        let present = lose_commits(world, world.store.clone());
+        world.obstruct(Fate::Lost, SECOND * 6, |it| {
+            matches!(it.message, Message::Coordinator(ToCoordinator::Join { .. }))
+        });
+        world.start(subject.master);
+        world.run_for(SECOND / 2);
+        assert!(takes_over(world, present));
+        world.await_sent(|it| matches!(it.message, Message::Node(ToNode::Map { .. })));
+        assert!(world.observer.deaths.contains(&subject.log));
     });
 }
 
