@@ -526,7 +526,7 @@ impl Node {
     fn serve(&self, mut stream: TcpStream) -> Option<()> {
         let (mut bytes, mut parser) = (Vec::new(), Parser::default());
         let (mut queued, mut replies) = (None::<String>, String::new());
-        let mut unrun = Vec::new();
+        let (mut unrun, client) = (Vec::new(), self.port.connect());
         loop {
             while parser.parse(&mut bytes).unwrap() != Parsed::Request {
                 let unsent = Vec::from_iter(replies.drain(..).map(|it| it as u8));
@@ -554,16 +554,18 @@ impl Node {
             replies += &match (&*command, &mut queued) {
                 _ if command.starts_with("CLUSTER NEXTMAP") => self.next_map(&words[2]),
                 ("PING", None) => "+PONG".into(),
-                _ if command.starts_with("HKEYS") => self.port.run(&unrun),
+                _ if command.starts_with("HKEYS") || command == "UNWATCH" => {
+                    self.port.run(client, &unrun)
+                }
                 _ if command.starts_with("CLIENT") && command != "CLIENT ROLE" => "+OK".into(),
-                ("AUTH proxy secret" | "UNWATCH", _) => "+OK".into(),
+                ("AUTH proxy secret", _) => "+OK".into(),
                 ("MULTI", _) => {
                     queued = Some(String::new());
                     "+OK".into()
                 }
                 ("EXEC", _) | (_, None) => {
                     let queued = queued.take().unwrap_or_default();
-                    self.answer(format!("{wrapper}{queued}{command}"), &unrun)?
+                    self.answer(format!("{wrapper}{queued}{command}"), client, &unrun)?
                 }
                 (_, Some(queued)) => {
                     *queued += &format!("{command},");
@@ -574,14 +576,14 @@ impl Node {
         }
     }
 
-    fn answer(&self, request: String, bytes: &[u8]) -> Option<String> {
+    fn answer(&self, request: String, client: usize, bytes: &[u8]) -> Option<String> {
         let mut seen = self.seen.lock().unwrap();
         let earlier = seen.clone();
         seen.push(request.clone());
         drop(seen);
         let mut answer = (self.script)(&request, &earlier);
         if [RUN, RUN_AND_HANG_UP, RUN_AND_DIE].contains(&&*answer) {
-            let reply = self.port.run(bytes);
+            let reply = self.port.run(client, bytes);
             answer = match &*answer {
                 RUN_AND_HANG_UP => HANG_UP.into(),
                 RUN_AND_DIE => DIE.into(),

@@ -3,16 +3,22 @@
 //! The value is copied first, and the old key is then deleted only if it has not changed meanwhile.
 //! Otherwise it is copied again, but only over our own copy. If others have changed both keys, both
 //! stay. So for a moment both keys exist, but no write is lost.
+//!
+//! The new key is watched from before the old one is read. So however late a copy arrives, it replaces
+//! nothing that was written since, such as the value of a later renaming.
 
 use super::watch::Watch;
 use crate::cluster::Cluster;
 use crate::replies::{self, OK, mistake, unexpected, unless_error};
 use crate::request::{Body, Kind, Origin, Request};
+use futures_util::future::try_join;
 use scatterback_client::{Command, Error};
 use scatterback_rdb::Value;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use std::rc::Rc;
+
+const KEEP_CHANGING: &str = "the keys keep changing";
 
 pub struct Rename {
     pub from: Vec<u8>,
@@ -65,7 +71,8 @@ impl Rename {
                     let pause = scatterback_client::routing::pause(origin.arrived.elapsed(), 0);
                     tokio::time::sleep(pause.mul_f64(fastrand::f64())).await;
                 }
-                Ok(None) => return Err(Error::Unknown("the old key keeps changing".into())),
+                Ok(None) if copy.is_none() => return Err(Error::NoEffect(KEEP_CHANGING.into())),
+                Ok(None) => return Err(Error::Unknown(KEEP_CHANGING.into())),
                 Err(error) => {
                     return Err(Error::Unknown(format!(
                         "the key was copied, and then {error}"
@@ -75,7 +82,7 @@ impl Rename {
         }
     }
 
-    /// Whether the key was renamed. None if it changed while it was being copied. `copy` is what
+    /// Whether the key was renamed. None if a key changed while it was being copied. `copy` is what
     /// was last written to the new key.
     async fn try_once(
         &self,
@@ -83,44 +90,49 @@ impl Rename {
         origin: Origin,
         copy: &mut Option<Contents>,
     ) -> Result<Option<bool>, Error> {
-        let (watch, contents) = watch_and_read(&self.from, cluster, origin).await?;
-        let Some(contents) = contents else {
-            watch.end(cluster);
+        let watch = |key| Watch::begin(cluster, origin, Slot::of(key), Command::read("WATCH", key));
+        let (old, new) = try_join(watch(&self.from), watch(&self.to)).await?;
+        let Some(contents) = read(&self.from, cluster, origin).await? else {
+            old.end(cluster);
+            new.end(cluster);
             // If somebody has deleted the key since it was copied, the renaming came first.
             return (copy.is_some().then_some(Some(true)))
                 .ok_or_else(|| mistake("ERR no such key"));
         };
-        if let Some(earlier) = copy {
-            if !self.copy_again(cluster, origin, earlier, &contents).await? {
-                watch.end(cluster);
-                return Ok(None);
+        let copied = match copy {
+            Some(earlier) => (self.copy_again(new, cluster, origin, earlier, &contents)).await,
+            None => commit(new, self.restore(&contents, self.replaces), cluster, origin).await,
+        };
+        let ended = match copied {
+            Ok(true) => {
+                *copy = Some(contents);
+                let deleted = commit(old, Command::write("DEL", &self.from), cluster, origin);
+                return Ok(deleted.await?.then_some(true));
             }
-        } else {
-            let restore = self.restore(&contents, self.replaces);
-            let restore = Request::new(Slot::of(&self.to), Kind::Write, &restore);
-            match unless_error(restore.run(cluster, origin).await?) {
-                Ok(_) => {}
-                Err(Error::Server(why)) if why.starts_with("BUSYKEY") => {
-                    watch.end(cluster);
-                    return Ok(Some(false));
-                }
-                Err(error) => return Err(error),
+            // A key that is written all the time need not hold up a `RENAMENX`.
+            Ok(false) if !self.replaces && copy.is_none() => {
+                let exists = Command::read("EXISTS", &self.to);
+                let exists = Request::new(Slot::of(&self.to), Kind::Read, &exists);
+                (frames::integer(&exists.run(cluster, origin).await?) == Some(1)).then_some(false)
             }
-        }
-        *copy = Some(contents);
-        let deleted = commit(watch, Command::write("DEL", &self.from), cluster, origin).await?;
-        Ok(deleted.then_some(true))
+            Ok(false) => None,
+            Err(Error::Server(why)) if why.starts_with("BUSYKEY") => Some(false),
+            Err(error) => return Err(error),
+        };
+        old.end(cluster);
+        Ok(ended)
     }
 
     /// Returns true once the new key stems from `contents`, and false if it must be tried again.
     async fn copy_again(
         &self,
+        watch: Watch,
         cluster: &Cluster,
         origin: Origin,
         earlier: &Contents,
         contents: &Contents,
     ) -> Result<bool, Error> {
-        let (watch, found) = watch_and_read(&self.to, cluster, origin).await?;
+        let found = read(&self.to, cluster, origin).await?;
         // Even the same value is written again. That stops a renaming in the other direction from
         // deleting the new key while this one deletes the old.
         if found.as_ref() == Some(earlier) {
@@ -148,15 +160,9 @@ impl Rename {
     }
 }
 
-async fn watch_and_read(
-    key: &[u8],
-    cluster: &Cluster,
-    origin: Origin,
-) -> Result<(Watch, Option<Contents>), Error> {
-    let slot = Slot::of(key);
-    let watch = Watch::begin(cluster, origin, slot, Command::read("WATCH", key)).await?;
+async fn read(key: &[u8], cluster: &Cluster, origin: Origin) -> Result<Option<Contents>, Error> {
     let read = Request {
-        slot,
+        slot: Slot::of(key),
         kind: Kind::Read,
         body: Body::Transaction(&[
             Command::read("DUMP", key),
@@ -169,15 +175,14 @@ async fn watch_and_read(
         return Err(unexpected());
     };
     if frames::is_nil(dump) {
-        return Ok((watch, None));
+        return Ok(None);
     }
     let dump =
         frames::string(dump).ok_or_else(|| frames::error(dump).map_or_else(unexpected, mistake))?;
-    let contents = Contents {
+    Ok(Some(Contents {
         dump: dump.to_vec(),
         expires_at_ms: frames::integer(expiry).ok_or_else(unexpected)?.max(0),
-    };
-    Ok((watch, Some(contents)))
+    }))
 }
 
 /// False if the write has had no effect, because the watched key has changed or the watch is lost.

@@ -40,10 +40,12 @@ const LEDGERS_AT_ONCE: usize = 128;
 const MOVES_AT_ONCE: usize = 32;
 
 // In each script, KEYS[1] is the slot's ledger, and ARGV[1] is the move's name.
-// The source's note has the end, the source's time to live, and its name.
+// The source's note has the end, the source's time to live, and its name. The transit list has a
+// copy of it behind the element, since an accepted loss can take the ledger and spare the list.
 const TAKE: &str = "local life = string.format(' %.0f ', redis.call('PTTL', KEYS[3])) \
-    redis.call('HSET', KEYS[1], ARGV[1], ARGV[2] .. life .. KEYS[3]) \
-    return redis.pcall('LMOVE', KEYS[3], KEYS[2], ARGV[2], 'LEFT')";
+    local note = ARGV[2] .. life .. KEYS[3] redis.call('HSET', KEYS[1], ARGV[1], note) \
+    local element = redis.pcall('LMOVE', KEYS[3], KEYS[2], ARGV[2], 'LEFT') \
+    redis.call('RPUSHX', KEYS[2], note) return element";
 const PUSH: &str = "if redis.call('HGET', KEYS[1], ARGV[1]) ~= 'expected' then return 0 end \
     local length = redis.pcall(ARGV[2], KEYS[2], ARGV[3]) \
     if type(length) == 'number' then redis.call('HSET', KEYS[1], ARGV[1], 'arrived') end \
@@ -52,9 +54,10 @@ const STOP_EXPECTING: &str = "local state = redis.call('HGET', KEYS[1], ARGV[1])
     if state == 'expected' then redis.call('HDEL', KEYS[1], ARGV[1]) end return state";
 const DISCARD: &str = "redis.call('DEL', KEYS[2]) return redis.call('HDEL', KEYS[1], ARGV[1])";
 const PUT_BACK: &str = "local place = redis.call('HGET', KEYS[1], ARGV[1]) \
+    or redis.call('LINDEX', KEYS[2], 1) \
     if not place then return 0 end local _, gap, side, life = place:find('^(%S+) (%S+) ') \
     local source = place:sub(gap + 1) local is_gone = redis.call('EXISTS', source) == 0 \
-    redis.call('LMOVE', KEYS[2], source, 'LEFT', side) \
+    redis.call('LMOVE', KEYS[2], source, 'LEFT', side) redis.call('UNLINK', KEYS[2]) \
     if is_gone and tonumber(life) > 0 then redis.pcall('PEXPIRE', source, life) end \
     return redis.call('HDEL', KEYS[1], ARGV[1])";
 

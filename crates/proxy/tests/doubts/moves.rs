@@ -129,8 +129,7 @@ fn an_element_ends_in_one_list_wherever_its_proxy_dies_during_the_move() {
 
 /// Deleting the source's ledger stands for an accepted loss that takes it, and spares the transit list.
 #[test]
-#[should_panic(expected = "the element is left in transit")]
-fn known_bug_an_element_stays_in_transit_if_a_loss_takes_its_note() {
+fn an_element_goes_back_although_a_loss_takes_its_note() {
     let mut rig = die_alone_during(MOVE, 2, false);
     let ledger = scatterback_client::Slot::of(b"jobs").some_key() + "-moving-";
     assert_eq!(rig.node.port.ask(&format!("DEL {ledger}")), ":1");
@@ -140,6 +139,35 @@ fn known_bug_an_element_stays_in_transit_if_a_loss_takes_its_note() {
     eventually(|| rig.node.port.writes() >= writes + 2);
     let left = rig.node.port.ask("KEYS *-moving-*");
     assert_eq!(left, "*0", "the element is left in transit");
+    assert_eq!(rig.settled(), UNMOVED);
+}
+
+/// The first renaming's copy arrives when a second one has ended. With `RENAMENX`, the second one's
+/// value has also been taken away by then.
+#[test]
+fn a_late_copy_of_a_renamed_key_undoes_no_later_renaming() {
+    for (name, then, left) in [("RENAME", "GET", "$3 new"), ("RENAMENX", "GETDEL", "$-1")] {
+        let gate = Gate::default();
+        let at_node = gate.clone();
+        let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| {
+            if request.contains("RESTORE") && count(earlier, "RESTORE") == 0 {
+                at_node.pass();
+            }
+            RUN.into()
+        });
+        let (mut first, rename) = (rig.connect(), format!("{name} staging live"));
+        first.ask("SET staging old", 1);
+        first.ask(&rename, 0);
+        gate.await_arrival();
+        let (other, _life) = start_proxy(rig.node.addr, LONG_TIMEOUT, None);
+        let mut second = Connection(TcpStream::connect(other).unwrap());
+        let replies = second.ask(&format!("SET staging new;{rename};{then} live"), 3);
+        assert!(replies.ends_with("$3 new"), "{replies}");
+        gate.open();
+        let reply = first.ask("", 1);
+        assert_eq!(second.ask("GET live", 1), left, "{name}");
+        assert_eq!(reply, "-ERR no such key");
+    }
 }
 
 #[test]

@@ -6,41 +6,52 @@ mod rig;
 
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_resp::frames;
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 pub struct Port {
-    requests: Sender<(Vec<u8>, Sender<Option<String>>)>,
+    requests: Sender<(usize, Vec<u8>, Sender<Option<String>>)>,
+    clients: AtomicUsize,
     writes: AtomicUsize,
 }
 
 impl Port {
     pub fn start() -> Port {
-        let (port, requests) = channel::<(Vec<u8>, Sender<_>)>();
+        let (port, requests) = channel::<(usize, Vec<u8>, Sender<_>)>();
         std::thread::spawn(move || {
-            let mut rig = None;
-            for (bytes, answer) in requests {
+            let (mut rig, mut open) = (None, HashSet::from([0]));
+            for (client, bytes, answer) in requests {
                 let rig = rig.get_or_insert_with(rig::Rig::new);
                 let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
                 rig.clock.wall_ms = now.as_millis() as u64;
-                rig.send_bytes(0, &bytes);
+                if open.insert(client) {
+                    rig.clients.open(ClientId(client));
+                }
+                rig.send_bytes(client, &bytes);
                 rig.save();
-                let reply = frames::replies(rig.clients.output(ClientId(0))).last();
+                let reply = frames::replies(rig.clients.output(ClientId(client))).last();
                 let reply = reply.map(|it| it[..it.len() - 2].iter().map(|&it| char::from(it)));
                 let reply = reply.map(String::from_iter);
-                rig.discard_output(0);
+                rig.discard_output(client);
                 if reply.is_none() {
-                    rig.clients.close(ClientId(0));
-                    rig.clients.open(ClientId(0));
+                    rig.clients.close(ClientId(client));
+                    rig.clients.open(ClientId(client));
                 }
                 let _ = answer.send(reply);
             }
         });
         Port {
             requests: port,
+            clients: AtomicUsize::new(10),
             writes: AtomicUsize::new(0),
         }
+    }
+
+    /// The number of a connection that has its own watches.
+    pub fn connect(&self) -> usize {
+        self.clients.fetch_add(1, SeqCst)
     }
 
     /// How many requests with `ONCE` it has answered.
@@ -50,10 +61,12 @@ impl Port {
 
     /// Returns the last reply, with a character for each byte, and without its line's end. A request
     /// that blocks is sent until it does not.
-    pub fn run(&self, bytes: &[u8]) -> String {
+    pub fn run(&self, client: usize, bytes: &[u8]) -> String {
         loop {
             let (answer, reply) = channel();
-            self.requests.send((bytes.to_vec(), answer)).unwrap();
+            self.requests
+                .send((client, bytes.to_vec(), answer))
+                .unwrap();
             if let Some(reply) = reply.recv().unwrap() {
                 let is_write = bytes.windows(4).any(|it| it == b"ONCE");
                 self.writes.fetch_add(is_write.into(), SeqCst);
@@ -65,7 +78,10 @@ impl Port {
 
     /// For commands that are separated by semicolons. The reply has a space for each line's end.
     pub fn ask(&self, command: &str) -> String {
-        let reply = self.run(format!("{}\r\n", command.replace(';', "\r\n")).as_bytes());
+        let reply = self.run(
+            0,
+            format!("{}\r\n", command.replace(';', "\r\n")).as_bytes(),
+        );
         reply.replace("\r\n", " ")
     }
 }

@@ -36,9 +36,9 @@ fn it_answers_as_valkey_does_where_it_once_did_not() {
     let mut line = proxy.connect();
     line.ask(&Vec::from_iter((0..100).map(|it| format!("GET key:{it}"))).join(";"));
     let info = line.ask("CONFIG RESETSTAT;INFO stats");
-    assert!(info.contains("keyspace_hits:0\r"), "{info}");
+    assert!(info.contains("keyspace_hits:0 "), "{info}");
     let info = line.ask("EXPIRE key:1 -1;GETEX key:2 PXAT 1;EXPIRE none -1;INFO stats");
-    assert!(info.contains("expired_keys:2\r"), "{info}");
+    assert!(info.contains("expired_keys:2 "), "{info}");
 
     line.send("CLIENT REPLY OFF;SUBSCRIBE a;UNSUBSCRIBE;CLIENT REPLY ON");
     assert_eq!(line.read(3), "*3 subscribe a :1 *3 unsubscribe a :0 +OK");
