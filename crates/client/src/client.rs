@@ -1,5 +1,6 @@
 //! The handle that applications hold.
 
+use crate::connect::survey_seeds;
 use crate::link::{Frames, Outcome};
 use crate::map::{Lane, Map};
 use crate::once::Senders;
@@ -57,7 +58,7 @@ impl Default for Options {
 
 impl Client {
     /// Reads the cluster's map from any of these nodes. A refused login or certificate is reported
-    /// at once.
+    /// at once, and so are nodes of more than one cluster.
     pub async fn connect(seeds: &[SocketAddr], options: Options) -> Result<Client, Error> {
         let first = seeds
             .first()
@@ -67,6 +68,13 @@ impl Client {
             ..options
         };
         let map = Arc::new(Map::new(seeds, options.clone()));
+        let survey = survey_seeds(
+            &map.dialer.home,
+            options.tls.as_ref(),
+            options.login.as_ref(),
+        );
+        let survey = timeout(options.timeout, survey).await;
+        survey.unwrap_or(Ok(())).map_err(Error::NoEffect)?;
         let mut map_reader = JoinSet::new();
         map_reader.spawn(map.clone().keep_fresh());
         let read = timeout(options.timeout, map.first_read())

@@ -4,6 +4,7 @@
 //! began during a cut would keep requests waiting for that long after the cut had healed.
 
 use crate::access::denied;
+use crate::home::{Home, Identity};
 use crate::reply::Parser;
 use crate::{Command, Login, Reply, Tls};
 use bytes::BytesMut;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// How long the attempts that are under way have to themselves, before another joins them.
 const STAGGER: Duration = Duration::from_millis(100);
@@ -24,14 +25,51 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
-/// Connects and logs in. No request is sent before
-/// the login is accepted, so a refusal leaves none in doubt.
+/// Connects, logs in, and checks that the node is of our cluster. No request is sent before
+/// that, so a refusal leaves none in doubt.
 pub async fn dial(
     node: SocketAddr,
+    home: &Home,
     tls: Option<&Tls>,
     login: Option<&Login>,
     handshake_timeout: Duration,
 ) -> io::Result<Box<dyn Stream>> {
+    let (stream, identity) = meet(node, tls, login, handshake_timeout).await?;
+    home.admit(node, identity)?;
+    Ok(stream)
+}
+
+/// Asks all seeds at once, and fails if they are of more than one cluster. One that does not
+/// answer has no say.
+pub async fn survey_seeds(
+    home: &Home,
+    tls: Option<&Tls>,
+    login: Option<&Login>,
+) -> Result<(), String> {
+    let (mut meetings, patience) = (JoinSet::new(), STAGGER * ATTEMPTS_MAX as u32);
+    for &seed in home.seeds().iter().filter(|_| home.seeds().len() > 1) {
+        let (tls, login) = (tls.cloned(), login.cloned());
+        meetings.spawn(async move {
+            let met = meet(seed, tls.as_ref(), login.as_ref(), patience).await;
+            met.map(|(_, identity)| (seed, identity))
+        });
+    }
+    let (mut answers, mut deadline) = (Vec::new(), Instant::now() + patience);
+    while let Ok(Some(met)) = timeout_at(deadline, meetings.join_next()).await {
+        if let Ok(Ok(answer)) = met {
+            answers.push(answer);
+            deadline = deadline.min(Instant::now() + 2 * STAGGER);
+        }
+    }
+    home.settle(answers)
+}
+
+async fn meet(
+    node: SocketAddr,
+    tls: Option<&Tls>,
+    login: Option<&Login>,
+    handshake_timeout: Duration,
+) -> io::Result<(Box<dyn Stream>, Identity)> {
     let socket = staggered(|| TcpStream::connect(node)).await?;
     socket.set_nodelay(true)?;
     // After a plain close, a node runs the requests that it has received. After a reset it drops
@@ -42,27 +80,29 @@ pub async fn dial(
             None => Box::new(socket),
             Some(tls) => Box::new(tls.connect(node, socket).await?),
         };
-        if let Some(login) = login {
-            log_in(&mut stream, login).await?;
-        }
-        Ok(stream)
+        let identity = greet(&mut stream, login).await?;
+        Ok((stream, identity))
     };
     timeout(handshake_timeout, shake_hands).await?
 }
 
-async fn log_in(stream: &mut impl Stream, login: &Login) -> io::Result<()> {
+/// The login and the question share one round trip.
+async fn greet(stream: &mut impl Stream, login: Option<&Login>) -> io::Result<Identity> {
     let mut wire = Vec::new();
-    let auth = Command::keyless("AUTH")
-        .arg(&login.user)
-        .arg(&login.password);
-    auth.encode(&mut wire);
+    if let Some(login) = login {
+        let auth = Command::keyless("AUTH").arg(&login.user);
+        auth.arg(&login.password).encode(&mut wire);
+    }
+    Command::keyless("CLIENT").arg("CLUSTER").encode(&mut wire);
     stream.write_all(&wire).await?;
     stream.flush().await?;
     let (mut parser, mut bytes) = (Parser::default(), BytesMut::new());
+    let mut awaits_login = login.is_some();
     loop {
         match parser.next(&mut bytes)? {
-            Some(Reply::Error(text)) => return Err(denied(text)),
-            Some(_) => return Ok(()),
+            Some(Reply::Error(text)) if awaits_login => return Err(denied(text)),
+            Some(_) if awaits_login => awaits_login = false,
+            Some(reply) => return Identity::of(reply),
             None if stream.read_buf(&mut bytes).await? == 0 => {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
@@ -91,7 +131,6 @@ async fn staggered<T: Send + 'static, F: Future<Output = io::Result<T>> + Send +
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tokio::time::Instant;
 
     /// When a connection is made, if attempts take so long and all that begin during the cut are
     /// lost.
@@ -111,8 +150,14 @@ mod tests {
     async fn a_connection_that_is_given_up_is_reset() {
         let node = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let (addr, timeout) = (node.local_addr().unwrap(), Duration::from_secs(60));
-        let ours = dial(addr, None, None, timeout).await.unwrap();
-        let (mut theirs, _) = node.accept().unwrap();
+        let theirs = std::thread::spawn(move || {
+            let (mut theirs, _) = node.accept().unwrap();
+            assert!(io::Read::read(&mut theirs, &mut [0; 64]).unwrap() > 0);
+            io::Write::write_all(&mut theirs, b"+OK\r\n").unwrap();
+            theirs
+        });
+        let ours = meet(addr, None, None, timeout).await.unwrap();
+        let mut theirs = theirs.join().unwrap();
         drop(ours);
         let end = io::Read::read(&mut theirs, &mut [0]).map_err(|error| error.kind());
         assert_eq!(end, Err(io::ErrorKind::ConnectionReset));

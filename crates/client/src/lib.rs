@@ -27,6 +27,7 @@
 //!   pipeline.
 //! - **A write takes effect once**, however often it has to be sent: each goes inside the server's
 //!   `ONCE` command. So a crash shows only as a delay.
+//! - **It keeps to the cluster that it first met**, even if a node of another takes over an address.
 //! - **An [`Error`] says whether a write may have happened.**
 //!
 //! # Concurrency
@@ -48,6 +49,7 @@ mod access;
 mod client;
 mod command;
 mod connect;
+mod home;
 mod link;
 mod map;
 mod once;
@@ -65,7 +67,8 @@ pub use scatterback_protocol::Slot;
 /// The parts of the client on which Scatterback's proxy is built too. Applications need none of them.
 pub mod routing {
     pub use crate::access::is_denial;
-    pub use crate::connect::{Stream, dial};
+    pub use crate::connect::{Stream, dial, survey_seeds};
+    pub use crate::home::Home;
     pub use crate::once::{Senders, Ticket, UNKNOWN_WORD};
     pub use crate::retry::{
         Departures, Losses, Redirection, Retries, Retry, error_of, is_lasting, pause,

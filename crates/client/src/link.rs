@@ -1,6 +1,7 @@
 //! One pipelined connection, and the task that runs it.
 
 use crate::access::{denied, is_denial};
+use crate::home::Home;
 use crate::once::Ticket;
 use crate::reply::Parser;
 use crate::{Command, Options, Reply, connect};
@@ -32,6 +33,7 @@ pub struct Link {
 #[derive(Debug)]
 pub struct Dialer {
     pub options: Options,
+    pub home: Home,
     /// Why a node last turned us away.
     pub denial: watch::Sender<Option<String>>,
     /// Why a connection last failed, for whatever reason.
@@ -137,10 +139,7 @@ impl Link {
 
 async fn run(addr: SocketAddr, dialer: Arc<Dialer>, mut jobs: mpsc::UnboundedReceiver<Job>) {
     let mut pipeline = Pipeline::default();
-    let Err(error) = pipeline
-        .connect_and_serve(addr, &dialer.options, &mut jobs)
-        .await
-    else {
+    let Err(error) = pipeline.connect_and_serve(addr, &dialer, &mut jobs).await else {
         return;
     };
     let why = format!("{addr}: {error}");
@@ -161,11 +160,11 @@ impl Pipeline {
     async fn connect_and_serve(
         &mut self,
         addr: SocketAddr,
-        options: &Options,
+        Dialer { options, home, .. }: &Dialer,
         jobs: &mut mpsc::UnboundedReceiver<Job>,
     ) -> io::Result<()> {
         let (tls, login) = (options.tls.as_ref(), options.login.as_ref());
-        let stream = connect::dial(addr, tls, login, options.timeout).await?;
+        let stream = connect::dial(addr, home, tls, login, options.timeout).await?;
         self.serve(tokio::io::split(stream), options, jobs).await
     }
 

@@ -1,5 +1,6 @@
 //! Who owns each slot, as far as this client knows, and the task that keeps that fresh.
 
+use crate::home::Home;
 use crate::link::{Dialer, Frames, Link, Outcome};
 use crate::retry::{Departures, address};
 use crate::{Command, Options, Reply, Slot};
@@ -34,7 +35,6 @@ pub struct Map {
     /// How many requests are in trouble.
     worries: watch::Sender<usize>,
     links: Mutex<HashMap<SocketAddr, Links>>,
-    seeds: Vec<SocketAddr>,
     departures: Mutex<Departures<SocketAddr>>,
 }
 
@@ -77,6 +77,7 @@ impl Map {
             departures: Mutex::default(),
             dialer: Arc::new(Dialer {
                 options,
+                home: Home::new(seeds),
                 denial: Default::default(),
                 failure: Default::default(),
             }),
@@ -86,7 +87,6 @@ impl Map {
             }),
             worries: watch::Sender::new(0),
             links: Mutex::default(),
-            seeds: seeds.to_vec(),
         }
     }
 
@@ -218,6 +218,8 @@ impl Map {
     /// A node that has left gets new connections if it returns. If it was cut off, TCP would keep
     /// the old ones dumb for up to as long again as the cut lasted.
     fn adopt(&self, owners: Owners) {
+        let is_listed = |seed| owners.nodes.binary_search(&seed).is_ok();
+        self.dialer.home.note_map(is_listed);
         for left in self
             .nodes()
             .iter()
@@ -242,12 +244,12 @@ impl Map {
 
     /// The seeds stay candidates, in case every node that is known has gone.
     fn informant(&self, number: usize) -> SocketAddr {
-        let nodes = &self.owners.borrow().nodes;
-        let number = number % (nodes.len() + self.seeds.len());
+        let (nodes, seeds) = (&self.owners.borrow().nodes, self.dialer.home.seeds());
+        let number = number % (nodes.len() + seeds.len());
         nodes
             .get(number)
             .copied()
-            .unwrap_or_else(|| self.seeds[number - nodes.len()])
+            .unwrap_or_else(|| seeds[number - nodes.len()])
     }
 }
 

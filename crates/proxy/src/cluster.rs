@@ -11,7 +11,7 @@ use crate::stats::Counters;
 use crate::{Access, Config};
 use foldhash::HashMap;
 use scatterback_client::Login;
-use scatterback_client::routing::{Departures, Senders, Ticket};
+use scatterback_client::routing::{Departures, Home, Senders, Ticket, survey_seeds};
 use scatterback_resp::slot::Slot;
 use scatterback_runtime::Live;
 use std::cell::{Cell, RefCell};
@@ -28,6 +28,7 @@ const SPARES_MAX: usize = 32;
 pub struct Cluster {
     /// How long a request is tried.
     pub timeout: Duration,
+    pub home: Rc<Home>,
     clients: Rc<Clients>,
     pub counters: Counters,
     /// The node that last answered a question that any node could.
@@ -111,6 +112,7 @@ impl Cluster {
         let map = Rc::new(Map::empty());
         Ok(Cluster {
             timeout: config.timeout,
+            home: Rc::new(Home::new(&config.seeds)),
             clients,
             counters: Counters::default(),
             answerer: Cell::new(None),
@@ -154,12 +156,13 @@ impl Cluster {
         if old.digest == map.digest {
             return;
         }
+        self.home.note_map(|seed| map.node_at(seed).is_some());
         for &node in old.nodes().iter().filter(|&&node| map.has_lost(node)) {
             self.departures.borrow_mut().note(node);
             self.last_loss.set(map.version);
             self.last_loss_at.set(Some(tokio::time::Instant::now()));
         }
-        // A cluster that is made anew begins its versions again.
+        // The versions go back if the store has lost its latest state.
         self.last_loss.update(|it| it.min(map.version));
         tracing::info!(version = map.version, nodes = map.nodes().len(), "new map");
         self.counters.maps.add(1);
@@ -258,6 +261,12 @@ impl Cluster {
         }
     }
 
+    /// Fails if the seeds are of more than one cluster.
+    pub async fn survey_seeds(&self) -> Result<(), String> {
+        let access = self.access.get();
+        survey_seeds(&self.home, access.tls.as_ref(), access.login.as_ref()).await
+    }
+
     /// A new link under the proxy's own login. No client's request may go on it.
     pub fn open_own(&self, node: Node) -> Link {
         Link::open(Dial {
@@ -271,6 +280,7 @@ impl Cluster {
         let login = |UserId(position)| self.logins.borrow()[position as usize].clone();
         Dial {
             node,
+            home: self.home.clone(),
             tls: self.access.get().tls.clone(),
             login: caller.user.map(login),
             resp3: caller.resp3,

@@ -44,8 +44,12 @@ impl Informants {
         }
     }
 
-    /// Returns only if a node refuses our login or certificate before any map has been read.
+    /// Returns only if a node refuses our login or certificate before any map has been read,
+    /// or if the seeds are of two clusters.
     pub async fn follow(&self) -> String {
+        if let Err(why) = self.cluster.survey_seeds().await {
+            return why;
+        }
         let seats = (0..INFORMANTS).map(|seat| Box::pin(self.keep_filled(seat)));
         select_all(seats).await.0
     }
@@ -58,7 +62,8 @@ impl Informants {
                 Ok(()) => continue,
                 Err(Error::Server(why)) if self.cluster.map().nodes().is_empty() => return why,
                 Err(why) if self.is_stale() && !self.has_warned.replace(true) => {
-                    tracing::warn!(%why, "no node shows the cluster's map: still trying")
+                    let stranger = self.cluster.home.last_refusal();
+                    tracing::warn!(%why, stranger, "no node shows the cluster's map: still trying")
                 }
                 Err(why) => tracing::debug!(node = %node.addr, %why, "no map from this node"),
             }
@@ -112,8 +117,8 @@ impl Informants {
         }
     }
 
-    /// An older version is taken only once no node has had ours for a while. The cluster has then
-    /// been made anew.
+    /// An older version is taken only once no node has had ours for a while. The store has then
+    /// lost its latest state. Maps of other clusters never get here.
     fn consider(&self, map: &Rc<Map>) {
         let ours = self.cluster.map();
         if map.version > ours.version || map.digest != ours.digest && self.is_stale() {

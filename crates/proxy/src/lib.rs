@@ -1,6 +1,6 @@
 //! A small process beside each application, which shows a whole cluster as one plain Redis server.
 //! Through any fault that the cluster recovers from, its clients see only a short wait, and each
-//! write is applied exactly once. `docs/proxy.md` says what it promises.
+//! write is applied exactly once. `docs/applications.md` says what it promises.
 //!
 //! It runs on one thread, so its parts share their state without locks.
 //!

@@ -5,7 +5,7 @@
 
 use crate::clients::{Clients, Latch};
 use crate::map::{Map, Node};
-use scatterback_client::routing::{Stream, dial, is_denial};
+use scatterback_client::routing::{Home, Stream, dial, is_denial};
 use scatterback_client::{Command, Error, Login, Tls};
 use scatterback_resp::frames::Scanner;
 use std::cell::{Cell, RefCell};
@@ -41,6 +41,7 @@ pub type TakeUnasked = Box<dyn Fn(&[u8]) -> bool>;
 /// What it takes to open a link.
 pub struct Dial {
     pub node: Node,
+    pub home: Rc<Home>,
     pub tls: Option<Tls>,
     pub login: Option<Login>,
     pub resp3: bool,
@@ -229,6 +230,7 @@ impl Dial {
     pub async fn connect(&self) -> io::Result<Box<dyn Stream>> {
         dial(
             self.node.addr,
+            &self.home,
             self.tls.as_ref(),
             self.login.as_ref(),
             self.silence_max,

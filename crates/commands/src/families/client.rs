@@ -4,7 +4,7 @@ use super::once::CLIENT_BYTES_MAX;
 use super::session::checked_name;
 use crate::arguments::{Args, Keyword, excerpt, integer, parse_integer, unknown_subcommand};
 use crate::connection::{Connection, Session};
-use crate::outcome::{Outcome, SYNTAX, error, error_from, refused};
+use crate::outcome::{NO_MAP, Outcome, SYNTAX, error, error_from, refused};
 use crate::pubsub::Scope;
 use crate::reply::Reply;
 use crate::request::Request;
@@ -65,6 +65,13 @@ pub fn client(request: &mut Request) -> Outcome {
     let (session, reply) = (&mut *request.session, &mut *request.reply);
     match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
         ("id", []) => reply.integer(session.id),
+        // Addresses are reused, so proxies and our client ask this first on each connection.
+        ("cluster", []) => {
+            let cluster = request.shared.pubsub.cluster.ok_or(NO_MAP)?;
+            reply.array(2);
+            reply.bulk(cluster.to_string());
+            reply.integer(request.host.map().map_or(0, |map| map.feature_level.0));
+        }
         ("role", []) => reply.optional(session.role.map(|role| role.name().as_bytes())),
         ("getname", []) => reply.optional(Some(&session.name[..]).filter(|name| !name.is_empty())),
         ("setname", [name]) => {
