@@ -70,6 +70,7 @@ master's keys waited until its whole log had been replayed.
 - [head-journal.md](head-journal.md): one sync for all of a backup's open segments
 - [bursts-of-writes.md](bursts-of-writes.md): keeping small writes quick beside large ones, and leaving slow disks early
 - [deleting-slowly.md](deleting-slowly.md): why deleting replicas slowed every write, and copying them did not
+- [lost-commits.md](lost-commits.md): two rules in place of fenced and skipped ids, for a store that forgets a takeover
 - [full-disks.md](full-disks.md): making a full disk cost writes, and never reads
 
 ## Clients

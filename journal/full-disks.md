@@ -39,6 +39,24 @@ that says that a disk is low. At first it then waited for the map to say so too,
 hanging while no coordinator was up. Now the master takes the backup's own word, and chooses other backups. When we
 enlarged the file system, writes resumed by themselves.
 
-## What is left
+## A crash on full disks
 
-Deletes have since been given [some room of their own](bugs/full-disks-refuse-deletes.md). Once that is gone too, only more disk or more nodes end the state.
+Deletes were later given [some room of their own](bugs/full-disks-refuse-deletes.md), down to 24 segments, while all copies could go down to 16. So after one crash, repairs and the
+replay's copies took the deletes' room, could not finish, and freed nothing. Six nodes with disks of 200 MB then refused 14,816 deletes for good, and 14,560 after a crash of all.
+
+Those are two problems. After one crash, the living logs hold most of the data, and deleting it frees room. After a crash of all, only dead logs hold data, and nothing frees one but its copies.
+
+| option | one crash | a crash of all | verdict |
+|---|---|---|---|
+| **Stop repairs and a replay's copies above the deletes' room.** | cured | stuck | Chosen. |
+| Take back the copies that are staged, and squeeze the deleted keys out of them. | cured | cured only if what is left fits 16 segments a disk | Not built. It is a new path through the log, and no help at full size. |
+| Keep the room of two logs, and let only the oldest dead log's new owners use it. | cured | cured if slots return to their own nodes | Not built. It would cost a large cluster only 0.5% of its disks, but if nodes return one by one, every master is a new owner of that log. |
+| **Refuse clients' writes once the disk could not hold its live logs twice.** | cured, unless something else filled the disk | cured | Chosen. The manual already asked for three times the replicas' size. |
+
+The cost is that a disk takes clients' writes only until its replicas fill half of it. Dead logs count against the reserve, since they are freed as their copies grow.
+Nodes that share a file system each see all of its free space, so they keep too little. A second restart during the copies of the first still needs the manual's third share.
+
+**What failed.** A limit of 26 segments for copies still refused deletes in the simulator, because several copies that had each seen 26 took the disk below 24. Each copy now counts those ahead of it.
+Adding the reserve to the full 32 segments left tiny disks nearly full after all their keys were deleted, so it shares the 6 segments that copies may use anyway.
+
+The tests are `after_a_crash_on_full_disks_deletes_are_taken_and_free_them` and `disks_that_clients_have_filled_have_room_for_a_restart_of_everything`.

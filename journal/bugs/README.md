@@ -10,7 +10,6 @@ Each of these still has a test that is expected to fail.
 
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [busy-node-misses-a-wait](busy-node-misses-a-wait.md): A busy node ran a closed client's pipeline over a newer value
-- [counter-reached-again](counter-reached-again.md): A master relied on a commit that the store had lost, because the store had reached its counter again
 - [dead-disk-counts](dead-disk-counts.md): A disk that had died or hung under a running node went on counting as a copy
 - [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
 - [drain-under-overload](drain-under-overload.md): A drain during an overload made reads of the moving slots wait for seconds
@@ -27,7 +26,6 @@ Each of these still has a test that is expected to fail.
 - [island-hides-new-owners](island-hides-new-owners.md): A dead master that was cut off with other nodes did not lead its clients to the new owners
 - [largest-elements](largest-elements.md): Elements that were within the documented limit were refused
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
-- [log-id-reused](log-id-reused.md): The id of a log that the store had forgotten was used again, and the new log was recovered as empty
 - [lowered-segment-size](lowered-segment-size.md): After `segment-size` was lowered, large keys could not be deleted or given an expiry
 - [message-order](message-order.md): One channel's messages changed places through the proxy
 - [misplaced-entries](misplaced-entries.md): One misplaced write on one disk could win over two sound replicas
@@ -50,7 +48,6 @@ Each of these still has a test that is expected to fail.
 - [straggler-holds-writes](straggler-holds-writes.md): After a crash, a living master's writes waited over a second for one slow or hung disk
 - [stranded-job](stranded-job.md): An `LMOVE` between slots left its element in neither list
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
-- [torn-transactions](torn-transactions.md): After `accept-loss`, transactions were left half applied
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
 - [urgent-byte](urgent-byte.md): The proxy's byte of urgent data corrupted replies, or lost them
 
@@ -63,6 +60,7 @@ Each of these still has a test that is expected to fail.
 - [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone
 - [config-patterns](config-patterns.md): Pipelined `CONFIG GET` with long patterns had a node declared dead
 - [costly-pattern](costly-pattern.md): Other users' patterns, or a full inbox, made a node skip subscribers silently
+- [counter-reached-again](counter-reached-again.md): A master relied on a commit that the store had lost, because the store had reached its counter again
 - [crowd-lists](crowd-lists.md): A crowd of clients that wrote and closed took quadratic time and memory at the proxy
 - [cut-off-master](cut-off-master.md): `accept-loss` gave a slot a second owner, and gave up more than it had shown
 - [deaf-subscriber](deaf-subscriber.md): Subscribers of the proxy went deaf or missed messages, and were not told
@@ -90,8 +88,8 @@ Each of these still has a test that is expected to fail.
 - [head-disks-go-back](head-disks-go-back.md): Disks that went back a moment passed for whole
 - [held-request-runs-twice](held-request-runs-twice.md): A large request that was held during a recovery ran twice in one turn
 - [home-slot](home-slot.md): One node out of reach stopped all logins at some proxies
-- [hung-disk](hung-disk.md): Under `--durability memory`, a hung disk silenced its whole node
 - [hung-disk-stops-reads](hung-disk-stops-reads.md): Among five nodes, one hung disk and one crash stopped the reads of most keys
+- [hung-disk](hung-disk.md): Under `--durability memory`, a hung disk silenced its whole node
 - [hung-rack-stops-cluster](hung-rack-stops-cluster.md): Hung disks in one of a few racks stopped the masters of all other racks
 - [inventories-starve-logs](inventories-starve-logs.md): Repeated inventories of one dead log kept other logs from being recovered
 - [journal-replaced-too-soon](journal-replaced-too-soon.md): A disk that filled up during start-up made the next process doubt sound heads
@@ -104,6 +102,7 @@ Each of these still has a test that is expected to fail.
 - [leaver-loses-its-claim](leaver-loses-its-claim.md): A node that was stopped cleanly sometimes did not get its own slots back
 - [linked-journal-ignored](linked-journal-ignored.md): A journal that was a symbolic link was written, but never replayed
 - [local-folders](local-folders.md): `local up` overwrote others' files, and `local down` in a copy of a folder stopped the original cluster
+- [log-id-reused](log-id-reused.md): The id of a log that the store had forgotten was used again, and the new log was recovered as empty
 - [long-pop](long-pop.md): A pop that had been blocked for ten minutes lost its receipt at once
 - [long-shard-channels](long-shard-channels.md): Long sharded channels stalled a node at each change of the map
 - [long-unsubscribe](long-unsubscribe.md): `UNSUBSCRIBE` without names could garble its own replies
@@ -150,8 +149,8 @@ Each of these still has a test that is expected to fail.
 - [revoked-admin](revoked-admin.md): A removed admin could still list and close a proxy's clients
 - [rivals-share-a-disk](rivals-share-a-disk.md): The rivals of a slow copy of a log's end could make it slower
 - [rust-client-script](rust-client-script.md): After a script, the Rust client acknowledged a write that it never applied
-- [script-error](script-error.md): A script's own error passed for a refusal by the cluster
 - [script-error-text](script-error-text.md): A script ran twice if its own error read like a refusal of `ONCE`
+- [script-error](script-error.md): A script's own error passed for a refusal by the cluster
 - [script-twice](script-twice.md): A script without declared keys could run twice
 - [scrubs-hold-up-writes](scrubs-hold-up-writes.md): On a slow disk without a limit, scrubbing held writes up
 - [second-end-unchecked](second-end-unchecked.md): After `accept-loss` of a recorded end and a change of coordinator, half of a transaction was served
@@ -178,6 +177,7 @@ Each of these still has a test that is expected to fail.
 - [tombstones-never-fit](tombstones-never-fit.md): After one crash, a slot with many deleted keys fitted on no other node
 - [tombstones-take-the-room](tombstones-take-the-room.md): After two failures, old tombstones took the room that was kept for the dead masters
 - [torn-collections](torn-collections.md): After `accept-loss`, large collections contradicted themselves for good
+- [torn-transactions](torn-transactions.md): After `accept-loss`, transactions were left half applied
 - [transaction-count](transaction-count.md): At the proxy, `PUBLISH` in a transaction left out the proxy's own subscribers
 - [trim-deletes-new-items](trim-deletes-new-items.md): After `accept-loss`, a trim deleted new items outside its range
 - [two-silent-machines](two-silent-machines.md): Two machines that fell silent together froze keys for 2.7 s

@@ -1,6 +1,6 @@
 # A master relied on a commit that the store had lost, because the store had reached its counter again
 
-**State:** partly fixed.
+**State:** fixed. [lost-commits.md](../lost-commits.md) closed the last form.
 
 **How it showed.** In the simulator. An idle master had its min open segment raised, and the store lost that commit. The master missed the next coordinator's question, which two machines may, so that one took over.
 The master then saved a write and died. The recovery took the earlier head for the end, and the write was gone.
@@ -169,6 +169,8 @@ By reading, the wait for joining nodes is started once for each check of the sto
 A refused order is repeated only when that log's turn comes among the backup's inventories, which takes longer the more logs it holds. We did not try a large cluster, or real disks that were nearly full.
 
 ## What is still open
+
+Both were open in release 0.1.0. Earlier releases are now refused, and [a backup serves only logs that its map has](../lost-commits.md).
 
 - **Earlier releases** neither ask for a fence nor keep one, and name no inquiry. A new node must believe their coordinators, or no cluster could be upgraded, and their messages hold nothing that shows their age
   (`known_bug_news_from_be3a1d5_of_a_lost_move_that_arrives_during_the_next_takeover_loses_writes`, `known_bug_late_pings_of_be3a1d5_that_are_a_failure_timeout_apart_lift_a_fence`).

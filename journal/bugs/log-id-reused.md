@@ -1,6 +1,6 @@
 # The id of a log that the store had forgotten was used again, and the new log was recovered as empty
 
-**State:** partly fixed.
+**State:** fixed. The ids of assignments are [no longer skipped](../lost-commits.md), since their reuse is now harmless.
 
 **How it showed.** In the simulator. The store lost the commit that had admitted a node. Only that node had heard of it, and it had died, so a coordinator rightly took over.
 The next log got the same id. When its master died, all its keys were nil, and nothing was reported.

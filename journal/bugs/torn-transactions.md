@@ -1,6 +1,6 @@
 # After `accept-loss`, transactions were left half applied
 
-**State:** partly fixed.
+**State:** fixed as far as the information exists. The forms under "What remains" are limits in the guarantees, and [tests show why](../changed-fault-tests/losses-and-disks.md).
 
 **How it showed.** `loss/torn_transactions`: after a move and the loss of one segment, 200 to 1725 of 8000 pairs that `MSET` wrote were half there.
 

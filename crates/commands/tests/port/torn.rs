@@ -487,19 +487,6 @@ fn ties_do_not_make_a_transaction_too_large() {
 }
 
 #[test]
-#[should_panic(expected = "half of a transaction is served")]
-fn known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied() {
-    let mut rig = Rig::new();
-    rig.ask("MSET {t}x 1 {t}y 1");
-    lose_copies(&mut rig, |key| key == b"{t}x");
-    assert_ne!(
-        rig.ask("EXISTS {t}x {t}y"),
-        ":1",
-        "half of a transaction is served"
-    );
-}
-
-#[test]
 fn a_write_to_several_pages_of_one_collection_is_not_left_half_applied() {
     lose_a_page_of_a_write(rig_with_ties());
 }
@@ -698,22 +685,21 @@ fn a_receipt_is_no_partner() {
     });
 }
 
-/// Nothing is left of the transaction, so no check could tell this from a log that never had it.
+/// This is why no check can keep a deletion from outlasting the rest of its transaction. What the loss
+/// leaves is a log that never had the transaction, and whose key is rightly served.
 #[test]
-#[should_panic(expected = "half of a transaction is served")]
-fn known_bug_a_deletion_outlasts_the_rest_of_its_transaction() {
-    let mut rig = rig_with_ties();
-    let uncleaned = write(&mut rig, "SET {t}gold 0");
-    rig.ask("SET {t}voucher 1;MULTI;DEL {t}voucher;INCR {t}gold;EXEC");
+fn a_loss_can_leave_no_trace_of_a_transaction_that_deleted_a_key() {
+    let mut torn = rig_with_ties();
+    let uncleaned = write(&mut torn, "SET {t}gold 0");
+    torn.ask("SET {t}voucher 1;MULTI;DEL {t}voucher;INCR {t}gold;EXEC");
     // The cleaner has copied the new gold out of the rest, and that copy is lost.
-    rig.saved.truncate(uncleaned.end);
-    rig.recover();
-    check(&mut rig);
-    assert_ne!(
-        rig.ask("MGET {t}voucher {t}gold"),
-        "*2 $-1 $1 0",
-        "half of a transaction is served"
-    );
+    torn.saved.truncate(uncleaned.end);
+    let mut sound = rig_with_ties();
+    sound.ask("SET {t}gold 0");
+    assert_eq!(torn.saved, sound.saved);
+    sound.recover();
+    check(&mut sound);
+    assert_eq!(sound.ask("MGET {t}voucher {t}gold"), "*2 $-1 $1 0");
 }
 
 #[test]
@@ -781,13 +767,26 @@ fn the_lists_of_tombstones_take_no_room_that_a_takeover_needs() {
     assert!(rig.host.log.has_room_for_all_replays());
 }
 
-/// Neither key has an entry that could be withheld.
+/// Nor can a check tell a key that was lost from one that was deleted later, once its tombstone is dropped.
 #[test]
-#[should_panic(expected = "half of a transaction is served")]
-fn known_bug_a_tombstone_outlasts_a_key_that_its_transaction_made() {
+fn a_loss_of_the_key_that_a_transaction_made_looks_like_its_later_deletion() {
+    let surviving = |later: &str| {
+        let mut rig = rig_with_ties();
+        rig.ask("SET {t}voucher 1;MULTI;DEL {t}voucher;INCR {t}gold;EXEC");
+        rig.ask(later);
+        let tombstone = rig.host.log.export_key(Slot::of(b"t"), b"{t}voucher");
+        (
+            tombstone.unwrap().to_vec(),
+            rig.ask("MGET {t}voucher {t}gold"),
+        )
+    };
+    let ((torn, _), (sound, right)) = (surviving("PING"), surviving("DEL {t}gold"));
+    assert_eq!(torn, sound);
     let commands = "MULTI;DEL {t}voucher;INCR {t}gold;EXEC";
-    let values = lose_all_but_a_tombstone("SET {t}voucher 1", commands);
-    assert_ne!(values, "*2 $-1 $-1", "half of a transaction is served");
+    assert_eq!(
+        lose_all_but_a_tombstone("SET {t}voucher 1", commands),
+        right
+    );
 }
 
 /// `{t}x` is replaced, so the first loss withholds nothing. The second brings its older entry back.
