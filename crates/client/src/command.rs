@@ -87,13 +87,19 @@ impl Command {
         if name == b"inslots" {
             name = words.nth(2).unwrap_or_default();
         }
+        if name == b"log" {
+            name = words.nth(1).unwrap_or_default();
+        }
         match (&name[..], &words.next().unwrap_or_default()[..]) {
             (b"flushall" | b"flushdb" | b"publish" | b"spublish", _)
             | (b"config", b"set" | b"resetstat")
             | (b"script", b"flush")
             | (b"slowlog", b"reset")
             | (b"client", b"kill" | b"unblock") => true,
-            (b"ping" | b"echo" | b"info" | b"time" | b"command" | b"pubsub", _)
+            (
+                b"ping" | b"echo" | b"info" | b"time" | b"command" | b"pubsub" | b"clusterscan",
+                _,
+            )
             | (b"dbsize" | b"scan" | b"keys" | b"randomkey" | b"eval_ro" | b"evalsha_ro", _)
             | (b"cluster", b"info" | b"slots" | b"shards" | b"nodes" | b"keyslot")
             | (b"config" | b"slowlog", b"get")

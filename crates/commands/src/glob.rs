@@ -1,5 +1,7 @@
 //! Redis's patterns: `*`, `?`, `[a-z]`, `[^a]`, and `\` to escape.
 
+use scatterback_protocol::Slot;
+
 /// What looking at one byte of a pattern costs, in bytes copied.
 const BYTE_WORK: usize = 8;
 
@@ -31,6 +33,15 @@ impl Budget {
         });
         (self.spent <= self.limit).then_some(is_match)
     }
+}
+
+/// The slot of all keys that match, if the pattern has no wildcard before its hash tag is complete.
+pub fn only_slot(pattern: &[u8]) -> Option<Slot> {
+    let mut fixed_parts = pattern.splitn(2, |byte| b"*?[\\".contains(byte));
+    let fixed = fixed_parts.next().unwrap_or_default();
+    let tag_and_rest = fixed.splitn(2, |&byte| byte == b'{').nth(1);
+    let has_tag = tag_and_rest.and_then(|it| it.iter().position(|&byte| byte == b'}')) > Some(0);
+    (has_tag || fixed_parts.next().is_none()).then(|| Slot::of(fixed))
 }
 
 /// Takes at most the product of the two lengths.

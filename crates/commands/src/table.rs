@@ -291,10 +291,11 @@ static FAMILIES: &[(&str, &[Command])] = &[
     ]),
     ("All keys of one node", &[
         server(3, capture::capture, "CAPTURE key cursor").routed_by(First),
+        server(-2, scans::clusterscan, "CLUSTERSCAN cursor [MATCH pattern] [COUNT count] [TYPE type] [SLOT slot]").routed_by(First),
         server(1, scans::dbsize, "DBSIZE"),
         server(-1, scans::flushall, "FLUSHALL [ASYNC | SYNC]").writing().for_admins(&[]),
         server(-1, scans::flushall, "FLUSHDB [ASYNC | SYNC]").writing().for_admins(&[]),
-        server(-4, scans::inslots, "INSLOTS first-slot last-slot DBSIZE | FLUSHALL | KEYS ... | RANDOMKEY | SCAN ..."),
+        server(-4, scans::inslots, "INSLOTS first-slot last-slot [LOG log-id] DBSIZE | FLUSHALL | KEYS ... | RANDOMKEY | SCAN ..."),
         server(2, scans::keys, "KEYS pattern"),
         server(1, scans::randomkey, "RANDOMKEY"),
         server(-2, scans::scan, "SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]"),

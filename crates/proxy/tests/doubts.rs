@@ -432,6 +432,36 @@ fn a_second_copy_of_a_renamed_key_replaces_only_the_first() {
     }
 }
 
+/// The node restarts after the first step, and the proxy's map shows that only later. In the new log's
+/// order, the key comes before the place where the scan stands.
+#[test]
+fn a_scan_misses_no_key_at_a_restarted_node_that_the_map_does_not_show_yet() {
+    let rig = Rig::new(LONG_TIMEOUT, |request, earlier| {
+        let is_for_old_log = request.contains("LOG 0");
+        match earlier.iter().filter(|it| it.contains("SCAN")).count() {
+            0 => "*2\r\n+65536\r\n*0",
+            1 if is_for_old_log => "-TRYAGAIN this node has another log",
+            _ if is_for_old_log => DIE,
+            _ if request.ends_with("SCAN 0") => "*2\r\n+0\r\n*1\r\n+key",
+            _ => "*2\r\n+0\r\n*0",
+        }
+        .into()
+    });
+    let mut client = rig.connect();
+    let first = client.ask("SCAN 0", 1);
+    let next = format!("SCAN {}", first.split(' ').nth(2).unwrap());
+    assert_eq!(client.ask(&next, 1), "*2 $1 0 *1 +key");
+}
+
+#[test]
+fn a_node_of_the_last_release_is_scanned_without_naming_its_log() {
+    let rig = Rig::new(LONG_TIMEOUT, |request, _| match request.contains("LOG") {
+        true => "-ERR syntax error".into(),
+        false => "*2\r\n+0\r\n*1\r\n+key".into(),
+    });
+    assert_eq!(rig.connect().ask("SCAN 0", 1), "*2 $1 0 *1 +key");
+}
+
 struct Rig {
     proxy: SocketAddr,
     /// The proxy dies when this is dropped.

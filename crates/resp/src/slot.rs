@@ -37,6 +37,11 @@ impl Slot {
 
     /// A key that is in this slot, for a command that must go there and has no key of its own.
     pub fn some_key(self) -> String {
+        self.some_tag() + "scatterback"
+    }
+
+    /// A hash tag of this slot, with its braces.
+    pub fn some_tag(self) -> String {
         static NUMBERS: LazyLock<Vec<u32>> = LazyLock::new(|| {
             // The numbers up to here reach every slot.
             let mut numbers = vec![0; SLOT_COUNT];
@@ -45,7 +50,7 @@ impl Slot {
             }
             numbers
         });
-        format!("{{{}}}scatterback", NUMBERS[self.index()])
+        format!("{{{}}}", NUMBERS[self.index()])
     }
 
     pub const fn index(self) -> usize {

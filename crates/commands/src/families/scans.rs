@@ -1,16 +1,19 @@
 //! Commands on all keys of this node. A cursor has a place in a slot in its lower 32 bits, and that
 //! slot above those. Outside `INSLOTS`, a client gets it in a form that holds only for as long as the
 //! node's slots stay the same.
+//!
+//! A place is a hash, and each log hashes differently. So every form of cursor names the log that gave
+//! it out, and no other goes on from its place.
 
 use super::cluster::my_slots;
 use crate::arguments::{Args, Keyword, excerpt, integer};
 use crate::glob;
-use crate::outcome::{Cause, NO_MAP, Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from};
+use crate::outcome::{Cause, NO_MAP, Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from, refused};
 use crate::request::Request;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, check_work};
 use bumpalo::Bump;
 use scatterback_keyspace::collection::Type;
-use scatterback_log::{Entry, Kind};
+use scatterback_log::{Entry, Kind, PLACE_STEP};
 use scatterback_protocol::{Slot, SlotRange};
 use std::collections::BTreeSet;
 
@@ -49,6 +52,7 @@ pub struct Scan<'a> {
     pub with_values: bool,
     pattern: Option<Pattern<'a>>,
     type_name: Option<Keyword>,
+    slot: Option<Slot>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +65,7 @@ struct Pattern<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Subject {
     Keys,
+    KeysOfCluster,
     Items(Type),
 }
 
@@ -87,14 +92,18 @@ struct Found<'a> {
 /// Runs a command of this file on a range of slots, and is refused unless all of them are here. So
 /// whoever adds up the nodes' answers misses no slot and counts none twice, even while slots move.
 pub fn inslots(request: &mut Request) -> Outcome {
-    let slot = |text| {
-        let slot = u16::try_from(integer(text)?)
-            .ok()
-            .and_then(|it| it.try_into().ok());
-        slot.ok_or(error("ERR Invalid or out of range slot"))
-    };
-    let (first, last) = (slot(request.args[1])?, slot(request.args[2])?);
-    let name = Keyword::new(request.args[3]);
+    let (first, last) = (slot_number(request.args[1])?, slot_number(request.args[2])?);
+    let mut command = &request.args[3..];
+    if let [word, log, rest @ ..] = command
+        && Keyword::new(word).as_str() == "log"
+        && !rest.is_empty()
+    {
+        if request.host.myself().map(|it| it.log.0 as i64) != Some(integer(log)?) {
+            return Err(refused("TRYAGAIN this node has another log"));
+        }
+        command = rest;
+    }
+    let name = Keyword::new(command[0]);
     if first > last
         || !matches!(
             name.as_str(),
@@ -103,7 +112,7 @@ pub fn inslots(request: &mut Request) -> Outcome {
     {
         return Err(SYNTAX);
     }
-    (request.scope, request.args) = (Some(SlotRange { first, last }), &request.args[3..]);
+    (request.scope, request.args) = (Some(SlotRange { first, last }), command);
     request.run()
 }
 
@@ -131,6 +140,60 @@ pub fn scan(request: &mut Request) -> Outcome {
     request.reply.bulk(next.unwrap_or(0).to_string());
     request.reply.bulks(&keys);
     Ok(())
+}
+
+/// A scan of all slots in their order. A cursor is `log-{tag}-place`, and its hash tag takes each step
+/// to the owner of the slot where the scan stands. So it misses nothing, however the slots move.
+pub fn clusterscan(request: &mut Request) -> Outcome {
+    let (cursor, options) = (request.args[1], &request.args[2..]);
+    let scan = Scan::parse(options, Subject::KeysOfCluster)?;
+    let matched = scan.pattern.and_then(|it| glob::only_slot(it.text));
+    let wanted = (scan.slot.or(matched)).map_or(SlotRange::ALL, |slot| SlotRange {
+        first: slot,
+        last: slot,
+    });
+    let given = (cursor != b"0").then(|| read_cluster_cursor(cursor));
+    let given = given.map(|it| it.ok_or(error("ERR Invalid cursor")));
+    let start_of = |slot: usize| (slot as u64) << 32;
+    // The nonce tells the log from one of the same number in another cluster.
+    let own = (request.host.myself()).map_or(0, |it| it.log.0 ^ it.nonce);
+    let (keys, next) = match given.transpose()? {
+        Some((_, slot, _)) if scan.slot.is_some_and(|it| it != slot) => {
+            return Err(error("ERR Cursor slot mismatch with SLOT argument"));
+        }
+        _ if matched.is_some_and(|it| it != wanted.first) => (Vec::new(), None),
+        Some((_, slot, _)) if slot > wanted.last => (Vec::new(), None),
+        Some((log, first, place)) if first >= wanted.first => {
+            request.admit(first)?;
+            let range = my_slots(request)?.into_iter().find(|it| it.contains(first));
+            let last = range.map_or(first, |it| it.last.min(wanted.last));
+            request.scope = Some(SlotRange { first, last });
+            let place = if log == own && log != 0 { place } else { 0 };
+            let from = start_of(first.index()) | u64::from(place);
+            let (found, next) = walk(request, from, scan.count, Some(&scan))?;
+            let beyond = (last < wanted.last).then(|| start_of(last.index() + 1));
+            (select(request, found, &scan)?, next.or(beyond))
+        }
+        _ => (Vec::new(), Some(start_of(wanted.first.index()))),
+    };
+    let next = next.map_or("0".into(), |next| {
+        let (tag, place) = (Slot::at((next >> 32) as usize).some_tag(), next as u32);
+        format!("{:x}-{tag}-{place}", if place == 0 { 0 } else { own })
+    });
+    request.reply.array(2);
+    request.reply.bulk(next);
+    request.reply.bulks(&keys);
+    Ok(())
+}
+
+/// The log, the slot and the place.
+fn read_cluster_cursor(cursor: &[u8]) -> Option<(u64, Slot, u32)> {
+    let (log, rest) = str::from_utf8(cursor).ok()?.split_once("-{")?;
+    let (_, place) = rest.rsplit_once("}-")?;
+    // No place is larger, and one from another server's cursor has no meaning here.
+    let place = u32::try_from(place.parse::<u64>().ok()?).unwrap_or(0);
+    let log = u64::from_str_radix(log, 16).unwrap_or(0);
+    Some((log, Slot::of(cursor), place))
 }
 
 /// One of the keys that a scan finds first, if it begins at a random slot.
@@ -255,6 +318,7 @@ impl<'a> Scan<'a> {
             with_values: true,
             pattern: None,
             type_name: None,
+            slot: None,
         };
         while let Some(word) = args.split_off_first() {
             let mut value = || args.split_off_first().copied().ok_or(SYNTAX);
@@ -264,7 +328,14 @@ impl<'a> Scan<'a> {
                     count => scan.count = COUNT_MAX.min(count as usize),
                 },
                 ("match", _) => scan.pattern = Some(Pattern::new(value()?)),
-                ("type", Subject::Keys) => scan.type_name = Some(known_type(value()?)?),
+                ("type", Subject::Keys | Subject::KeysOfCluster) => {
+                    scan.type_name = Some(known_type(value()?)?)
+                }
+                ("slot", Subject::KeysOfCluster) => {
+                    if scan.slot.replace(slot_number(value()?)?).is_some() {
+                        return Err(error("ERR SLOT option can only be specified once"));
+                    }
+                }
                 ("novalues", Subject::Items(Type::Hash))
                 | ("noscores", Subject::Items(Type::SortedSet)) => scan.with_values = false,
                 ("noscores", _) => {
@@ -385,6 +456,18 @@ impl Pattern<'_> {
     }
 }
 
+fn slot_number(text: &[u8]) -> Outcome<Slot> {
+    let slot = u16::try_from(integer(text)?).ok();
+    (slot.and_then(|it| it.try_into().ok())).ok_or(error("ERR Invalid or out of range slot"))
+}
+
+/// What a cursor of `INSLOTS` has in the lowest bits of its place, which the index leaves free. A
+/// proxy takes it off, and names the log in full.
+fn mark_of_log(request: &Request) -> u64 {
+    let log = request.host.myself().map_or(0, |it| it.log.0);
+    1 + log % u64::from(PLACE_STEP - 1)
+}
+
 fn known_type(name: &[u8]) -> Outcome<Keyword> {
     let keyword = Keyword::new(name);
     match keyword.as_str() {
@@ -400,7 +483,16 @@ fn known_type(name: &[u8]) -> Outcome<Keyword> {
 /// `INSLOTS` the client follows the slots itself, so moves do it no harm.
 fn begin_step(request: &mut Request, cursor: u64) -> Outcome<Option<u64>> {
     if request.scope.is_some() {
-        return Ok(Some(cursor));
+        let mark = cursor % u64::from(PLACE_STEP);
+        let is_foreign = mark != 0 && mark != mark_of_log(request);
+        return Ok(Some(
+            cursor
+                - if is_foreign {
+                    u64::from(cursor as u32)
+                } else {
+                    mark
+                },
+        ));
     }
     let version = request.host.map().ok_or(NO_MAP)?.version;
     let (walks, session) = (&mut request.shared.walks, &request.session);
@@ -414,7 +506,8 @@ fn begin_step(request: &mut Request, cursor: u64) -> Outcome<Option<u64>> {
 
 fn give_out(request: &mut Request, cursor: u64) -> Outcome<u64> {
     match request.scope {
-        Some(_) => Ok(cursor),
+        Some(_) if cursor as u32 == 0 => Ok(cursor),
+        Some(_) => Ok(cursor | mark_of_log(request)),
         None => request.shared.walks.give_out(cursor),
     }
 }

@@ -2,6 +2,7 @@
 
 use super::collections::{self, End};
 use crate::arguments::{Keyword, integer};
+use crate::glob;
 use crate::outcome::{Outcome, SYNTAX, WRONG_TYPE, error, error_from};
 use crate::request::Call;
 use crate::score::parse_double;
@@ -154,17 +155,9 @@ fn parse_weight(keys: &mut View, text: &[u8]) -> Outcome<Option<f64>> {
     }
 }
 
-/// Refuses a pattern unless all the keys that it can form are in `slot`. For that, its hash tag
-/// must be complete before its first wildcard.
+/// Refuses a pattern unless all the keys that it can form are in `slot`.
 fn within<'a>(slot: Slot, pattern: &'a [u8], option: &str) -> Outcome<&'a [u8]> {
-    let mut fixed_parts = pattern.splitn(2, |byte| b"*?[\\".contains(byte));
-    let fixed = fixed_parts.next().unwrap_or_default();
-    let tag_and_rest = fixed
-        .splitn(2, |&byte| byte == b'{')
-        .nth(1)
-        .unwrap_or_default();
-    let has_tag = tag_and_rest.iter().position(|&byte| byte == b'}') > Some(0);
-    if (has_tag || fixed_parts.next().is_none()) && Slot::of(fixed) == slot {
+    if glob::only_slot(pattern) == Some(slot) {
         return Ok(pattern);
     }
     Err(error_from(format!(

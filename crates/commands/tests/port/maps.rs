@@ -201,22 +201,95 @@ fn a_cursor_does_not_pass_again_after_16384_changes_of_the_map() {
     assert!(!is_taken, "a cursor of other slots was taken");
 }
 
+/// The node gets all slots again with another log. The keys stay, in the same order.
+fn restart(rig: &mut Rig, log: u64) {
+    let restarted = Member {
+        log: LogId(log),
+        ..member(1)
+    };
+    let MapChange::Assignment(mut slots) = assignment(1, 0, 16_383) else {
+        unreachable!()
+    };
+    slots.log = restarted.log;
+    rig.host.myself = restarted.clone();
+    let slots = MapChange::Assignment(slots);
+    change(rig, [MapChange::Member(restarted), slots]);
+}
+
+/// The cursor and the keys of a reply.
+fn step_of(reply: &str) -> (String, Vec<String>) {
+    let words = Vec::from_iter(reply.split(' ').map(str::to_owned));
+    assert_eq!(words[0], "*2", "{reply}");
+    let keys = words.iter().skip(5).step_by(2).cloned().collect();
+    (words[2].clone(), keys)
+}
+
+#[test]
+fn a_slot_is_scanned_from_its_start_at_another_log() {
+    for (command, first) in [("INSLOTS 0 16383 SCAN", "0"), ("CLUSTERSCAN", "0-{t}-0")] {
+        let mut rig = Rig::new();
+        (0..200).for_each(|key| drop(rig.ask(&format!("SET {{t}}{key} 1"))));
+        let (cursor, early) = step_of(&rig.ask(&format!("{command} {first} COUNT 50")));
+        let rest = format!("{command} {cursor} COUNT 1000");
+        assert_eq!(step_of(&rig.ask(&rest)).1.len(), 200 - early.len());
+        restart(&mut rig, 77);
+        assert_eq!(step_of(&rig.ask(&rest)).1.len(), 200, "{command}");
+        assert_eq!(rig.ask("INSLOTS 0 16383 LOG 77 DBSIZE"), ":200");
+        assert!(rig.ask("INSLOTS 0 9 LOG 1 SCAN 0").starts_with("-TRYAGAIN"));
+    }
+}
+
+#[test]
+fn a_cluster_scan_goes_on_at_the_next_owner_and_takes_valkeys_options() {
+    let mut rig = Rig::new();
+    // The keys are in the slots 15495, 3300 and 7365.
+    rig.ask("SET a 1;SET b 1;SADD c 1");
+    let mut scan = |options: &str| {
+        let (mut cursor, mut keys, mut steps) = ("0".to_owned(), Vec::new(), 0);
+        while steps == 0 || cursor != "0" {
+            let (next, found) = step_of(&rig.ask(&format!("CLUSTERSCAN {cursor} {options}")));
+            (cursor, steps) = (next, steps + 1);
+            keys.extend(found);
+        }
+        format!("{steps}: {}", keys.join(" "))
+    };
+    for (options, expected) in [
+        ("", "2: b c a"),
+        ("COUNT 1", "4: b c a"),
+        ("TYPE set", "2: c"),
+        ("MATCH [ab]", "2: b a"),
+        ("MATCH c", "2: c"),
+        ("SLOT 3300", "2: b"),
+        ("SLOT 3300 MATCH {a}*", "1: "),
+    ] {
+        assert_eq!(scan(options), expected, "{options}");
+    }
+    for (request, error) in [
+        ("CLUSTERSCAN 7", "-ERR Invalid cursor"),
+        ("CLUSTERSCAN 0-{a}", "-ERR Invalid cursor"),
+        ("CLUSTERSCAN 0-{a}-0 SLOT 1", "-ERR Cursor slot mismatch"),
+        ("CLUSTERSCAN 0 SLOT 20000", "-ERR Invalid or out of range"),
+        ("CLUSTERSCAN 0 SLOT 1 SLOT 1", "-ERR SLOT option"),
+        ("SCAN 0 SLOT 1", "-ERR syntax error"),
+        ("INSLOTS 0 9 LOG 1", "-ERR syntax error"),
+    ] {
+        assert!(rig.ask(request).starts_with(error), "{request}");
+    }
+    let moved = [MapChange::Member(member(2)), assignment(2, 5000, 9999)];
+    change(&mut rig, moved);
+    let (cursor, keys) = step_of(&rig.ask("CLUSTERSCAN 0-{b}-0"));
+    assert_eq!(keys, ["b"]);
+    rig.host.access = scatterback_commands::Access::Moved(member(2).profile.client_addr);
+    let reply = rig.ask(&format!("CLUSTERSCAN {cursor}"));
+    assert_eq!(reply, "-MOVED 5000 127.0.0.1:7002");
+}
+
 #[test]
 fn a_cursor_of_an_earlier_process_or_release_is_refused() {
     let mut rig = Rig::new();
     let step = begin_scan(&mut rig);
     for log in 2..1000 {
-        let restarted = Member {
-            log: LogId(log),
-            ..member(1)
-        };
-        let MapChange::Assignment(mut slots) = assignment(1, 0, 16_383) else {
-            unreachable!()
-        };
-        slots.log = restarted.log;
-        rig.host.myself = restarted.clone();
-        let slots = MapChange::Assignment(slots);
-        change(&mut rig, [MapChange::Member(restarted), slots]);
+        restart(&mut rig, log);
         assert!(rig.ask(&step).starts_with("-ERR this node's"), "{log}");
     }
     let unstamped = format!("SCAN {}", 9000u64 << 32);

@@ -3,6 +3,7 @@
 use super::rig::Proxy;
 use crate::fixture::Fixture;
 use scatterback::local::Settings;
+use std::collections::BTreeSet;
 
 #[test]
 fn it_answers_as_valkey_does_where_it_once_did_not() {
@@ -58,4 +59,26 @@ fn it_answers_as_valkey_does_where_it_once_did_not() {
         assert!(replies.contains(reply), "{requests}: {replies}");
         assert_eq!(line.read(1), ">3 message news 1", "{requests}");
     }
+}
+
+#[test]
+fn a_cluster_scan_misses_no_key_of_a_master_that_dies_under_it() {
+    let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
+    let proxy = Proxy::start(&fixture, "");
+    let (mut line, (tag, _)) = (proxy.connect(), fixture.key_on("node-1"));
+    line.ask(&Vec::from_iter((0..500).map(|it| format!("SET {{{tag}}}{it} 1"))).join(";"));
+    let (mut cursor, mut keys, mut has_died) = ("0".to_owned(), BTreeSet::new(), false);
+    while keys.is_empty() || cursor != "0" {
+        let reply = line.ask(&format!("CLUSTERSCAN {cursor} COUNT 20"));
+        let words: Vec<_> = reply.split(' ').collect();
+        assert_eq!(words[0], "*2", "{reply}");
+        keys.extend(words[3..].iter().map(|key| key.to_string()));
+        cursor = words[1].into();
+        if !has_died && keys.iter().filter(|key| key.starts_with('{')).count() > 200 {
+            fixture.cluster.kill(&["node-1"]).unwrap();
+            has_died = true;
+        }
+    }
+    assert!(has_died);
+    assert_eq!(keys.len(), super::KEYS + 500);
 }
