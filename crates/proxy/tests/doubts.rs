@@ -437,7 +437,7 @@ fn a_second_copy_of_a_renamed_key_replaces_only_the_first() {
 #[test]
 fn a_scan_misses_no_key_at_a_restarted_node_that_the_map_does_not_show_yet() {
     let rig = Rig::new(LONG_TIMEOUT, |request, earlier| {
-        let is_for_old_log = request.contains("LOG 0");
+        let is_for_old_log = request.contains("LOG 1 ");
         match earlier.iter().filter(|it| it.contains("SCAN")).count() {
             0 => "*2\r\n+65536\r\n*0",
             1 if is_for_old_log => "-TRYAGAIN this node has another log",
