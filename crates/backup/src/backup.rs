@@ -1,7 +1,6 @@
 //! The backup as a whole: it routes inputs to its parts, and passes one part's results to another.
 
 use crate::catalog::Catalog;
-use crate::comparisons::Comparisons;
 use crate::dead_logs::DeadLogs;
 use crate::directories::Directories;
 use crate::head::DiskState;
@@ -21,11 +20,9 @@ use crate::spares::Spares;
 use crate::{Config, Identity};
 use scatterback_format::replica::{BLOCKS_BYTES, Block, IDENTITY_FILE, Key, Unread};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, Durability, FileName};
 use scatterback_protocol::fence::FencedLogs;
 use scatterback_protocol::halves::{BackupOrder, BackupStatus, DiskStats};
-use scatterback_protocol::level::FeatureLevel;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Append, CopyOrder, CopyOutcome, CopyReport, Open};
@@ -48,7 +45,6 @@ pub struct Backup {
     startup: Startup,
     catalog: Catalog,
     seals: Seals,
-    comparisons: Comparisons,
     fenced: FencedLogs,
     heads: Heads,
     journal: Journal,
@@ -80,7 +76,6 @@ impl Backup {
             startup: Startup::new(config.durability, timing.disk_retry()),
             catalog: Catalog::default(),
             seals: Seals::default(),
-            comparisons: Comparisons::default(),
             fenced: FencedLogs::default(),
             heads: Heads::new(&config),
             journal: Journal::new(config.journal_bytes, config.seed),
@@ -149,8 +144,6 @@ impl Backup {
             BackupOrder::Fence(logs) => self.fenced = logs,
             BackupOrder::Retire(log) if self.membership.is_some() => self.retire(log),
             BackupOrder::Retire(_) => {}
-            BackupOrder::CompareHeads(is_needed) => self.comparisons.set_needed(is_needed),
-            BackupOrder::CompareWith(inventory) => self.comparisons.heard(&inventory),
             BackupOrder::GiveWayToReplay => self.copies.give_way_to_replay(now),
             BackupOrder::SetDiskRate(rate) => self.scheduler.set_rate(now, rate),
             BackupOrder::Stop => self.stop(now),
@@ -197,8 +190,6 @@ impl Backup {
             ToBackup::Copy(order) => self.order_copy(now, from, &order, out),
             ToBackup::Fetch(fetch) => self.reads.serve_fetch(&self.catalog, from, fetch, out),
             ToBackup::Fetched { fetch, bytes } => {
-                let again_at = now + self.config.timing.heartbeat();
-                self.comparisons.fetched(again_at, fetch, bytes.as_deref());
                 let directories = &mut self.directories;
                 let ended = self.copies.fetched(from, fetch, bytes, directories, out);
                 self.end_copies(ended, out);
@@ -211,8 +202,7 @@ impl Backup {
             }
             ToBackup::Seal { log } => {
                 self.seal(now, log);
-                let mut inventory = inventory::take(now, log, me, &self.seals, &mut self.catalog);
-                self.comparisons.hold_back(&mut inventory);
+                let inventory = inventory::take(now, log, me, &self.seals, &mut self.catalog);
                 out.send(from, ToCoordinator::Inventory(inventory));
             }
             ToBackup::ReadDigest { log, segment } => {
@@ -290,8 +280,6 @@ impl Backup {
         if let Some(me) = &mut self.membership {
             me.follow_map(map);
         }
-        self.directories
-            .set_stored(map.feature_level >= FeatureLevel::KEY_DIRECTORIES);
         let unwanted = self.unwanted_notes.drain(..);
         (out.notes).extend(unwanted.map(|key| NoteChange::Clear(key.log, key.segment)));
         out.notes.extend(self.identity.take_note());
@@ -299,7 +287,6 @@ impl Backup {
         let deadlines = [
             self.heads.start_batches(now, files, scheduler, out),
             self.dead_logs.poll(scheduler, now, out),
-            self.compare_heads(now, map, out),
             self.poll_reads(now, out),
             self.fetch_copies(now, out),
             self.fill_background_lane(now, out),
@@ -325,11 +312,6 @@ impl Backup {
     fn is_synced(&self) -> bool {
         let is_writing = self.housekeeping.is_running() || self.heads.is_writing();
         !is_writing && !self.checkpoints.has_requests()
-    }
-
-    fn compare_heads(&mut self, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {
-        let parts = (&mut self.reads, &mut self.inventories);
-        (self.comparisons).poll((now, self.config.timing), (&self.catalog, map), parts, out)
     }
 
     fn watch_disk(&mut self, now: Time, out: &mut Outbox) -> Time {
@@ -417,8 +399,7 @@ impl Backup {
             let Some(log) = self.inventories.take_due(now) else {
                 break;
             };
-            let mut inventory = inventory::take(now, log, me, &self.seals, &mut self.catalog);
-            self.comparisons.hold_back(&mut inventory);
+            let inventory = inventory::take(now, log, me, &self.seals, &mut self.catalog);
             if let Some(master) = map.master_of(log).filter(|_| inventory.sealed.is_none()) {
                 out.send(master.profile.peer_addr, ToMaster::Inventory(inventory));
             } else if Mutant::FreeWhenMapLacksLog.is_on() {
@@ -626,14 +607,6 @@ impl Backup {
             }
             Finished::Read(Subject::Identify { key, whole }, read) => {
                 self.identify(now, key, whole, read, out)
-            }
-            Finished::Read(Subject::Prefix(key), read) => {
-                if self
-                    .comparisons
-                    .read(key, read.ok().map(|it| checksum(&it)))
-                {
-                    self.mark_damaged(key);
-                }
             }
             Finished::Scrub(key, scrub, read) => {
                 let (catalog, directories) = (&mut self.catalog, &mut self.directories);

@@ -19,8 +19,6 @@ pub struct Directories {
     building: BTreeMap<Key, Builder>,
     unwritten: BTreeMap<Key, Unwritten>,
     unwritten_bytes: usize,
-    /// The cluster's feature level allows directories in files.
-    are_stored: bool,
 }
 
 struct Unwritten {
@@ -32,10 +30,6 @@ struct Unwritten {
 }
 
 impl Directories {
-    pub fn set_stored(&mut self, are_stored: bool) {
-        self.are_stored = are_stored;
-    }
-
     /// Takes the bytes of a replica that start at `offset` of its segment.
     pub fn add(&mut self, key: Key, offset: u32, bytes: &[u8]) {
         if offset == 0 {
@@ -69,10 +63,7 @@ impl Directories {
     /// Writes again a directory that the scrubber has found missing or wrong
     /// (rule: directories-are-scrubbed).
     pub fn rewrite(&mut self, key: Key, directory: Directory, records_start: usize) {
-        if self.are_stored
-            && !self.unwritten.contains_key(&key)
-            && !Mutant::NoDirectoryScrubbing.is_on()
-        {
+        if !self.unwritten.contains_key(&key) && !Mutant::NoDirectoryScrubbing.is_on() {
             Mark::DirectoryRewritten.hit();
             self.queue(key, directory, records_start);
         }
@@ -127,7 +118,7 @@ impl Directories {
     fn queue(&mut self, key: Key, directory: Directory, records_start: usize) {
         self.forget(key);
         let length = directory.segment().length as usize;
-        if self.are_stored && length > 0 && self.unwritten_bytes < UNWRITTEN_BYTES_MAX {
+        if length > 0 && self.unwritten_bytes < UNWRITTEN_BYTES_MAX {
             self.unwritten_bytes += directory.bytes().len();
             let unwritten = Unwritten {
                 directory,

@@ -22,7 +22,6 @@
 mod backup;
 mod batch;
 mod catalog;
-mod comparisons;
 mod dead_logs;
 mod directories;
 mod disk_watch;

@@ -10,7 +10,6 @@ use scatterback_format::replica::{BLOCKS_BYTES, Block, Closing, Header, IDENTITY
 use scatterback_log::{Kind, Log, SlotState, Ties, Write};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskDone, DiskOp, DiskResult, DiskValue, Durability, FileName};
-use scatterback_protocol::level::FeatureLevel;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Append, CopyOrder, CopyOutcome, Fetch, Message, Open, Origin};
@@ -576,8 +575,7 @@ impl Rig {
 
     /// Returns whether the disk had anything to do.
     fn turn(&mut self) -> bool {
-        let mut map = ClusterMap::default();
-        map.feature_level = FeatureLevel::KEY_DIRECTORIES;
+        let map = ClusterMap::default();
         self.backup.poll(self.now, &map, &mut self.out);
         let jobs = std::mem::take(&mut self.out.disk);
         for job in &jobs {

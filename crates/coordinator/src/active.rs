@@ -18,7 +18,7 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
 use scatterback_protocol::exit::ExitHash;
 use scatterback_protocol::map::Profile;
-use scatterback_protocol::message::{Fetch, ToCoordinator, ToNode};
+use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
 use scatterback_protocol::{Addr, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,7 +66,6 @@ impl Active {
             standbys: Standbys::default(),
         };
         active.committed(turn);
-        duty::repeat_failed_disks(&mut active.store);
         active
     }
 
@@ -200,10 +199,6 @@ impl Active {
         }
     }
 
-    pub fn fetched(&mut self, from: Addr, fetch: Fetch, bytes: &[u8], turn: &mut Turn) {
-        self.recoveries.fetched(from, fetch, bytes, turn);
-    }
-
     pub fn record_exits(&mut self, exits: &BTreeSet<ExitHash>, turn: &Turn) {
         self.membership.record_exits(exits, &mut self.store, turn);
     }
@@ -301,7 +296,7 @@ impl Active {
             self.renew_reserve(turn);
             let movers = self.source_drops.propose(&mut self.store);
             self.balancer.moves_end(movers, self.store.draft());
-            duty::note_disks(&self.detector, &mut self.store, turn);
+            duty::note_disks(&self.detector, &mut self.store);
             expiry_watermark::advance(&self.detector, &self.clocks, &mut self.store, turn);
             expiry_watermark::bring_back(&self.clocks, &mut self.store, turn);
             let (balancer, store, inputs) = self.balancing();

@@ -38,7 +38,7 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status, StoreMember, StoreStatus};
 use scatterback_protocol::fence::InquiryId;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
-use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToNode};
+use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_protocol::store::StoreReply;
 use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevel, FeatureLevels, Time, Timing};
 use standby::{RESTART_MIN, Standby};
@@ -237,8 +237,7 @@ impl Coordinator {
             {
                 self.highest_counter = self.highest_counter.max(counter);
             }
-            // A disk that belongs to no cluster remembers nothing. Release `8b5a952` does not
-            // say so.
+            // A disk that belongs to no cluster remembers nothing.
             ToCoordinator::Join { ref mut doubt, .. } if cluster == ClusterId::UNKNOWN => {
                 *doubt = Some(Box::default());
             }
@@ -285,7 +284,7 @@ impl Coordinator {
     fn name_inquiries(&self, messages: &mut [(Addr, Message)]) {
         for (to, message) in messages {
             if let Some(heard) = message.heard_inquiry() {
-                *heard = Some(self.inquiries.get(to).copied().unwrap_or_default());
+                *heard = self.inquiries.get(to).copied().unwrap_or_default();
             }
         }
     }
@@ -382,12 +381,12 @@ impl Machine for Coordinator {
             }
             Input::Message {
                 from,
-                cluster,
-                message: Message::Backup(ToBackup::Fetched { fetch, bytes }),
-            } if cluster == self.cluster => {
-                if let (Some(bytes), (Role::Active(active), mut turn)) = (bytes, self.split(out)) {
-                    active.fetched(from, fetch, &bytes, &mut turn);
-                }
+                message: Message::Node(ToNode::JoinRefused(why)),
+                ..
+            } if matches!(&self.role, Role::Standby(standby) if standby.leader() == Some(from)) => {
+                out.exit = Some(Err(format!(
+                    "cannot stand by for the active coordinator: {why}"
+                )))
             }
             Input::Disconnected { peer, refused } => match self.split(out) {
                 (Role::Standby(standby), mut turn) => {

@@ -30,7 +30,7 @@ impl Publisher {
                 version: map.version,
                 changes: encode(&map.to_changes()),
                 is_walked: false,
-                heard_inquiry: None,
+                heard_inquiry: Default::default(),
             };
             (map.version, message)
         });
@@ -69,7 +69,7 @@ impl Publisher {
             version: map.version,
             changes: encode(&changes),
             is_walked,
-            heard_inquiry: None,
+            heard_inquiry: Default::default(),
         };
         if self.first_updates.is_empty() {
             self.first_versions.0 = since;

@@ -6,7 +6,7 @@
 use scatterback_protocol::fence::{Fence, FencedLogs};
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::map::{ClusterMap, MapChange};
-use scatterback_protocol::{Addr, LogId, Time, Timing};
+use scatterback_protocol::{Addr, LogId};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
@@ -14,10 +14,6 @@ pub struct Fences {
     silent: BTreeSet<(LogId, Addr)>,
     /// Nodes that no map names may then know of a lost commit.
     was_asked: bool,
-    /// The highest counter of the store that a standby has asked with.
-    counter: u64,
-    /// When a coordinator was first heard to be active since the last request.
-    hears_leader_since: Option<Time>,
     /// That of the last order to the backup.
     version: u64,
 }
@@ -28,17 +24,9 @@ impl Fences {
     }
 
     /// Returns the order for the backup, if anything has changed. So does the one that lifts fences.
-    pub fn add(&mut self, fence: &Fence, counter: u64) -> Option<BackupOrder> {
-        (self.counter, self.hears_leader_since) = (self.counter.max(counter), None);
+    pub fn add(&mut self, fence: &Fence) -> Option<BackupOrder> {
         self.was_asked = true;
         self.change(|silent| silent.extend(&fence.silent))
-    }
-
-    /// The pings of earlier releases name no inquiry. If their map is no newer than the fence, they may
-    /// be older too. Late ones come all at once, and fresh ones keep coming.
-    pub fn trusts_ping(&mut self, now: Time, map: &ClusterMap, timing: Timing) -> bool {
-        let since = *self.hears_leader_since.get_or_insert(now);
-        map.version > self.counter || now >= since + timing.failure_timeout
     }
 
     /// A fresh ping has shown that this map is the active coordinator's latest.

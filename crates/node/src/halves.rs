@@ -8,7 +8,7 @@ use scatterback_protocol::halves::{BackupOrder, BackupStatus};
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::{Message, ToBackup};
-use scatterback_protocol::{Clock, ClusterId, FeatureLevel, FeatureLevels, Time};
+use scatterback_protocol::{Clock, ClusterId, Time};
 use std::time::Duration;
 
 /// The figures that the serving half has are at most this old.
@@ -22,8 +22,6 @@ pub struct BackupLink {
     orders: Vec<BackupOrder>,
     /// What the backup half last said, with the effects of the orders that it has been given.
     told: BackupStatus,
-    /// Those that the node supports.
-    levels: FeatureLevels,
 }
 
 /// A backup that has a driver of its own.
@@ -36,13 +34,12 @@ pub struct BackupHalf {
 }
 
 impl BackupLink {
-    pub fn new(backup: Backup, levels: FeatureLevels) -> BackupLink {
+    pub fn new(backup: Backup) -> BackupLink {
         BackupLink {
             told: backup.status(Time(0)),
             here: Some(backup),
             early_opens: EarlyOpens::default(),
             orders: Vec::new(),
-            levels,
         }
     }
 
@@ -87,13 +84,6 @@ impl BackupLink {
             _ => {}
         }
         self.orders.push(order);
-    }
-
-    /// A coordinator of release `8b5a952` does not compare them, and only a ping shows its release.
-    pub fn compare_heads(&mut self, now: Time, may_be_old: bool, map: &ClusterMap) {
-        let level = FeatureLevel::SAFEGUARDS;
-        let is_needed = may_be_old && map.feature_level < level && self.levels.contains(level);
-        self.order(now, BackupOrder::CompareHeads(is_needed));
     }
 
     /// A backup that is here is shown the node's own map, and needs no copy.

@@ -57,7 +57,7 @@ impl Update {
             version: self.version,
             changes: self.encoded.clone(),
             is_walked: false,
-            heard_inquiry: Some(inquiry),
+            heard_inquiry: inquiry,
         }
     }
 }
@@ -113,14 +113,6 @@ impl MapCopy {
             self.map.apply(change);
         }
         self.map.version = update.version;
-    }
-
-    /// Returns whether any disk was marked as failed.
-    pub fn forget_failed_disks(&mut self) -> bool {
-        let members = self.map.members.values_mut();
-        members.fold(false, |any, it| {
-            std::mem::take(&mut it.is_disk_failed) | any
-        })
     }
 }
 

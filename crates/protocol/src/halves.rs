@@ -14,7 +14,6 @@ use crate::fence::FencedLogs;
 use crate::machine::Input;
 use crate::map::MapChange;
 use crate::message::{CounterDoubt, Message, ToBackup};
-use crate::segment::Inventory;
 use crate::{ClusterId, LogId, NodeId};
 use std::time::Duration;
 
@@ -43,10 +42,6 @@ pub enum BackupOrder {
     Fence(FencedLogs),
     /// Free all replicas of this log.
     Retire(LogId),
-    /// Whether the active coordinator may be one that takes the longest replica of a head unchecked.
-    CompareHeads(bool),
-    /// Another backup has answered this one's seal.
-    CompareWith(Inventory),
     GiveWayToReplay,
     SetDiskRate(u64),
     /// Confirm nothing more, and sync all that was confirmed.

@@ -6,11 +6,14 @@
 //! ```
 //! # use scatterback_protocol::{FeatureLevel, map::ClusterMap};
 //! # let map = ClusterMap::default();
-//! let writes_key_directories = map.feature_level >= FeatureLevel::KEY_DIRECTORIES;
+//! let writes_the_new_format = map.feature_level >= FeatureLevel::RELEASE_0_2;
 //! ```
 //!
 //! Reading must not depend on the map, because the sender may have a newer map than the reader.
 //! The level never falls, and no process can take part at a level that its build lacks.
+//!
+//! A build runs at the last release's highest level and at its own. It reads what was stored at
+//! any level from [`FeatureLevel::OLDEST_FORMAT`] on.
 
 use minicbor::{Decode, Encode};
 use serde::Serialize;
@@ -29,28 +32,33 @@ pub struct FeatureLevels {
     pub highest: FeatureLevel,
 }
 
+/// The oldest release whose processes may share a cluster with this build.
+pub const OLDEST_PEER: &str = "0.1.0";
+
+/// What to do about a process that is too old to share a cluster with this build.
+pub const UPGRADE_STEP: &str = "first upgrade every process to release 0.1.0 and run its \
+    `scatterback raise-feature-level`, or else stop the whole cluster and start it with this build";
+
 impl FeatureLevel {
-    pub const BASE: FeatureLevel = FeatureLevel(1);
-    /// Replica files may contain key directories.
-    pub const KEY_DIRECTORIES: FeatureLevel = FeatureLevel(2);
-    /// The map says which rack each node is in.
+    /// Level 2 added key directories to replica files, and level 3 added racks to the map.
+    pub const OLDEST_FORMAT: FeatureLevel = FeatureLevel(1);
     pub const RACKS: FeatureLevel = FeatureLevel(3);
     /// The messages and records that guard against failed disks, wrong clocks and late requests.
+    /// This is the highest level of release 0.1.0.
     pub const SAFEGUARDS: FeatureLevel = FeatureLevel(4);
     /// Every message and record that release 0.1.0 cannot read.
     pub const RELEASE_0_2: FeatureLevel = FeatureLevel(5);
 }
 
 impl FeatureLevels {
-    /// `lowest` rises when the code for sending some old message is removed.
+    /// `lowest` is the highest level of [`OLDEST_PEER`].
     pub const OF_THIS_BUILD: FeatureLevels = FeatureLevels {
-        lowest: FeatureLevel::BASE,
+        lowest: FeatureLevel::SAFEGUARDS,
         highest: FeatureLevel::RELEASE_0_2,
     };
 
     /// The levels of a process of this build that acts like an older one.
     pub fn up_to(highest: FeatureLevel) -> FeatureLevels {
-        assert!(FeatureLevels::OF_THIS_BUILD.contains(highest));
         FeatureLevels {
             highest,
             ..FeatureLevels::OF_THIS_BUILD
@@ -61,15 +69,11 @@ impl FeatureLevels {
         (self.lowest..=self.highest).contains(&level)
     }
 
-    pub fn overlaps(self, other: FeatureLevels) -> bool {
-        self.lowest.max(other.lowest) <= self.highest.min(other.highest)
-    }
-
     /// Says why a process with these levels cannot take part in a cluster at `level`, if so.
     pub fn admit(self, level: FeatureLevel) -> Result<(), String> {
         let remedy = match level {
             _ if level > self.highest => "run a later build",
-            _ if level < self.lowest => "raise the level with an earlier release first",
+            _ if level < self.lowest => UPGRADE_STEP,
             _ => return Ok(()),
         };
         Err(format!(
@@ -80,7 +84,7 @@ impl FeatureLevels {
 
 impl Default for FeatureLevel {
     fn default() -> FeatureLevel {
-        FeatureLevel::BASE
+        FeatureLevel::OLDEST_FORMAT
     }
 }
 

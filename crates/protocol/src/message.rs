@@ -51,8 +51,8 @@ pub enum Message {
 impl Message {
     /// A message that may tell of a commit names the last inquiry that its receiver has answered, as
     /// far as the sender knows. That shows that it is not older than the inquiry
-    /// (rule: store-never-goes-back). Releases up to `be3a1d5` leave the field empty.
-    pub fn heard_inquiry(&mut self) -> Option<&mut Option<InquiryId>> {
+    /// (rule: store-never-goes-back).
+    pub fn heard_inquiry(&mut self) -> Option<&mut InquiryId> {
         match self {
             Message::Node(
                 ToNode::Map { heard_inquiry, .. } | ToNode::Ping { heard_inquiry, .. },
@@ -104,7 +104,7 @@ pub enum ToNode {
         is_walked: bool,
         /// See [`Message::heard_inquiry`].
         #[n(4)]
-        heard_inquiry: Option<InquiryId>,
+        heard_inquiry: InquiryId,
     },
     /// From a coordinator. `counter` is the store's.
     #[n(1)]
@@ -138,8 +138,7 @@ pub enum ToNode {
         inquiry: Option<InquiryId>,
         /// See [`Message::heard_inquiry`].
         #[n(10)]
-        heard_inquiry: Option<InquiryId>,
-        /// Release `be3a1d5` does not say.
+        heard_inquiry: InquiryId,
         #[n(11)]
         heirs: Option<Box<Heirs>>,
     },
@@ -219,7 +218,7 @@ pub enum ToMaster {
         /// than [`USUAL_WRITE_RATE`](crate::disk::USUAL_WRITE_RATE).
         #[n(5)]
         write_rate: Option<u32>,
-        /// The highest counter of the store that its disk holds. Release `8b5a952` does not say.
+        /// The highest counter of the store that its disk holds.
         #[n(6)]
         counter: Option<u64>,
         /// It confirms before it syncs, and has not synced the digest yet.
@@ -263,7 +262,7 @@ pub enum ToMaster {
         counter: u64,
         /// See [`Message::heard_inquiry`].
         #[n(3)]
-        heard_inquiry: Option<InquiryId>,
+        heard_inquiry: InquiryId,
     },
     #[n(5)]
     Inventory(#[n(0)] Inventory),
@@ -293,7 +292,7 @@ pub enum ToMaster {
         is_giving_up: bool,
         /// See [`Message::heard_inquiry`].
         #[n(8)]
-        heard_inquiry: Option<InquiryId>,
+        heard_inquiry: InquiryId,
     },
     /// A dead log's end cannot be found yet, for this reason.
     #[n(9)]
@@ -401,12 +400,12 @@ pub enum ToBackup {
     Retired {
         #[n(0)]
         log: LogId,
-        /// That of a map which does not need the log. Releases up to `be3a1d5` do not say.
-        #[cbor(n(1), default)]
+        /// That of a map which does not need the log.
+        #[n(1)]
         map_version: u64,
         /// See [`Message::heard_inquiry`].
         #[n(2)]
-        heard_inquiry: Option<InquiryId>,
+        heard_inquiry: InquiryId,
     },
     /// Asks whether the backup's replica of this head begins with these bytes.
     #[n(20)]
@@ -452,7 +451,7 @@ pub enum ToCoordinator {
         #[n(0)]
         have: u64,
         /// The last inquiry that the node has answered.
-        #[cbor(n(1), default)]
+        #[n(1)]
         last_inquiry: InquiryId,
     },
     /// `incarnation` is None between two of them.
@@ -470,11 +469,10 @@ pub enum ToCoordinator {
         #[n(4)]
         doubt: Option<CounterDoubt>,
         /// The id of the ping's fence, if that was in force when `counter` was read, and otherwise 0.
-        /// Releases up to `be3a1d5` know no fences, and do not say.
         #[n(5)]
-        fence: Option<u64>,
+        fence: u64,
         /// The last inquiry that the node has answered.
-        #[cbor(n(6), default)]
+        #[n(6)]
         last_inquiry: InquiryId,
         /// That of the ping which this answers.
         #[n(7)]
@@ -766,6 +764,11 @@ impl Malformed {
     /// Whether the bytes name a variant that only a later build has, and so need not be damaged.
     pub fn is_unknown_variant(&self) -> bool {
         self.0.is_unknown_variant()
+    }
+
+    /// Whether the bytes end before a field that an earlier build did not have.
+    pub fn lacks_field(&self) -> bool {
+        self.0.is_missing_value()
     }
 }
 

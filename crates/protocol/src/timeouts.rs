@@ -186,8 +186,6 @@ impl Timing {
         end_copy_hedge = 4;
         /// How long the coordinator gives no copy to a backup that has failed at one.
         avoid_failed_copier = 2;
-        /// Before a coordinator asks again for a chunk of a replica that it checks.
-        fetch_to_check = 4 ..= 32;
     }
 
     // A backup's own work.

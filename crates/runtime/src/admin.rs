@@ -5,7 +5,7 @@ use crate::peers::wire::{self, Decoder, Item};
 use crate::tls::PeerTls;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
 use scatterback_protocol::message::{Lane, Message, ToCoordinator};
-use scatterback_protocol::{Addr, ClusterId, FeatureLevel};
+use scatterback_protocol::{Addr, ClusterId};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{IpAddr, Ipv4Addr, TcpStream};
@@ -69,42 +69,13 @@ impl Admin {
         request: &AdminRequest,
         timeout: Duration,
     ) -> Result<AdminReply, NoCoordinator> {
-        self.go_round(timeout, |call| call.ask(request))
-    }
-
-    /// As [`Self::ask`], but the request goes to no coordinator whose build lacks the level. Returns
-    /// None if the active one lacks it. Both questions share a connection, and so reach one process.
-    pub fn ask_if_supported(
-        &mut self,
-        level: FeatureLevel,
-        request: &AdminRequest,
-        timeout: Duration,
-    ) -> Result<Option<AdminReply>, NoCoordinator> {
-        let mut is_supported = false;
-        let reply = self.go_round(timeout, |call| {
-            let levels = call.ask(&AdminRequest::FeatureLevels)?;
-            is_supported = matches!(levels, AdminReply::FeatureLevels(it) if it.highest >= level);
-            call.ask(if is_supported {
-                request
-            } else {
-                &AdminRequest::Status
-            })
-        })?;
-        Ok(is_supported.then_some(reply))
-    }
-
-    fn go_round(
-        &mut self,
-        timeout: Duration,
-        mut ask: impl FnMut(&mut Call) -> io::Result<AdminReply>,
-    ) -> Result<AdminReply, NoCoordinator> {
         let (began, mut attempt_timeout) = (Instant::now(), FIRST_TIMEOUT);
         loop {
             let mut problems = Vec::new();
             for addr in self.coordinators.clone() {
                 match self
                     .call(addr, attempt_timeout)
-                    .and_then(|mut it| ask(&mut it))
+                    .and_then(|mut it| it.ask(request))
                 {
                     Ok(AdminReply::NotActive(active)) => {
                         problems.push(format!("{addr}: a standby"));

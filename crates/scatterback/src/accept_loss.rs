@@ -4,8 +4,8 @@ use crate::flags::Target;
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use scatterback_admin::status::describe_incomplete;
+use scatterback_protocol::LogId;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog};
-use scatterback_protocol::{FeatureLevel, LogId};
 use scatterback_runtime::admin::Admin;
 use std::io::Write;
 use std::time::{Duration, Instant, SystemTime};
@@ -30,7 +30,7 @@ pub struct Flags {
     #[arg(long)]
     master_is_off: bool,
     /// Also give up what has been written to the log's slots since its master died. This is needed
-    /// if an earlier release leaves the coordinator unable to protect those writes
+    /// if a release before 0.1.0 recorded the end that is lost
     #[arg(long)]
     later_writes_too: bool,
 }
@@ -86,17 +86,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let mut consent = incomplete.consent(flags.master_is_off);
     consent.later_writes = flags.later_writes_too;
     let request = AdminRequest::AcceptLoss(log, Some(consent));
-    // A coordinator of release `8b5a952` ignores the consent (rule: writes-outrank-sources).
-    let level = match flags.later_writes_too {
-        true => FeatureLevel::BASE,
-        false => FeatureLevel::SAFEGUARDS,
-    };
-    let reply = admin.ask_if_supported(level, &request, TIMEOUT)?.context(
-        "the active coordinator does not support feature level 4, and could undo writes made \
-         since the log's master died. Upgrade the coordinators first. To give up those writes as \
-         well, add --later-writes-too",
-    )?;
-    match reply {
+    match admin.ask(&request, TIMEOUT)? {
         AdminReply::Done => await_owners(&mut admin, log)?,
         AdminReply::Refused(why) => bail!("the coordinator refused: {why}"),
         other => bail!("the coordinator gave an unexpected answer: {other:?}"),
@@ -200,9 +190,9 @@ fn describe_loss(log: &IncompleteLog) -> Vec<String> {
 mod tests {
     use super::*;
     use clap::Parser;
+    use scatterback_protocol::ClusterId;
     use scatterback_protocol::admin::{Consent, RecoveryReport, Status};
     use scatterback_protocol::message::{Lane, Message, ToCoordinator};
-    use scatterback_protocol::{ClusterId, FeatureLevels};
     use scatterback_runtime::admin::Call;
     use std::net::TcpListener;
     use std::sync::{Arc, Mutex};
@@ -243,23 +233,14 @@ mod tests {
         }
     }
 
-    const OLD: FeatureLevel = FeatureLevel::RACKS;
-    const NEW: FeatureLevel = FeatureLevel::SAFEGUARDS;
-
     /// What a coordinator has been asked.
     #[derive(Default)]
     struct Heard {
         consent: Option<Consent>,
         reports_since: usize,
-        reports_before: usize,
     }
 
-    /// The coordinator supports levels up to `highest`. It `is_active` or not, given how many
-    /// reports were asked of it before the loss.
-    fn coordinator(
-        highest: FeatureLevel,
-        is_active: fn(usize) -> bool,
-    ) -> (String, Arc<Mutex<Heard>>) {
+    fn coordinator() -> (String, Arc<Mutex<Heard>>) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (addr, heard) = (
             listener.local_addr().unwrap(),
@@ -269,18 +250,11 @@ mod tests {
         let answer = move |request| {
             let mut heard = shared.lock().unwrap();
             match request {
-                AdminRequest::FeatureLevels => {
-                    AdminReply::FeatureLevels(FeatureLevels::up_to(highest))
-                }
-                _ if !is_active(heard.reports_before) => AdminReply::NotActive(None),
                 AdminRequest::AcceptLoss(_, consent) => {
                     heard.consent = consent;
                     AdminReply::Done
                 }
-                _ if heard.consent.is_none() => {
-                    heard.reports_before += 1;
-                    AdminReply::Status(status(None).into())
-                }
+                _ if heard.consent.is_none() => AdminReply::Status(status(None).into()),
                 _ => {
                     heard.reports_since += 1;
                     AdminReply::Status(status(Some(heard.reports_since - 1)).into())
@@ -307,7 +281,7 @@ mod tests {
 
     #[test]
     fn the_command_ends_only_when_every_owner_has_heard_of_the_loss() {
-        let (addr, heard) = coordinator(NEW, |_| true);
+        let (addr, heard) = coordinator();
         accept(&addr, None).unwrap();
         assert!(
             heard.lock().unwrap().reports_since > UNAWARE_REPORTS,
@@ -317,35 +291,11 @@ mod tests {
 
     #[test]
     fn later_writes_are_given_up_only_with_their_flag() {
-        let flag = Some("--later-writes-too");
-        for (level, flag, expected) in [
-            (NEW, None, Some(false)),
-            (NEW, flag, Some(true)),
-            (OLD, None, None),
-            (OLD, flag, Some(true)),
-        ] {
-            let (addr, heard) = coordinator(level, |_| true);
-            let refusal = accept(&addr, flag).err().map(|it| it.to_string());
+        for flag in [None, Some("--later-writes-too")] {
+            let (addr, heard) = coordinator();
+            accept(&addr, flag).unwrap();
             let consent = heard.lock().unwrap().consent.take();
-            assert_eq!(
-                consent.map(|it| it.later_writes),
-                expected,
-                "{level}, {flag:?}"
-            );
-            assert_eq!(refusal.is_some(), expected.is_none(), "{refusal:?}");
-            assert!(refusal.is_none_or(|it| it.contains("--later-writes-too")));
-        }
-    }
-
-    /// The other coordinator takes over while the operator reads what would be lost.
-    #[test]
-    fn it_is_the_build_of_the_coordinator_that_would_take_the_request_that_counts() {
-        for (first, second) in [(NEW, OLD), (OLD, NEW)] {
-            let (deposed, _) = coordinator(first, |reports| reports == 0);
-            let (active, heard) = coordinator(second, |_| true);
-            let result = accept(&format!("{deposed},{active}"), None);
-            assert_eq!(heard.lock().unwrap().consent.is_some(), second == NEW);
-            assert_eq!(result.is_ok(), second == NEW, "{result:?}");
+            assert_eq!(consent.map(|it| it.later_writes), Some(flag.is_some()));
         }
     }
 }

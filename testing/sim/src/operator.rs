@@ -246,8 +246,7 @@ impl<'a> Operator<'a> {
             tracing::info!("the operator accepts the loss of {lost:?}");
             self.world.observer.losses_accepted += 1;
             // All faults have ended, so no master that was declared dead is still serving.
-            let mut consent = lost.consent(true);
-            consent.later_writes = self.world.setup.mixed_builds;
+            let consent = lost.consent(true);
             self.ask(&AdminRequest::AcceptLoss(lost.log, Some(consent)));
         }
     }

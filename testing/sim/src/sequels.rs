@@ -40,11 +40,7 @@ pub fn of(seed: u64) -> Option<Sequel> {
         )),
         9 | 21 => Some((
             "with disks that fail for good",
-            // An older build cannot note a failed disk in the map.
-            Setup {
-                mixed_builds: false,
-                ..Setup::with_spare_machines(seed)
-            },
+            Setup::with_spare_machines(seed),
             lasting_disk_failures,
         )),
         3 => Some(("in a full cluster", Setup::for_filling(seed), full_cluster)),

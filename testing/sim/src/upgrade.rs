@@ -3,8 +3,7 @@
 //! An old build is this one, capped at its lowest level.
 
 use fastrand::Rng;
-use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToNode};
-use scatterback_protocol::{FeatureLevel, FeatureLevels};
+use scatterback_protocol::FeatureLevels;
 
 pub(crate) const NEW: FeatureLevels = FeatureLevels::OF_THIS_BUILD;
 const OLD: FeatureLevels = FeatureLevels {
@@ -31,19 +30,4 @@ impl Builds {
         };
         if is_new { NEW } else { OLD }
     }
-}
-
-/// Like release `8b5a952`, an old build drops the messages that are sent below their feature level.
-pub(crate) fn knows(build: FeatureLevels, message: &Message) -> bool {
-    build.contains(FeatureLevel::SAFEGUARDS)
-        || !matches!(
-            message,
-            Message::Node(ToNode::AskTime { .. } | ToNode::TellTime { .. })
-                | Message::Backup(ToBackup::CheckPrefix { .. })
-                | Message::Coordinator(
-                    ToCoordinator::Clock(_)
-                        | ToCoordinator::ClockJumped { .. }
-                        | ToCoordinator::PrefixChecked { .. }
-                )
-        )
 }

@@ -74,8 +74,6 @@ pub enum Subject {
         skips_errors: bool,
     },
     Identity,
-    /// The first records of a head, which are to be compared with another backup's.
-    Prefix(Key),
     /// A file of which nothing is known: its blocks, or the `whole` of it if those do not tell.
     Identify {
         key: Key,
@@ -184,21 +182,6 @@ impl Reads {
             };
             self.add_unless_repeat(key, start..end, DiskClass::End, goal);
         }
-    }
-
-    /// Reads so many bytes of a head's records. Returns whether the file has any.
-    pub fn own_prefix(&mut self, catalog: &Catalog, key: Key, length: u32) -> bool {
-        let Some(header) = catalog.get(key).and_then(|it| it.header()) else {
-            return false;
-        };
-        let (start, goal) = (header.records_start(), Goal::Own(Subject::Prefix(key)));
-        self.add(
-            key.file_name(),
-            start..start + length as usize,
-            DiskClass::End,
-            goal,
-        );
-        true
     }
 
     /// Sends a chunk of a segment to a backup that is copying it.

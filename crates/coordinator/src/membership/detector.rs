@@ -517,7 +517,7 @@ impl Detector {
             can_tell_time: turn.config.supports_safeguards(),
             fence: None,
             inquiry: None,
-            heard_inquiry: None,
+            heard_inquiry: Default::default(),
             heirs: (turn.config.supports_safeguards()).then(|| Box::new(self.heirs)),
         };
         turn.out
@@ -561,7 +561,7 @@ fn ping_the_dead(state: &State, turn: &mut Turn) {
             can_tell_time: turn.config.supports_safeguards(),
             fence: None,
             inquiry: None,
-            heard_inquiry: None,
+            heard_inquiry: Default::default(),
             heirs: turn.config.supports_safeguards().then(Box::default),
         };
         turn.out.send(dead.profile.peer_addr, ping);

@@ -34,7 +34,7 @@ pub fn raise(
         log,
         min_open_segment,
         counter: store.committed().counter,
-        heard_inquiry: None,
+        heard_inquiry: Default::default(),
     };
     match decide(store.committed(), store.draft(), log, min_open_segment) {
         Answer::Confirm => out.send(master, confirmation),
@@ -65,7 +65,7 @@ pub fn confirm(log: LogId, record: &LogRecord, committed: &State, out: &mut Outb
             log,
             min_open_segment: record.min_open_segment,
             counter: committed.counter,
-            heard_inquiry: None,
+            heard_inquiry: Default::default(),
         };
         out.send(master.profile.peer_addr, confirmation);
     }

@@ -45,7 +45,7 @@ use scatterback_probes::Mark;
 use scatterback_protocol::exit::ExitHash;
 use scatterback_protocol::map::{Duty, Member};
 use scatterback_protocol::segment::DurableMark;
-use scatterback_protocol::{Addr, FeatureLevel, LogId, NodeId};
+use scatterback_protocol::{Addr, LogId, NodeId};
 use std::collections::BTreeSet;
 
 /// Proposes the beginning and the end of each incarnation of a node.
@@ -59,16 +59,8 @@ pub struct Membership {
 impl Membership {
     /// Gives node `id` a new log. The cluster forms when enough nodes have been admitted.
     pub fn admit(&mut self, id: NodeId, request: JoinRequest, store: &mut Store, turn: &Turn) {
-        let (log, mut profile) = (store.draft().last_log.next(), request.profile);
+        let (log, profile) = (store.draft().last_log.next(), request.profile);
         tracing::info!(node = profile.name, %log, "joining");
-        // An older build would lose the rack when it passed the map on.
-        if store.draft().map.feature_level < FeatureLevel::RACKS && profile.rack.take().is_some() {
-            tracing::warn!(
-                node = profile.name,
-                "its rack is ignored until it restarts at feature level {}",
-                FeatureLevel::RACKS
-            );
-        }
         if let Some(holder) = admission::holder_of_address(&store.draft().map, &profile) {
             self.declare_dead(holder.log, store);
         }

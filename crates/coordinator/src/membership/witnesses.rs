@@ -12,7 +12,7 @@ use crate::store::{Change, State, Store, Witness};
 use crate::{ConfirmDisks, Ticks, Turn};
 use scatterback_probes::Mutant;
 use scatterback_protocol::map::Member;
-use scatterback_protocol::{Addr, COPIES, FeatureLevel, NodeId, Timing};
+use scatterback_protocol::{Addr, COPIES, NodeId, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Dead members stay witnesses while there would otherwise be fewer machines than this. A cluster
@@ -185,7 +185,7 @@ impl Newcomers {
 /// Follows the proposal of this member's death.
 pub fn keep_if_needed(member: &Member, store: &mut Store) {
     let state = store.draft();
-    if has_witnesses(state) && count_machines(state, None) < MACHINES_KEPT {
+    if state.map.is_formed() && count_machines(state, None) < MACHINES_KEPT {
         let witness = Witness {
             machine: member.profile.machine.clone(),
             newcomer: None,
@@ -208,18 +208,14 @@ pub fn drop_needless(name: &str, store: &mut Store) {
 
 /// How many silent or doubtful machines may be all that know of a later state than this one.
 pub fn machines_that_know(state: &State) -> usize {
-    match has_witnesses(state) {
+    match state.map.is_formed() {
         true => count_machines(state, None).clamp(1, COPIES),
         false => COPIES,
     }
 }
 
-fn has_witnesses(state: &State) -> bool {
-    state.map.is_formed() && state.map.feature_level >= FeatureLevel::SAFEGUARDS
-}
-
 fn is_in_force(state: &State, turn: &Turn) -> bool {
-    has_witnesses(state)
+    state.map.is_formed()
         && turn.config.confirm_disks != ConfirmDisks::Never
         && !Mutant::AdmitUnannounced.is_on()
 }

@@ -12,7 +12,6 @@
 use super::copies::Copies;
 use super::digest::DigestFetcher;
 use super::locator::Locator;
-use super::prefixes::PrefixReads;
 use super::proof::{self, Restarted};
 use super::recovery_masters::RecoveryMasters;
 use super::replica_map::ReplicaMap;
@@ -24,11 +23,11 @@ use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{Consent, IncompleteLog, LossEstimate, RecoveryReport};
 use scatterback_protocol::map::Assignment;
-use scatterback_protocol::message::{CopyReport, Fetch, ToMaster};
+use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
 use scatterback_protocol::{
-    Addr, AssignmentId, FeatureLevel, LogId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
+    Addr, AssignmentId, LogId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
 };
 use std::time::Duration;
 
@@ -56,7 +55,6 @@ pub struct Recovery {
     /// A guess at the end takes no later head than this.
     newest_guess: SegmentId,
     ask_for_prefixes: Retry,
-    prefix_reads: PrefixReads,
     announce_loss: Retry,
     restarted: Restarted,
     /// When an owner last reported, the log was incomplete.
@@ -97,7 +95,6 @@ impl Recovery {
             consent: None,
             newest_guess: SegmentId(u64::MAX),
             ask_for_prefixes: Retry::default(),
-            prefix_reads: PrefixReads::default(),
             announce_loss: Retry::default(),
             restarted: match turn.config.confirm_disks {
                 ConfirmDisks::Always => Restarted::Doubted,
@@ -208,21 +205,17 @@ impl Recovery {
         highest.max(known.digest.era_start)
     }
 
-    /// Why the end that would replace the recorded one might outrank what new owners have written,
-    /// if the operator has not accepted that (rule: writes-outrank-sources).
-    pub fn risk_to_later_writes(&self, consent: &Consent, view: View) -> Option<&'static str> {
+    /// Whether the end that would replace the recorded one might outrank what new owners have
+    /// written, and the operator has not accepted that (rule: writes-outrank-sources). Only an end
+    /// that was recorded without its highest number is such a risk.
+    pub fn risks_later_writes(&self, consent: &Consent, view: View) -> bool {
         let record = &view.state.logs[&self.log];
-        let head =
-            (record.valid_end()?.head).filter(|_| !Mutant::EndWithoutHighestNumber.is_on())?;
-        if self.locator.is_some() || !consent.segments.contains(&head.id) || consent.later_writes {
-            None
-        } else if record.seq_max.is_none() {
-            Some("an earlier release recorded that end. If you can,")
-        } else if view.state.map.feature_level < FeatureLevel::SAFEGUARDS {
-            Some("nodes of an earlier release may read it. Finish the upgrade, or")
-        } else {
-            None
-        }
+        let head = record.valid_end().and_then(|end| end.head);
+        head.is_some_and(|head| consent.segments.contains(&head.id))
+            && record.seq_max.is_none()
+            && self.locator.is_none()
+            && !consent.later_writes
+            && !Mutant::EndWithoutHighestNumber.is_on()
     }
 
     pub fn accept_loss(&mut self, consent: Consent) {
@@ -260,12 +253,6 @@ impl Recovery {
     pub fn prefix_checked(&mut self, backup: LogId, prefix: SegmentInfo, matches: bool) {
         self.replica_map.prefix_checked(backup, prefix, matches);
         self.has_news = true;
-    }
-
-    pub fn fetched(&mut self, from: Addr, fetch: Fetch, bytes: &[u8], turn: &mut Turn) {
-        for (question, matches) in self.prefix_reads.fetched(from, fetch, bytes, turn) {
-            self.prefix_checked(question.incarnation, question.prefix, matches);
-        }
     }
 
     pub fn copy_reported(&mut self, report: CopyReport, turn: &Turn) {
@@ -554,7 +541,9 @@ impl Recovery {
         let (log, pause) = (self.log, turn.config.timing.retry());
         let questions = proof::prefix_questions(&self.replica_map, record);
         if !questions.is_empty() && self.ask_for_prefixes.fire(turn.now, pause) {
-            self.prefix_reads.ask(log, &questions, turn);
+            for (backup, prefix) in questions {
+                turn.out.send(backup, ToBackup::CheckPrefix { log, prefix });
+            }
         }
     }
 

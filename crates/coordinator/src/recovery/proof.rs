@@ -5,14 +5,13 @@
 //! saved write is in that head or in its digest. What remains is whether the backup can be
 //! believed.
 
-use super::prefixes::Question;
 use super::replica_map::{Answer, ReplicaMap};
 use crate::store::{LogRecord, Process};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::segment::{
     Custody, DurableMark, OpenHead, ReadOnly, Replica, ReplicaState, SegmentInfo,
 };
-use scatterback_protocol::{COPIES, NodeId, SegmentId, Time};
+use scatterback_protocol::{Addr, COPIES, NodeId, SegmentId, Time};
 use std::time::Duration;
 
 /// An end that holds every saved write. There may be several: they differ only in unsaved ones.
@@ -180,8 +179,8 @@ pub fn cut_short(replica_map: &ReplicaMap, segments: &[SegmentInfo]) -> Option<S
     segments.iter().filter(is_cut_short).map(|it| it.id).min()
 }
 
-/// The replicas of which it is not yet known whether they begin with other backups' shorter ones.
-pub fn prefix_questions(replica_map: &ReplicaMap, record: &LogRecord) -> Vec<Question> {
+/// The backups of which it is not yet known whether their replicas begin with these shorter ones.
+pub fn prefix_questions(replica_map: &ReplicaMap, record: &LogRecord) -> Vec<(Addr, SegmentInfo)> {
     let replicas = replica_map
         .replicas()
         .take_while(|(_, it)| it.segment.id >= record.min_open_segment);
@@ -189,7 +188,7 @@ pub fn prefix_questions(replica_map: &ReplicaMap, record: &LogRecord) -> Vec<Que
     for (answer, long) in replicas.filter(|(_, it)| matches!(it.state, ReplicaState::Open(_))) {
         let others = open_replicas(replica_map, long.segment.id).map(|(_, it, _)| it);
         let unchecked = others.filter(|&it| agrees((answer, long.segment), it).is_none());
-        questions.extend(unchecked.map(|short| Question::new(answer, long.segment, short)));
+        questions.extend(unchecked.map(|short| (answer.addr, short)));
     }
     questions
 }
@@ -386,8 +385,9 @@ mod tests {
             ..store.committed().logs[&log].clone()
         };
         // No disk has misplaced anything.
-        for question in prefix_questions(&replica_map, &record) {
-            replica_map.prefix_checked(question.incarnation, question.prefix, true);
+        for (backup, prefix) in prefix_questions(&replica_map, &record) {
+            let asked = replica_map.answers().find(|it| it.addr == backup);
+            replica_map.prefix_checked(asked.unwrap().incarnation, prefix, true);
         }
         Some(
             prove(&replica_map, &record, restarted, driver.now)?

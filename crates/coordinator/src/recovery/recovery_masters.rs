@@ -169,7 +169,7 @@ impl RecoveryMasters {
                 fence: fence - turn.now,
                 counter,
                 is_giving_up,
-                heard_inquiry: None,
+                heard_inquiry: Default::default(),
                 sizes: slots.filter_map(|it| Some((it, size_of(it)?))).collect(),
             };
             turn.out.send(owner, manifest);

@@ -5,7 +5,7 @@ use crate::view::View;
 use scatterback_probes::Mutant;
 use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::segment::{Inventory, Replica, SegmentInfo};
-use scatterback_protocol::{Addr, FeatureLevel, LogId, NodeId, SegmentId, Time};
+use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct ReplicaMap {
@@ -31,10 +31,6 @@ pub struct Answer {
     pub is_disk_failed: bool,
     stamp: u64,
     replicas: Vec<Replica>,
-    /// Its build knows [`ToBackup::CheckPrefix`]. Another build would be another incarnation.
-    pub checks_prefixes: bool,
-    /// This coordinator acts like release `8b5a952`, which checks no prefix.
-    is_believed: bool,
     /// Whether its own replica of a head begins with these bytes, as far as that is known.
     prefixes: Vec<(SegmentInfo, bool)>,
 }
@@ -42,7 +38,7 @@ pub struct Answer {
 impl Answer {
     /// None until that has been checked.
     pub fn begins_with(&self, prefix: SegmentInfo) -> Option<bool> {
-        if self.is_believed || Mutant::SkipPrefixCheck.is_on() {
+        if Mutant::SkipPrefixCheck.is_on() {
             return Some(true);
         }
         let found = self.prefixes.iter().find(|(it, _)| *it == prefix);
@@ -224,8 +220,6 @@ impl ReplicaMap {
                 is_disk_failed: member.is_disk_failed,
                 stamp,
                 replicas,
-                checks_prefixes: (member.profile.feature_levels).contains(FeatureLevel::SAFEGUARDS),
-                is_believed: !turn.config.supports_safeguards(),
                 prefixes: Vec::new(),
             },
         );

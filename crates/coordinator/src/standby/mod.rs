@@ -14,7 +14,7 @@ use scatterback_protocol::fence::{Fence, InquiryId};
 use scatterback_protocol::map::{Leader, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
-use scatterback_protocol::{Addr, AssignmentId, ClusterId, LogId, Time, Timing};
+use scatterback_protocol::{Addr, AssignmentId, ClusterId, FeatureLevel, LogId, Time, Timing};
 use std::ops::Range;
 use store_check::{Lacking, StoreCheck};
 
@@ -32,6 +32,8 @@ pub struct Standby {
     leader: Option<Addr>,
     /// The store's cluster and counter then.
     known: Option<(ClusterId, u64)>,
+    /// The cluster's feature level then.
+    level: FeatureLevel,
     /// Its timeout with the active coordinator is doubled this many times, until it has heard it.
     backoff: u32,
     /// Reads of the store that have failed in a row. The log tells of ever fewer of them.
@@ -83,6 +85,7 @@ impl Standby {
             },
             leader: None,
             known: None,
+            level: FeatureLevel::default(),
             backoff,
             failed_loads: 0,
             trusts_store_until: Time(0),
@@ -117,12 +120,18 @@ impl Standby {
         }
     }
 
+    pub fn leader(&self) -> Option<Addr> {
+        self.leader
+    }
+
     pub fn known(&self) -> Option<(ClusterId, u64)> {
         self.known
     }
 
     pub fn handle(&mut self, from: Addr, message: ToCoordinator, turn: &mut Turn) {
-        if self.store_check.may_precede_inquiry(&message) {
+        if self.refuses_running_cluster(&message, turn)
+            || self.store_check.may_precede_inquiry(&message)
+        {
             return;
         }
         if self.known.is_some() {
@@ -155,6 +164,39 @@ impl Standby {
             }
             _ => {}
         }
+    }
+
+    /// A takeover raises a level at which this build cannot run, and so ends the chance of a
+    /// rollback. That is only for a cluster that has stopped. Returns whether it has dealt with the
+    /// message.
+    fn refuses_running_cluster(&mut self, message: &ToCoordinator, turn: &mut Turn) -> bool {
+        let (
+            ToCoordinator::Leading { counter }
+            | ToCoordinator::Pong {
+                counter,
+                incarnation: Some(_),
+                ..
+            },
+            Some((_, known)),
+            Err(why),
+        ) = (
+            message,
+            self.known,
+            turn.config.feature_levels.admit(self.level),
+        )
+        else {
+            return false;
+        };
+        if *counter <= known {
+            turn.out.exit = Some(Err(why));
+        } else if !self.awaits_store() {
+            // Another coordinator may have raised the level since.
+            self.step = Step::Load {
+                at: 0,
+                leader_is_gone: false,
+            };
+        }
+        true
     }
 
     /// The active coordinator's word may have waited, in a paused process or a broken network, while
@@ -333,6 +375,7 @@ impl Standby {
 
     fn loaded(&mut self, state: State, leader_is_gone: bool, turn: &mut Turn) {
         self.known = Some((state.cluster, state.counter));
+        self.level = state.map.feature_level;
         self.hears_leader_since = None;
         let leader = state.map.coordinator.as_ref().map(|leader| leader.addr);
         let is_still_gone = std::mem::replace(&mut self.leader, leader) == leader && leader_is_gone;
@@ -387,12 +430,12 @@ fn ping(
         growth_limit: None,
         grown_bytes_max: None,
         walked_since: None,
-        heirs: turn.config.supports_safeguards().then(Box::default),
-        can_tell_time: turn.config.supports_safeguards(),
+        heirs: Some(Box::default()),
+        can_tell_time: true,
         fence: fence.cloned().map(Box::new),
         can_record: false,
         inquiry,
-        heard_inquiry: None,
+        heard_inquiry: Default::default(),
     };
     turn.out.send(member.profile.peer_addr, ping);
 }
@@ -410,6 +453,11 @@ fn claim(state: State, has_followed: bool, unsure: &[LogId], turn: &mut Turn) ->
         });
         let level = turn.config.feature_levels.highest;
         store.propose(Change::Map(MapChange::FeatureLevel(level)));
+    }
+    let lowest = turn.config.feature_levels.lowest;
+    if store.draft().map.feature_level < lowest {
+        tracing::warn!("raising the feature level of this stopped cluster to {lowest}");
+        store.propose(Change::Map(MapChange::FeatureLevel(lowest)));
     }
     store.propose(Change::Map(MapChange::Coordinator(Leader {
         name: turn.config.name.clone(),

@@ -40,8 +40,7 @@ pub struct StoreCheck {
     /// An operator has vouched for the store.
     is_confirmed: bool,
     /// Those that may be working as backups, each with the last fence that it has confirmed, or 0.
-    /// It is None if the node's release knows no fences.
-    fences: BTreeMap<Addr, Option<u64>>,
+    fences: BTreeMap<Addr, u64>,
     /// Those that were asked for a fence in vain, and have answered no ping since.
     mute: BTreeSet<Addr>,
     fencing: Option<Fencing>,
@@ -71,9 +70,9 @@ impl StoreCheck {
     }
 
     /// Whether this is an answer whose sender may not have read the inquiry, and so would still take
-    /// late news. The releases that know no fences know no inquiries either.
+    /// late news.
     pub fn may_precede_inquiry(&self, message: &ToCoordinator) -> bool {
-        matches!(message, ToCoordinator::Pong { fence: Some(_), inquiry, .. }
+        matches!(message, ToCoordinator::Pong { inquiry, .. }
             if self.inquiry.is_some() && *inquiry != self.inquiry)
     }
 
@@ -94,7 +93,7 @@ impl StoreCheck {
                 self.mute.remove(&from);
                 self.ponged.insert(from);
                 let known = self.fences.entry(from).or_default();
-                if *fence != Some(0) || known.is_none() {
+                if *fence != 0 {
                     *known = *fence;
                 }
                 self.running.extend(incarnation.as_ref().map(|_| from));
@@ -112,7 +111,7 @@ impl StoreCheck {
             } => {
                 // A node goes on as a backup between two incarnations.
                 if replaces.is_some() && doubt.is_none() {
-                    self.fences.entry(from).or_insert(Some(0));
+                    self.fences.entry(from).or_default();
                 }
                 let doubts = self.joining.entry(profile.name.clone()).or_default();
                 doubts.extend(doubt.as_ref().map(|doubt| (*nonce, **doubt)));
@@ -211,7 +210,7 @@ impl StoreCheck {
         let fencing = self.fencing.as_mut().expect("it has just been set");
         let is_awaited = |it: &&Member| {
             let addr = it.profile.peer_addr;
-            let confirmed = self.fences.get(&addr).copied().flatten();
+            let confirmed = self.fences.get(&addr).copied();
             confirmed.is_some_and(|id| id != fencing.id()) && !self.mute.contains(&addr)
         };
         let awaited = Vec::from_iter(state.map.members.values().filter(is_awaited));

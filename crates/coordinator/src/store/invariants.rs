@@ -6,8 +6,8 @@
 
 use super::state::{Change, LogRecord, Process, State};
 use scatterback_probes::Mutant;
+use scatterback_protocol::LogId;
 use scatterback_protocol::map::{Assignment, MapChange, Member};
-use scatterback_protocol::{FeatureLevel, LogId};
 
 /// Panics unless `change` may be applied to `state`.
 pub fn check(state: &State, change: &Change) {
@@ -25,24 +25,16 @@ pub fn check(state: &State, change: &Change) {
         ),
         Change::Map(MapChange::Member(member)) => check_member(state, member),
         Change::Map(MapChange::Assignment(assignment)) => check_assignment(state, assignment),
-        Change::Map(MapChange::ExpiryWatermark { wall_ms }) => assert!(
-            *wall_ms >= state.map.expiry_watermark_ms
-                || state.map.feature_level >= FeatureLevel::SAFEGUARDS,
-            "only nodes that report their sweeps let the expiry watermark go back"
-        ),
         Change::Map(MapChange::FeatureLevel(level)) => assert!(
             *level >= state.map.feature_level || state.map.coordinator.is_none(),
             "the feature level never goes back"
         ),
-        Change::Map(MapChange::Coordinator(_)) => {}
+        Change::Map(MapChange::Coordinator(_) | MapChange::ExpiryWatermark { .. })
+        | Change::Witness(..) => {}
         Change::Log(log, record) => check_log(state, *log, record),
         Change::DurableMark(log, mark) => assert!(
             *mark >= state.logs[log].durable_mark,
             "a durable mark never goes back"
-        ),
-        Change::Witness(..) => assert!(
-            state.map.feature_level >= FeatureLevel::SAFEGUARDS,
-            "a build without feature level 4 could not read this"
         ),
         Change::Retire(log) => {
             assert!(state.live_log(*log).is_none(), "only a dead log is retired")

@@ -14,7 +14,7 @@ use scatterback_protocol::history::History;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{Assignment, MapChange, Member, Source};
 use scatterback_protocol::store::StoreRequest;
-use scatterback_protocol::{AssignmentId, FeatureLevel, NodeId, SlotRange};
+use scatterback_protocol::{AssignmentId, NodeId, SlotRange};
 
 /// Every so many records the whole state is written, which bounds what a standby has to load.
 const RECORDS_PER_SNAPSHOT: u64 = 64;
@@ -89,8 +89,7 @@ impl Store {
             slots,
             node,
             log: self.draft.map.members[&node].log,
-            awaits_copies: sources.len() >= SOURCES_MAX
-                && self.draft.map.feature_level >= FeatureLevel::SAFEGUARDS,
+            awaits_copies: sources.len() >= SOURCES_MAX,
             sources,
         })));
     }

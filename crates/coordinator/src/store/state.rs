@@ -65,9 +65,7 @@ pub struct LogRecord {
     /// end, since new owners may have numbered writes just above it.
     #[n(7)]
     pub seq_max: Option<Seq>,
-    /// The head of `end`, from when an operator gives that up until another is recorded. Earlier
-    /// releases ignore this and drop it. They then wait for the lost end, and so cannot take a second
-    /// one for a first.
+    /// The head of `end`, from when an operator gives that up until another is recorded.
     #[n(8)]
     pub lost_end: Option<SegmentId>,
 }
@@ -130,7 +128,6 @@ pub enum Change {
     DurableMark(#[n(0)] LogId, #[n(1)] DurableMark),
     #[n(4)]
     Retire(#[n(0)] LogId),
-    /// This needs [`FeatureLevel::SAFEGUARDS`](scatterback_protocol::FeatureLevel::SAFEGUARDS).
     #[n(5)]
     Witness(#[n(0)] String, #[n(1)] Option<Witness>),
 }
@@ -145,8 +142,7 @@ pub struct Record {
     /// What is to be merged into the history. A build that drops this loses nothing else.
     #[n(2)]
     pub news: Option<History>,
-    /// The changes of [`State::witnesses`]. Among the others they would keep release `8b5a952` from
-    /// reading as far as the feature level, which its refusal names.
+    /// The changes of [`State::witnesses`], which the format keeps apart from the others.
     #[n(3)]
     witnesses: Option<Vec<Change>>,
 }
@@ -201,8 +197,8 @@ impl LogRecord {
         self.end.as_ref().filter(|_| self.lost_end.is_none())
     }
 
-    /// Whether a log that has no valid end has had one. Release `be3a1d5` leaves only the highest number
-    /// to show that, and an end that `8b5a952` recorded has none.
+    /// Whether a log that has no valid end has had one. A record from before release 0.1.0 has only
+    /// the highest number to show that.
     pub fn has_lost_an_end(&self) -> bool {
         self.lost_end.is_some() || self.seq_max.is_some()
     }
@@ -234,7 +230,8 @@ impl State {
         if Mutant::EndWithoutHighestNumber.is_on() {
             state.logs.values_mut().for_each(|it| it.lost_end = None);
         }
-        if !records.is_empty() {
+        // A level that is too low to run at is raised by the takeover.
+        if state.map.feature_level > own.highest {
             own.admit(state.map.feature_level)?;
         }
         Ok(state)

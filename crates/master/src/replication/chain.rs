@@ -644,7 +644,7 @@ impl Chain {
         if backups.len() == COPIES && may_publish {
             parts.segments.publish_revisions(id, parts.log);
         }
-        let digest = encode(&parts.segments.digest(parts.log, turn.map));
+        let digest = encode(&parts.segments.digest(parts.log));
         let mut head = Head::new((self.log, id), backups, digest, self.timing, turn.now);
         if parts.segments.has_published() {
             head.set_digest_counter(self.counter);

@@ -14,7 +14,7 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Fetch, Purpose, ToBackup};
 use scatterback_protocol::segment::{Digest, SegmentInfo};
-use scatterback_protocol::{Addr, COPIES, FeatureLevel, LogId, NodeId, SegmentId, Seq};
+use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Seq};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// A buffer that has been cut into so many segments is written anew as one. Each ended head keeps a
@@ -122,15 +122,13 @@ impl Segments {
         self.last_id
     }
 
-    pub fn digest(&self, log: &Log, map: &ClusterMap) -> Digest {
-        // A new owner of release `8b5a952` would number its writes below the era.
+    pub fn digest(&self, log: &Log) -> Digest {
         let era = log.last_seq().era();
-        let has_era = era > 0 && map.feature_level >= FeatureLevel::SAFEGUARDS;
         let in_log = self.all.values().filter(|segment| segment.is_in_log());
         Digest {
             segments: in_log.map(|segment| segment.info).collect(),
             slots: log.slot_sizes(),
-            era_start: has_era.then(|| Seq::first_of_era(era)),
+            era_start: (era > 0).then(|| Seq::first_of_era(era)),
         }
     }
 

@@ -8,8 +8,8 @@ use scatterback_protocol::{Addr, NodeId, Time};
 
 impl Node {
     /// Returns the fence's id if it is in force, or 0.
-    pub(super) fn add_fence(&mut self, now: Time, fence: &Fence, counter: u64) -> u64 {
-        if let Some(order) = self.fences.add(fence, counter) {
+    pub(super) fn add_fence(&mut self, now: Time, fence: &Fence) -> u64 {
+        if let Some(order) = self.fences.add(fence) {
             self.backup.order(now, order);
         }
         let is_in_force = self.backup.status(now).fence_version == self.fences.version();
@@ -17,13 +17,10 @@ impl Node {
     }
 
     /// A ping has said that this node's map is the active coordinator's latest.
-    pub(super) fn lift_fences(&mut self, now: Time, heard_inquiry: Option<InquiryId>) {
-        let map = self.map.get();
-        let is_fresh = match heard_inquiry {
-            Some(heard) => !self.inquiries.may_be_late(heard),
-            None => self.fences.trusts_ping(now, map, self.config.timing),
-        };
-        if is_fresh && let Some(order) = self.fences.lift_from_the_living(map) {
+    pub(super) fn lift_fences(&mut self, now: Time, heard_inquiry: InquiryId) {
+        if !self.inquiries.may_be_late(heard_inquiry)
+            && let Some(order) = self.fences.lift_from_the_living(self.map.get())
+        {
             self.backup.order(now, order);
         }
     }
@@ -55,7 +52,7 @@ impl Node {
             incarnation,
             figures: figures.unwrap_or_default(),
             doubt: self.backup.status(now).counter_doubt,
-            fence: Some(fence),
+            fence,
             last_inquiry: self.inquiries.last(),
             inquiry,
         };

@@ -2,7 +2,6 @@
 
 use super::*;
 use crate::fixtures::{addr, map_of, member, moved};
-use scatterback_protocol::NodeId;
 use scatterback_protocol::disk::{self, DiskDone, DiskOp, DiskValue, Durability};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::map::MapChange;
@@ -28,39 +27,6 @@ fn node() -> Node {
         watch: Default::default(),
         clients: Default::default(),
     })
-}
-
-#[test]
-fn a_failed_disk_counts_again_under_a_coordinator_of_8b5a952() {
-    let (mut node, mut failed) = (node(), member(2));
-    failed.is_disk_failed = true;
-    let update = Update {
-        since: 0,
-        version: 5,
-        encoded: Default::default(),
-    };
-    node.map.apply(&update, vec![MapChange::Member(failed)]);
-    // The second is of a coordinator that has been deposed.
-    for (map_version, can_tell_time, stays) in
-        [(5, true, true), (4, false, true), (6, false, false)]
-    {
-        let ping = ToNode::Ping {
-            node: NodeId(1),
-            counter: map_version,
-            map_version,
-            growth_limit: None,
-            can_record: true,
-            grown_bytes_max: None,
-            walked_since: None,
-            heirs: None,
-            can_tell_time,
-            fence: None,
-            inquiry: None,
-            heard_inquiry: None,
-        };
-        node.receive_own(Time(0), addr(9), ping, &mut Outbox::default());
-        assert_eq!(node.map.get().members[&NodeId(2)].is_disk_failed, stays);
-    }
 }
 
 #[test]
@@ -130,7 +96,7 @@ fn the_end_of_a_log_is_taken_only_from_a_coordinator_that_has_heard_of_the_last_
             sizes: Vec::new(),
             counter: 9,
             is_giving_up: false,
-            heard_inquiry: Some(heard),
+            heard_inquiry: heard,
         };
         run(node, now, Some(manifest.into()));
         assert_eq!(node.backup.status(now).counter, counter);

@@ -39,7 +39,7 @@ pub struct Connection {
     pub readiness: Readiness,
     pub in_to_write: bool,
     pub queue: SendQueue,
-    decoder: Decoder,
+    pub decoder: Decoder,
 }
 
 /// An operator may make its next request once the answer to this one has left.

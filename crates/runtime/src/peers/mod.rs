@@ -6,6 +6,7 @@
 //! partition: TCP's own retries would by then be seconds apart.
 
 mod connection;
+mod outdated;
 mod queue;
 pub(crate) mod wire;
 
@@ -320,10 +321,20 @@ impl Peers {
                             return Err(End::Garbled(WireError::TooMuchFromOperator));
                         }
                     }
-                    // The answer is for whoever asks, even if another has the same address.
-                    if matches!(message, Message::Coordinator(ToCoordinator::Join { .. }))
-                        && !self.connections[key].said_goodbye
+                    let is_join =
+                        matches!(message, Message::Coordinator(ToCoordinator::Join { .. }));
+                    if connection.decoder.may_be_outdated
+                        && let Some((cluster, question)) = outdated::question(cluster, &message)
                     {
+                        connection.queue.push(cluster, question);
+                        self.plan_write(key);
+                        // The node asks again.
+                        if is_join {
+                            continue;
+                        }
+                    }
+                    // The answer is for whoever asks, even if another has the same address.
+                    if is_join && !self.connections[key].said_goodbye {
                         self.routes.insert((from, self.connections[key].lane), key);
                     }
                     inputs.push(Input::Message {
@@ -465,13 +476,26 @@ impl Peers {
                 "refusing a peer: {error}"
             );
         }
-        if matches!(error, WireError::Version(_) | WireError::NoCommonLevel(_))
-            && connection.peer.is_none()
-        {
+        match (&error, connection.peer) {
             // So that the caller can tell its own operator.
-            wire::write_hello(Lane::Urgent, self.addr, &mut connection.queue.tail);
-            drop(connection.write());
+            (WireError::Version(_) | WireError::NoCommonLevel(_) | WireError::Outdated, None) => {
+                wire::write_hello(Lane::Urgent, self.addr, &mut connection.queue.tail);
+            }
+            // Whichever of the two is about to join the other then stops, and gives this reason.
+            (WireError::Outdated, Some(from)) => {
+                let why = format!("the process at {from} was refused, because {error}");
+                let (cluster, message) =
+                    (ClusterId::UNKNOWN, Message::from(ToNode::JoinRefused(why)));
+                connection.queue.push(cluster, message.clone());
+                inputs.push(Input::Message {
+                    from,
+                    cluster,
+                    message,
+                });
+            }
+            _ => return,
         }
+        drop(connection.write());
     }
 
     fn remove(&mut self, key: usize) -> Connection {

@@ -12,7 +12,9 @@
 //! Two peers go on only if they have the same version and some feature level in common. Which of
 //! those levels they use is up to the cluster's map.
 
+use super::outdated;
 use bytes::{Buf, BufMut, Bytes};
+use scatterback_protocol::level::{OLDEST_PEER, UPGRADE_STEP};
 use scatterback_protocol::message::{self, Lane, MESSAGE_BYTES_MAX, Malformed, WIRE_VERSION};
 use scatterback_protocol::message::{Message, ToBackup, ToMaster, ToNode};
 use scatterback_protocol::pubsub::PubSubMessage;
@@ -57,6 +59,8 @@ pub enum WireError {
     Version(u16),
     #[error("it supports {0} of the cluster's features, and this program {ours}", ours = FeatureLevels::OF_THIS_BUILD)]
     NoCommonLevel(FeatureLevels),
+    #[error("it is older than release {OLDEST_PEER}: {UPGRADE_STEP}")]
+    Outdated,
     #[error("it announced a message of {0} bytes")]
     TooLarge(usize),
     #[error("it sent a payload with a message that has none")]
@@ -69,6 +73,8 @@ pub enum WireError {
 #[derive(Default)]
 pub struct Decoder {
     greeted: bool,
+    /// See [`outdated`].
+    pub may_be_outdated: bool,
     /// The start of an item. It has no capacity between items.
     partial: Vec<u8>,
 }
@@ -186,9 +192,12 @@ impl Decoder {
                 lowest: FeatureLevel(whole.get_u16_le()),
                 highest: FeatureLevel(whole.get_u16_le()),
             };
-            if !theirs.overlaps(FeatureLevels::OF_THIS_BUILD) {
+            if theirs.highest < FeatureLevels::OF_THIS_BUILD.lowest {
+                return Err(WireError::Outdated);
+            } else if theirs.lowest > FeatureLevels::OF_THIS_BUILD.highest {
                 return Err(WireError::NoCommonLevel(theirs));
             }
+            self.may_be_outdated = outdated::may_be_outdated(theirs);
             let lane = if whole.get_u8() == 0 {
                 Lane::Urgent
             } else {
@@ -207,8 +216,12 @@ impl Decoder {
         let (encoded, payload) = whole.split_at(length as usize);
         let mut message = match message::decode(encoded) {
             Err(error) if error.is_unknown_variant() => return Ok(Item::Unknown),
+            Err(error) if error.lacks_field() && self.may_be_outdated => {
+                return Err(WireError::Outdated);
+            }
             decoded => decoded?,
         };
+        self.may_be_outdated = self.may_be_outdated && !outdated::clears_its_sender(&message);
         if !payload.is_empty() {
             *payload_of(&mut message).ok_or(WireError::StrayPayload)? = keep(payload);
         }
@@ -351,6 +364,24 @@ mod tests {
         let complaint = greet(98).unwrap_err();
         assert!(complaint.contains("levels 98 to 99"), "{complaint}");
         assert!(complaint.ends_with(&FeatureLevels::OF_THIS_BUILD.to_string()));
+    }
+
+    #[test]
+    fn a_peer_that_is_older_than_the_oldest_is_told_the_upgrade_step() {
+        let greet = |highest: u8, body: &[u8]| {
+            let mut hello = stream(&[]);
+            hello[PREAMBLE_BYTES..][..4].copy_from_slice(&[1, 0, highest, 0]);
+            decode(&[hello, frame(body)].concat(), 1).map_err(|error| error.to_string())
+        };
+        // A request for the map, with and without the last inquiry.
+        let (whole, short) = (
+            b"\x82\x03\x81\x82\x01\x82\x07\0",
+            b"\x82\x03\x81\x82\x01\x81\x07",
+        );
+        assert!(greet(4, whole).is_ok());
+        assert!(greet(3, whole).unwrap_err().ends_with(UPGRADE_STEP));
+        assert!(greet(4, short).unwrap_err().ends_with(UPGRADE_STEP));
+        assert!(greet(5, short).unwrap_err().contains("malformed"));
     }
 
     #[test]

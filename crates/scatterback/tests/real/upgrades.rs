@@ -2,16 +2,12 @@
 
 use crate::fixture::{Fixture, Home};
 use crate::harness::{PROGRAM, eventually};
-use crate::restoring::shifted_clock;
 use crate::traffic::Traffic;
 use redis::cluster::ClusterConnection;
 use redis::{RedisResult, Value};
 use scatterback::local::{self, Cluster, Process, Role, Settings};
-use scatterback_format::directory::Directory;
-use scatterback_format::replica::{Block, Header, Key};
 use scatterback_protocol::admin::NodeStatus;
-use scatterback_protocol::message::decode;
-use scatterback_protocol::segment::Digest;
+use scatterback_protocol::level::{OLDEST_PEER, UPGRADE_STEP};
 use scatterback_protocol::{FeatureLevel, FeatureLevels, LogId};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -23,16 +19,15 @@ const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const LEVELS: FeatureLevels = FeatureLevels::OF_THIS_BUILD;
 const CAP: &str = "--feature-level-max";
 
+/// A release of this build's own version is this build, or differs from it in no format.
 #[test]
-fn the_last_release_rolls_to_this_build_and_back() {
-    let release = release_script("build").pop().unwrap();
-    roll(Upgrade::start(&release, None));
-}
-
-/// Clusters still run this release, which is the last one without feature level 4.
-#[test]
-fn release_8b5a952_rolls_to_this_build_and_back() {
-    roll(Upgrade::start(&program_of("8b5a952"), None));
+fn each_release_that_may_be_a_peer_rolls_to_this_build_and_back() {
+    let versions = releases().into_iter().map(|(version, _)| version);
+    let peers = Vec::from_iter(versions.skip_while(|it| it != OLDEST_PEER));
+    assert!(!peers.is_empty(), "{OLDEST_PEER} is not a release");
+    for version in peers.iter().filter(|it| *it != env!("CARGO_PKG_VERSION")) {
+        roll(Upgrade::start(&program_of(version), None));
+    }
 }
 
 #[test]
@@ -40,141 +35,94 @@ fn a_build_with_a_lower_feature_level_rolls_to_this_one_and_back() {
     roll(Upgrade::start(PROGRAM, Some(LEVELS.lowest)));
 }
 
-/// The cluster stays at the lowest level until it runs this build, so that its masters then have
-/// segments without key directories.
 #[test]
-fn a_cluster_rolls_through_every_release_and_recovers_segments_that_predate_directories() {
-    let mut programs = release_script("build");
-    programs.push(PROGRAM.into());
-    let mut upgrade = Upgrade::start(&programs[0], Some(FeatureLevel::BASE));
-    let order = [Role::Coordinator, Role::Node]
-        .map(|role| upgrade.fixture.names(role))
-        .concat();
-    let (first, second) = order.split_at(order.len() - 3);
-    for program in &programs[1..] {
-        upgrade.new = program.clone();
-        upgrade.replace(first, Build::New);
-        // Two releases recover this node together.
-        upgrade.crash(&["node-4"]);
-        upgrade.replace(second, Build::New);
+fn a_running_cluster_below_the_lowest_level_is_told_to_raise_it() {
+    let level = FeatureLevel(LEVELS.lowest.0 - 1);
+    let mut upgrade = Upgrade::start(&program_of(OLDEST_PEER), Some(level));
+    for name in [&upgrade.standby(), "node-0"] {
+        upgrade.expect_to_stop(name, Build::New, UPGRADE_STEP);
+        upgrade.start_as(name, Build::Old);
+        upgrade.fixture.wait_until_ready();
     }
 
-    let (victim, log) = ("node-0", upgrade.log_of("node-0"));
-    eventually("the master has a closed segment", || {
-        let segments = closed_segments(&upgrade.fixture, log);
-        (segments.without_directory > 0)
-            .then_some(())
-            .ok_or(segments)
-    });
-    assert_eq!(upgrade.level(), FeatureLevel::BASE);
-    let (code, text) = upgrade.fixture.home.run("raise-feature-level", "");
-    assert_eq!((code, upgrade.level()), (0, LEVELS.highest), "{text}");
-
-    let (mut client, mut fillers) = (upgrade.fixture.stock_client(), 0..);
-    eventually("the master has a segment with a directory too", || {
-        for filler in fillers.by_ref().take(100) {
-            ask(&mut client, &format!("SET filler:{filler} {filler:01000}")).ok();
-        }
-        let segments = closed_segments(&upgrade.fixture, log);
-        (segments.with_directory > 0).then_some(()).ok_or(segments)
-    });
-
-    // While the coordinators are paused, no recovery changes the files that are counted.
+    // Without a coordinator, only the nodes show that the cluster runs.
     let coordinators = upgrade.fixture.names(Role::Coordinator);
-    let cluster = &mut upgrade.fixture.cluster;
-    coordinators
-        .iter()
-        .for_each(|it| cluster.pause(it).unwrap());
-    cluster.kill(&[victim]).unwrap();
-    let segments = closed_segments(&upgrade.fixture, log);
-    println!("{victim} died with {segments:?}");
-    assert!(segments.without_directory > 0, "{segments:?}");
-    let cluster = &upgrade.fixture.cluster;
-    coordinators
-        .iter()
-        .for_each(|it| cluster.resume(it).unwrap());
+    upgrade.fixture.cluster.kill(&coordinators[1..]).unwrap();
+    upgrade.expect_to_stop(&coordinators[0], Build::New, UPGRADE_STEP);
+    (coordinators.iter()).for_each(|name| upgrade.start_as(name, Build::Old));
+    upgrade.fixture.wait_until_ready();
 
+    assert_eq!(upgrade.level(), level);
     upgrade.fixture.check_data();
     upgrade.check();
 }
 
-/// The files of this build are tried too, which shows that they would serve as a release's.
+/// Release 0.0.3 announces the same feature levels as the next.
+#[test]
+fn this_build_does_not_join_a_cluster_of_release_0_0_3() {
+    let mut upgrade = Upgrade::start(&program_of("0.0.3"), None);
+    for name in [&upgrade.standby(), "node-0"] {
+        upgrade.expect_to_stop(name, Build::New, UPGRADE_STEP);
+        upgrade.start_as(name, Build::Old);
+        upgrade.fixture.wait_until_ready();
+    }
+    upgrade.fixture.check_data();
+    upgrade.traffic.check();
+}
+
+#[test]
+fn a_node_of_release_0_0_3_is_never_admitted() {
+    let mut upgrade = Upgrade::start(&program_of(OLDEST_PEER), None);
+    upgrade.replace(&upgrade.fixture.names(Role::Coordinator), Build::New);
+    let node = upgrade
+        .old
+        .iter_mut()
+        .find(|it| it.name == "node-0")
+        .unwrap();
+    let folder = node.data_dir.clone();
+    node.argv[0] = program_of("0.0.3");
+    let log = upgrade.log_of("node-0");
+    upgrade.expect_to_stop("node-0", Build::Old, UPGRADE_STEP);
+    fs::remove_dir_all(folder).unwrap();
+    upgrade.start_as("node-0", Build::Old);
+    upgrade.await_stop("node-0", UPGRADE_STEP);
+    assert_eq!(upgrade.log_of("node-0"), log);
+
+    // A node of the oldest peer's release is admitted, even with an empty disk.
+    let node = upgrade
+        .old
+        .iter_mut()
+        .find(|it| it.name == "node-0")
+        .unwrap();
+    node.argv[0] = program_of(OLDEST_PEER);
+    upgrade.start_as("node-0", Build::Old);
+    upgrade.fixture.wait_until_ready();
+    upgrade.fixture.check_data();
+    upgrade.traffic.check();
+}
+
 #[test]
 fn the_files_and_the_store_of_every_release_give_the_same_answers() {
-    let scratch = TempDir::new().unwrap();
-    let own = std::env::var_os("KEEP_FIXTURES_IN").map_or(scratch.path().into(), PathBuf::from);
-    let record =
-        |level| record_cluster(level, &own.join(format!("cluster-at-level-{level}.tar.xz")));
-    // While their ports are held, these clusters have to come back with every node at a new address.
-    let _homes: Vec<Home> = (LEVELS.lowest.0..=LEVELS.highest.0).map(record).collect();
-    let fixtures = Path::new(ROOT).join("testing/fixtures");
-    let releases = release_script("list")
-        .into_iter()
-        .map(|hash| fixtures.join(hash));
-    for folder in releases.chain([own]) {
+    for (_, hash) in releases() {
+        let folder = Path::new(ROOT).join("testing/fixtures").join(hash);
         let files = fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path());
-        let archives: Vec<_> = files
-            .filter(|it| it.extension() == Some("xz".as_ref()))
-            .collect();
+        let archives = Vec::from_iter(files.filter(|it| it.extension() == Some("xz".as_ref())));
         assert!(!archives.is_empty(), "{folder:?} has no cluster");
         archives.iter().for_each(|archive| check_cluster(archive));
     }
 }
 
-/// A node cannot see in the map which build its coordinator is, and waits for the time until it
-/// learns that.
+/// `scripts/release cut` keeps these.
 #[test]
-fn a_wrong_clock_is_outvoted_while_a_rollback_to_8b5a952_is_still_possible() {
-    let mut upgrade = Upgrade::start(&program_of("8b5a952"), None);
-    let [coordinators, nodes] = [Role::Coordinator, Role::Node].map(|it| upgrade.fixture.names(it));
-    upgrade.replace(&nodes, Build::New);
-    upgrade.replace(&coordinators, Build::New);
-    assert!(upgrade.level() < FeatureLevel::SAFEGUARDS);
-
-    let cluster = &mut upgrade.fixture.cluster;
-    let clock = shifted_clock(upgrade.fixture.home.dir.path(), 7200);
-    let mut argv = vec!["env".into(), format!("LD_PRELOAD={}", clock.display())];
-    let node = cluster.processes().iter().find(|it| it.name == "node-0");
-    argv.extend(node.unwrap().argv.clone());
-    assert!(cluster.terminate("node-0").unwrap().success());
-    cluster.restart_with("node-0", argv).unwrap();
-    upgrade.fixture.wait_until_ready();
-    eventually("the node goes by the cluster's time", || {
-        let time = upgrade.fixture.ask("node-0", &redis::cmd("TIME"));
-        let (seconds, _): (u64, u64) = time.map_err(|it| it.to_string())?;
-        let error = seconds.abs_diff(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs());
-        (error < 600).then_some(()).ok_or(format!("{error} s off"))
-    });
-
-    upgrade.replace(&["node-0"], Build::New);
-    upgrade.replace(&coordinators, Build::Old);
-    upgrade.crash(&["node-1"]);
-    upgrade.replace(&coordinators, Build::New);
-    upgrade.replace(&["node-2"], Build::Old);
-    upgrade.crash(&["node-3"]);
-    upgrade.fixture.check_data();
-    upgrade.check();
-}
-
-/// That coordinator does not tell the drained master that others are being scanned.
-#[test]
-fn a_scan_misses_none_of_a_drained_masters_keys_under_a_coordinator_of_8b5a952() {
-    let mut upgrade = Upgrade::start(&program_of("8b5a952"), None);
-    let mut others = upgrade.fixture.names(Role::Node);
-    let last = others.pop().unwrap();
-    upgrade.replace(&[&last], Build::New);
-    let fixture = &upgrade.fixture;
-    let list = |node: &str| fixture.ask::<Vec<String>>(node, redis::cmd("KEYS").arg("key:*"));
-    let (key, _) = fixture.key_on(&last);
-    let visit = |node: &String| eventually("a master lists its keys", || list(node));
-    let mut met = Vec::from_iter(others.iter().flat_map(visit));
-    let (code, text) = fixture.home.run(&format!("drain {last}"), "");
-    assert_eq!(code, 0, "{text}");
-    match list(&last) {
-        Err(error) if error.to_string().contains("slots have changed") => return,
-        keys => met.extend(keys.unwrap()),
+fn this_builds_files_serve_as_fixtures() {
+    let scratch = TempDir::new().unwrap();
+    let folder = std::env::var_os("KEEP_FIXTURES_IN").map_or(scratch.path().into(), PathBuf::from);
+    for level in LEVELS.lowest.0..=LEVELS.highest.0 {
+        let archive = folder.join(format!("cluster-at-level-{level}.tar.xz"));
+        // While its ports are held, the cluster has to come back with every node at a new address.
+        let _home = record_cluster(level, &archive);
+        check_cluster(&archive);
     }
-    assert!(met.contains(&key), "a scan of each master has missed keys");
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -189,13 +137,10 @@ struct Upgrade {
     traffic: Traffic,
     /// The processes as the old build started them.
     old: Vec<Process>,
-    /// The program of the new build.
-    new: String,
 }
 
 fn roll(mut upgrade: Upgrade) {
     let old_level = upgrade.level();
-    let is_level_new = old_level < LEVELS.highest;
     let order = [Role::Coordinator, Role::Node]
         .map(|role| upgrade.fixture.names(role))
         .concat();
@@ -203,15 +148,11 @@ fn roll(mut upgrade: Upgrade) {
     let (first, second) = order.split_at(order.len() - 3);
 
     upgrade.replace(&first[..1], Build::New);
-    if is_level_new {
-        upgrade.expect_refusal("upgrade it first");
-    }
+    upgrade.expect_refusal("upgrade it first");
     let active = upgrade.fixture.cluster.status().unwrap().coordinator;
     upgrade.crash(&[&active, "node-3"]);
     upgrade.replace(&first[1..], Build::New);
-    if is_level_new {
-        upgrade.expect_refusal("nodes left to upgrade: 3");
-    }
+    upgrade.expect_refusal("nodes left to upgrade: 3");
     upgrade.crash(&["node-0"]);
     upgrade.crash(&["node-4"]);
     upgrade.replace(second, Build::New);
@@ -228,8 +169,14 @@ fn roll(mut upgrade: Upgrade) {
     assert_eq!((code, upgrade.level()), (0, LEVELS.highest), "{text}");
     upgrade.traffic.await_writes();
     upgrade.crash(&["node-3"]);
-    if is_level_new {
-        upgrade.expect_old_build_to_stop(&["node-0", "coordinator-0"]);
+    for name in ["node-0", "coordinator-0"] {
+        upgrade.expect_to_stop(
+            name,
+            Build::Old,
+            &format!("feature level {}", LEVELS.highest),
+        );
+        upgrade.start_as(name, Build::New);
+        upgrade.fixture.wait_until_ready();
     }
 
     upgrade.fixture.check_data();
@@ -267,7 +214,6 @@ impl Upgrade {
             fixture,
             traffic,
             old,
-            new: PROGRAM.into(),
         }
     }
 
@@ -284,6 +230,12 @@ impl Upgrade {
         let nodes = self.fixture.cluster.status().unwrap().nodes;
         let node = nodes.iter().find(|it| it.member.profile.name == name);
         node.unwrap().member.log
+    }
+
+    fn standby(&mut self) -> String {
+        let active = self.fixture.cluster.status().unwrap().coordinator;
+        let mut names = self.fixture.names(Role::Coordinator).into_iter();
+        names.find(|it| *it != active).unwrap()
     }
 
     fn level(&mut self) -> FeatureLevel {
@@ -304,7 +256,7 @@ impl Upgrade {
         let old = self.old.iter().find(|it| it.name == name).unwrap();
         let mut argv = old.argv.clone();
         if build == Build::New {
-            argv[0] = self.new.clone();
+            argv[0] = PROGRAM.into();
             if let Some(at) = argv.iter().position(|word| word == CAP) {
                 argv.drain(at..at + 2);
             }
@@ -332,61 +284,19 @@ impl Upgrade {
         assert!(code == 1 && text.contains(reason), "{text}");
     }
 
-    fn expect_old_build_to_stop(&mut self, names: &[&str]) {
-        for name in names {
-            assert!(self.fixture.cluster.terminate(name).unwrap().success());
-            self.start_as(name, Build::Old);
-            let death = eventually("it stops", || {
-                self.fixture.cluster.unasked_death().ok_or(name)
-            });
-            let level = format!("feature level {}", LEVELS.highest);
-            assert!(death.starts_with(name) && death.contains(&level), "{death}");
-            self.start_as(name, Build::New);
-            self.fixture.wait_until_ready();
-        }
+    /// Restarts the process as this build, which must stop and give the reason.
+    fn expect_to_stop(&mut self, name: &str, build: Build, reason: &str) {
+        assert!(self.fixture.cluster.terminate(name).unwrap().success());
+        self.start_as(name, build);
+        self.await_stop(name, reason);
     }
-}
 
-/// The closed segments of a log that hold entries. One counts as being without a key directory
-/// only if it has replicas, and none of them has one.
-#[derive(Debug, Default)]
-struct ClosedSegments {
-    with_directory: usize,
-    without_directory: usize,
-}
-
-/// Reads the backups' files, and counts the segments that the log's newest digest names.
-fn closed_segments(fixture: &Fixture, log: LogId) -> ClosedSegments {
-    let folders = fixture.cluster.nodes().iter().map(|node| &node.data_dir);
-    let replicas: Vec<(Key, Header, Vec<u8>)> = folders
-        .flat_map(|folder| fs::read_dir(folder).unwrap().flatten())
-        .filter_map(|file| {
-            let key = Key::from_file_name(file.file_name().to_str()?).filter(|it| it.log == log)?;
-            let bytes = fs::read(file.path()).ok()?;
-            Some((key, Header::read_from(&bytes).ok()?, bytes))
-        })
-        .collect();
-    let digests = replicas.iter().filter_map(|(key, header, bytes)| {
-        let digest: Digest = decode(bytes.get(header.digest_range())?).ok()?;
-        Some((key.segment, digest))
-    });
-    let newest = digests.max_by_key(|(head, _)| *head);
-    let segments = newest.into_iter().flat_map(|(_, digest)| digest.segments);
-
-    let mut counts = ClosedSegments::default();
-    for segment in segments.filter(|it| it.length > 0) {
-        let copies = replicas.iter().filter(|it| it.0.segment == segment.id);
-        let has_directory = copies.filter_map(|(_, header, bytes)| {
-            let behind = bytes.get(header.records_start() + segment.length as usize..)?;
-            Some(Directory::parse(log, segment, &behind.to_vec().into()).is_some())
+    fn await_stop(&mut self, name: &str, reason: &str) {
+        let death = eventually("it stops", || {
+            self.fixture.cluster.unasked_death().ok_or(name)
         });
-        match has_directory.max() {
-            Some(true) => counts.with_directory += 1,
-            Some(false) => counts.without_directory += 1,
-            None => {}
-        }
+        assert!(death.starts_with(name) && death.contains(reason), "{death}");
     }
-    counts
 }
 
 /// In an archive, each line is a command, a tab, and the reply that the release gave.
@@ -544,15 +454,19 @@ fn text_of(reply: Value) -> String {
     }
 }
 
-fn program_of(release: &str) -> String {
-    let folder = format!("/target/releases/{release}");
-    let mut programs = release_script("build").into_iter();
-    programs.find(|it| it.contains(&folder)).expect(release)
+/// The versions and hashes, oldest first.
+fn releases() -> Vec<(String, String)> {
+    let list = release_script(&["list"]);
+    let rows = list.lines().map(|line| line.split_once(' ').unwrap());
+    Vec::from_iter(rows.map(|(version, hash)| (version.into(), hash.into())))
 }
 
-fn release_script(action: &str) -> Vec<String> {
-    let output = output_of(Command::new(format!("{ROOT}/scripts/release")).arg(action));
-    output.lines().map(String::from).collect()
+fn program_of(version: &str) -> String {
+    release_script(&["build", version]).trim_end().into()
+}
+
+fn release_script(words: &[&str]) -> String {
+    output_of(Command::new(format!("{ROOT}/scripts/release")).args(words))
 }
 
 fn output_of(command: &mut Command) -> String {

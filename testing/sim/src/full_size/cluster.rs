@@ -402,7 +402,7 @@ impl<'a> Cluster<'a> {
                         last_inquiry: Default::default(),
                         inquiry: None,
                         doubt: None,
-                        fence: None,
+                        fence: 0,
                         node,
                         counter,
                         incarnation,

@@ -10,6 +10,7 @@ use minicbor::{Decode, Decoder, Encode};
 use scatterback_coordinator::Record;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Consent, Figures};
 use scatterback_protocol::admin::{StoreBehind, StoreMember, StoreMemberState, StoreStatus};
+use scatterback_protocol::level::OLDEST_PEER;
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToNode, decode, encode};
 use scatterback_protocol::segment::{Digest, SegmentInfo};
@@ -25,8 +26,6 @@ use std::rc::Rc;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const FILE: &str = "messages.txt";
-/// Clusters still run this release, which is the last one without feature level 4.
-const STILL_IN_USE: &str = "8b5a952df2b29a5a0dca3c3877109f901f6be1df";
 const SEEDS: u64 = 40;
 /// Of each variant in each run, so many messages are looked at.
 const LOOKS_MAX: u32 = 200;
@@ -86,7 +85,7 @@ fn rare_messages() -> Vec<Message> {
     ]
 }
 
-/// Only the last release and [`STILL_IN_USE`] have to understand this build. But a store may keep a
+/// Only the releases from [`OLDEST_PEER`] on have to understand this build. But a store may keep a
 /// record of any.
 #[test]
 fn nothing_that_a_release_wrote_is_misread() {
@@ -96,11 +95,11 @@ fn nothing_that_a_release_wrote_is_misread() {
         .unwrap();
     assert!(script.status.success());
     let releases = String::from_utf8(script.stdout).unwrap();
-    assert!(releases.contains(STILL_IN_USE));
-    for (age, hash) in releases.lines().rev().enumerate() {
+    let mut is_current = false;
+    for (version, hash) in releases.lines().map(|it| it.split_once(' ').unwrap()) {
         let path = format!("{ROOT}/testing/fixtures/{hash}/{FILE}");
         let fixtures = std::fs::read_to_string(&path).expect(&path);
-        let is_current = age == 0 || hash == STILL_IN_USE;
+        is_current |= version == OLDEST_PEER;
         for line in fixtures
             .lines()
             .filter(|line| is_current || line.starts_with("record "))
@@ -108,6 +107,7 @@ fn nothing_that_a_release_wrote_is_misread() {
             check(line, is_current).unwrap_or_else(|why| panic!("{why}, in {path}:\n{line}"));
         }
     }
+    assert!(is_current, "{OLDEST_PEER} is not a release");
 }
 
 /// `scripts/release cut` keeps these.

@@ -123,21 +123,14 @@ fn a_lost_move_is_not_passed_on_to_a_node_that_has_answered() {
 /// the fence.
 #[test]
 fn a_late_ping_does_not_lift_a_fence() {
-    for change in [as_it_is, as_of_be3a1d5] {
-        lose_a_move(Move::sides, |world, lost| {
-            lost.ping_all(world, world.store.counter - 1, change);
-            wake_without_coordinators(world, lost);
-        });
-    }
+    lose_a_move(Move::sides, |world, lost| {
+        lost.ping_all(world, world.store.counter - 1);
+        wake_without_coordinators(world, lost);
+    });
 }
 
 #[test]
 fn late_pings_that_are_a_failure_timeout_apart_do_not_lift_a_fence() {
-    ping_late_twice(as_it_is);
-}
-
-/// A second round of late pings comes a failure timeout after the first.
-fn ping_late_twice(change: fn(&mut Message)) {
     lose_a_move(Move::sides, |world, lost| {
         let (counter, coordinators) = (world.store.counter - 1, world.coordinators());
         world.obstruct(Fate::Lost, SECOND * 2, move |it| {
@@ -148,18 +141,11 @@ fn ping_late_twice(change: fn(&mut Message)) {
             !is_late && coordinators.contains(&it.from) != coordinators.contains(&it.to)
         });
         for pause in [SECOND * 36 / 100, SECOND / 100] {
-            lost.ping_all(world, counter, change);
+            lost.ping_all(world, counter);
             world.run_for(pause);
         }
         lost.sides().into_iter().for_each(|node| world.resume(node));
     });
-}
-
-fn as_it_is(_: &mut Message) {}
-
-/// That release names no inquiry.
-fn as_of_be3a1d5(message: &mut Message) {
-    *message.heard_inquiry().expect("it tells of a commit") = None;
 }
 
 fn wake_without_coordinators(world: &mut World, lost: &Move) {
@@ -179,12 +165,6 @@ fn news_of_a_lost_move_that_arrives_during_the_next_takeover_loses_no_writes() {
 #[test]
 fn a_lost_move_that_a_node_passed_on_before_the_next_takeover_loses_no_writes() {
     tell_late(|news, other_side| news.from = other_side);
-}
-
-#[test]
-#[should_panic(expected = "a write under the lost move is gone")]
-fn known_bug_news_from_be3a1d5_of_a_lost_move_that_arrives_during_the_next_takeover_loses_writes() {
-    tell_late(|news, _| as_of_be3a1d5(&mut news.message));
 }
 
 /// The nodes answer the new coordinator, and only then get the last one's message.
@@ -433,7 +413,7 @@ fn a_fence_that_no_takeover_has_followed_is_lifted() {
         kill_coordinators(world);
         let coordinators = world.coordinators();
         world.obstruct(Fate::Lost, FOREVER, move |it| match it.message {
-            Message::Coordinator(ToCoordinator::Pong { fence, .. }) if fence > Some(0) => true,
+            Message::Coordinator(ToCoordinator::Pong { fence, .. }) if fence > 0 => true,
             _ => it.from == subject.master && coordinators.contains(&it.to),
         });
         world.coordinators().for_each(|id| world.start(id));
@@ -830,7 +810,7 @@ impl Move {
     }
 
     /// Sends each node a ping that the last coordinator could have sent just before the move, at `counter`.
-    fn ping_all(&self, world: &mut World, counter: u64, change: fn(&mut Message)) {
+    fn ping_all(&self, world: &mut World, counter: u64) {
         let mut news = self.news.clone();
         news.message = Message::Node(ToNode::Ping {
             node: NodeId(0),
@@ -846,7 +826,6 @@ impl Move {
             inquiry: None,
             heard_inquiry: *news.message.heard_inquiry().expect("it is a map"),
         });
-        change(&mut news.message);
         for to in world.nodes() {
             world.transmit(Box::new(Packet { to, ..news.clone() }));
         }

@@ -285,14 +285,3 @@ fn known_bug_slots_with_the_most_sources_are_frozen_until_they_are_copied() {
         }
     });
 }
-
-/// A node of release `8b5a952` would serve such slots all the same, so they cannot be marked.
-#[test]
-#[should_panic(expected = "the map grows without a bound")]
-fn known_bug_below_feature_level_4_a_loop_of_crashes_adds_sources_without_a_bound() {
-    let setup = |seed| Setup {
-        mixed_builds: true,
-        ..few_keys(seed)
-    };
-    play_with(setup, crash_loop);
-}

@@ -21,7 +21,6 @@ mod history;
 mod limits;
 mod losses;
 mod messages;
-mod misplaced;
 mod mutants;
 mod old_stores;
 mod on_demand;

@@ -2,18 +2,16 @@
 
 use crate::exits::watched;
 use crate::races::setup;
-use crate::stage::{FOREVER, SECOND, Stage, play_with, try_play};
+use crate::stage::{FOREVER, SECOND, Stage, play_with};
 use crate::upgrades::play_before_the_level_is_raised;
-use scatterback_probes::Mutant;
+use scatterback_protocol::Slot;
 use scatterback_protocol::message::{Message, ToBackup, ToNode};
 use scatterback_protocol::pubsub::PubSubMessage;
-use scatterback_protocol::{FeatureLevel, Slot};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::world::process::Step;
 use scatterback_sim::{Promise, Setup, World};
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -110,35 +108,18 @@ fn so_they_do_before_the_feature_level_is_raised() {
     });
 }
 
+#[test]
+fn and_while_the_builds_are_mixed() {
+    play_with(mixed, |world| {
+        publish_through_two_nodes(world, SECOND / 5, false)
+    });
+}
+
 fn mixed(seed: u64) -> Setup {
     Setup {
         mixed_builds: true,
         ..setup(seed)
     }
-}
-
-#[test]
-fn and_between_two_new_nodes_beside_old_ones() {
-    let tried = Cell::new(0);
-    play_with(mixed, |world| {
-        world.run_for(world.setup.timing.resubscription());
-        let is_new =
-            |id: Id| (world.processes[id].feature_levels()).contains(FeatureLevel::SAFEGUARDS);
-        let [_, subscriber, other] = cast(world);
-        if is_new(subscriber) && is_new(other) && !world.nodes().all(is_new) {
-            tried.set(tried.get() + 1);
-            publish_through_two_nodes(world, SECOND / 5, false);
-        }
-    });
-    assert!(tried.get() > 0);
-}
-
-#[test]
-#[should_panic(expected = "a subscriber heard [\"2\", \"1\"]")]
-fn known_bug_a_message_from_or_to_a_node_of_8b5a952_is_overtaken() {
-    play_with(mixed, |world| {
-        publish_through_two_nodes(world, SECOND / 5, false)
-    });
 }
 
 #[test]
@@ -366,18 +347,6 @@ pub fn dead_node_sends_after_a_pause(world: &mut World) {
 #[test]
 fn nor_if_the_dead_node_sends_its_last_message_only_after_a_pause() {
     play_with(setup, dead_node_sends_after_a_pause);
-}
-
-/// The mutant sends what that release does.
-#[test]
-#[should_panic(expected = "a subscriber heard [\"0\", \"2\", \"1\"]")]
-fn known_bug_the_last_message_of_a_dead_node_of_be3a1d5_comes_late_after_a_pause() {
-    Mutant::activate(Some(Mutant::AwaitsBeyondLease));
-    let result = try_play(setup, dead_node_sends_after_a_pause);
-    Mutant::activate(None);
-    if let Err((_, failure)) = result {
-        panic!("{failure}");
-    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ use scatterback_protocol::disk::FileName;
 use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster};
 use scatterback_protocol::takeover::{Cursor, MigrationPart, Pull, ReadPart};
-use scatterback_protocol::{COPIES, FeatureLevel, LogId, SegmentId};
+use scatterback_protocol::{COPIES, LogId, SegmentId};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::disk::Disk;
@@ -54,28 +54,6 @@ tests!(
 #[test]
 fn a_look_up_revives_no_key_of_an_earlier_slot_epoch() {
     play_with(races::setup_nearly_empty, slot_has_been_in_the_log_before);
-}
-
-#[test]
-fn segments_of_the_first_feature_level_have_no_directories_and_answer_all_the_same() {
-    let setup = |seed| Setup {
-        mixed_builds: true,
-        ..races::setup(seed)
-    };
-    for is_upgraded in [false, true] {
-        play_with(setup, |world| {
-            let subject = subject_with_closed_segments(world);
-            assert_eq!(world.observer.map.feature_level, FeatureLevel::BASE);
-            let replicas = closed_replicas(world, subject.log);
-            assert!(replicas.iter().all(|it| it.directory().is_empty()));
-            if is_upgraded {
-                world.operator().finish_upgrade();
-            }
-            let subject = world.subject();
-            crash_without_replay(world, subject);
-            world.read_keys(|_| true);
-        });
-    }
 }
 
 /// The scrubber is what keeps such directories from lying for long, so it is switched off here.

@@ -8,8 +8,7 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog};
 use scatterback_protocol::disk::FileName;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator};
-use scatterback_protocol::{FeatureLevels, LogId, SegmentId};
-use scatterback_sim::upgrade::Builds;
+use scatterback_protocol::{LogId, SegmentId};
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
 
@@ -112,10 +111,10 @@ fn a_second_end_undoes_no_write_whatever_fails_next() {
     }
 }
 
-/// The mutant stands for a coordinator of release `8b5a952`, and is on only until the first end is
+/// A store from before feature level 4 may have such an end. The mutant is on only until it is
 /// recorded.
 #[test]
-fn an_end_that_8b5a952_recorded_is_given_up_only_together_with_later_writes() {
+fn an_end_without_its_highest_number_is_given_up_only_together_with_later_writes() {
     for die in [die_with_a_later_head, die_with_an_emptier_head] {
         play_with(setup, |world| {
             Mutant::activate(Some(Mutant::EndWithoutHighestNumber));
@@ -138,97 +137,6 @@ fn an_end_that_8b5a952_recorded_is_given_up_only_together_with_later_writes() {
     }
 }
 
-/// The mutant stands for a coordinator of release `8b5a952`, which also takes the operator's
-/// command. The cluster is below feature level 4, as it must be with that coordinator, and some
-/// nodes are old too.
-#[test]
-#[should_panic(expected = "an unacknowledged write has replaced the new owner's")]
-fn known_bug_accept_loss_under_a_coordinator_of_8b5a952_undoes_a_later_write() {
-    let setup = |seed| Setup {
-        mixed_builds: true,
-        ..setup(seed)
-    };
-    play_with(setup, |world| {
-        Mutant::activate(Some(Mutant::EndWithoutHighestNumber));
-        let (subject, end) = die_with_an_emptier_head(world);
-        expect_at_owner(world, "SET @key new", "OK");
-        give_up(world, subject.log, end);
-        kill_owner(world);
-        world.heal_network();
-        world.run_for(SECOND * 5);
-        Mutant::activate(None);
-        let owner = world.observer.owner(world.workload.keys[0].slot).unwrap();
-        if show(ask(world, owner, "GET @key").as_ref()) == "unsaved" {
-            Promise::RightAnswers.fail("an unacknowledged write has replaced the new owner's");
-        }
-    });
-}
-
-/// The same with nodes of this build. The first end may have been recorded by a coordinator of this
-/// build, whose number the old one ignores.
-#[test]
-fn accept_loss_under_a_coordinator_of_8b5a952_undoes_no_write_of_a_new_node() {
-    let setup = |seed| Setup {
-        mixed_builds: true,
-        ..setup(seed)
-    };
-    let old = Some(Mutant::EndWithoutHighestNumber);
-    for first_coordinator in [old, None] {
-        play_with(setup, |world| {
-            world.builds = Builds::New;
-            for id in world.nodes() {
-                world.kill(id);
-                world.start(id);
-                world.operator().demand_recovery(false);
-            }
-            Mutant::activate(first_coordinator);
-            let (subject, end) = die_with_an_emptier_head(world);
-            expect_at_owner(world, "SET @key new", "OK");
-            Mutant::activate(old);
-            give_up(world, subject.log, end);
-            kill_owner(world);
-            world.heal_network();
-            world.run_for(SECOND * 5);
-            Mutant::activate(None);
-            expect_at_owner(world, "GET @key", "new");
-            expect_at_owner(world, "GET @earlier", "kept");
-        });
-    }
-}
-
-/// An owner of release `8b5a952` would replay the entries with higher numbers.
-#[test]
-fn below_feature_level_4_the_loss_of_a_recorded_end_waits_for_the_upgrade() {
-    let setup = |seed| Setup {
-        mixed_builds: true,
-        ..setup(seed)
-    };
-    play_with(setup, |world| {
-        let (subject, end) = die_with_an_emptier_head(world);
-        expect_at_owner(world, "SET @key new", "OK");
-        lose_end(world, subject.log, end);
-        kill_owner(world);
-        world.heal_network();
-        expect_refusal(world, "Finish the upgrade");
-
-        world.builds = Builds::New;
-        for id in world.everyone() {
-            if world.processes[id].feature_levels() != FeatureLevels::OF_THIS_BUILD {
-                world.kill(id);
-            }
-            world.start(id);
-            world.run_for(SECOND * 2);
-        }
-        let reply = world.operator().raise_feature_level();
-        assert_eq!(reply, Some(AdminReply::Done));
-        world.run_for(SECOND);
-        accept(world, subject.log, false);
-        world.run_for(SECOND * 5);
-        expect_at_owner(world, "GET @key", "new");
-        expect_at_owner(world, "GET @earlier", "kept");
-    });
-}
-
 #[test]
 fn a_second_end_is_checked_for_torn_transactions_whichever_coordinator_finds_it() {
     for is_replaced in [false, true] {
@@ -238,9 +146,9 @@ fn a_second_end_is_checked_for_torn_transactions_whichever_coordinator_finds_it(
     }
 }
 
-/// The mutant stands for a coordinator of that release. The same check finds torn collections.
+/// The same check finds torn collections.
 #[test]
-fn a_second_end_is_checked_although_8b5a952_recorded_the_first() {
+fn a_second_end_is_checked_although_the_first_lacks_its_highest_number() {
     let mutant = Some(Mutant::EndWithoutHighestNumber);
     play_with(setup, |world| tear_a_transaction(world, mutant, Some(None)));
 }

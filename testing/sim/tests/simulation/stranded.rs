@@ -481,7 +481,7 @@ fn keys_of_a_direct_move_are_served_after_a_clean_split() {
     });
 }
 
-/// A coordinator of release `8b5a952` passes nothing on, so the slots go to a third master.
+/// Not even the coordinator can pass their messages on, so the slots go to a third master.
 #[test]
 fn a_move_ends_although_its_two_sides_have_no_route_at_all() {
     play(7, |world| {

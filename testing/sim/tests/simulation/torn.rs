@@ -4,12 +4,11 @@ use crate::on_demand::{ask, await_missing, destroy_segment, expect, segment_with
 use crate::on_demand::{segment_with_mark, write_in_own_segment};
 use crate::races;
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
-use scatterback_protocol::admin::{AdminReply, AdminRequest};
+use scatterback_protocol::SegmentId;
+use scatterback_protocol::admin::AdminRequest;
 use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
 use scatterback_protocol::message::{Purpose, ToBackup, ToCoordinator, ToMaster, decode};
 use scatterback_protocol::takeover::{Manifest, ReadPart};
-use scatterback_protocol::{FeatureLevels, SegmentId};
-use scatterback_sim::upgrade::Builds;
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Promise, Setup, World};
@@ -27,49 +26,6 @@ pub fn collection_is_torn(world: &mut World) {
     let recoveries = status.history.recoveries.iter();
     let names = Vec::from_iter(recoveries.flat_map(|it| &it.removed));
     assert!(matches!(names[..], [name] if name.ends_with("}torn")));
-}
-
-#[test]
-fn a_collection_without_a_sum_is_withheld_only_once_the_level_is_raised() {
-    let setup = |seed| Setup {
-        mixed_builds: true,
-        ..races::setup(seed)
-    };
-    for is_raised in [false, true] {
-        play_with(setup, |world| {
-            let (subject, _) = write_collections(world);
-            if is_raised {
-                world.builds = Builds::New;
-                for id in world.everyone() {
-                    if world.processes[id].feature_levels() != FeatureLevels::OF_THIS_BUILD {
-                        world.kill(id);
-                    }
-                    world.start(id);
-                    world.run_for(SECOND * 2);
-                }
-                let reply = world.operator().raise_feature_level();
-                assert_eq!(reply, Some(AdminReply::Done));
-                world.run_for(SECOND);
-            }
-            // The segment is destroyed only now, since a restart could mend it from the journal.
-            world.run_for(SECOND * 10);
-            let subject = world.subject_of(subject.key);
-            write_in_own_segment(world, subject, "SET @other others-value");
-            write_in_own_segment(world, subject, "SET @string 2");
-            let lost = segment_with(world, subject.log, "others-value");
-            destroy_segment(world, subject.log, lost);
-            world.kill(subject.master);
-            await_missing(world, lost);
-            accept_loss(world, subject);
-            world.run_for(SECOND * 5);
-            let owner = world.subject_of(subject.key).master;
-            if is_raised {
-                expect(world, owner, "ZCARD @whole", "-TORN");
-                expect(world, owner, "RENAME @whole @whole", "OK");
-            }
-            expect(world, owner, "ZCARD @whole", "40");
-        });
-    }
 }
 
 #[test]
