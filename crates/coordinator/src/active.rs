@@ -20,7 +20,7 @@ use scatterback_protocol::exit::ExitHash;
 use scatterback_protocol::map::Profile;
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
-use scatterback_protocol::{Addr, Time, Timing};
+use scatterback_protocol::{Addr, Build, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Active {
@@ -190,7 +190,7 @@ impl Active {
                 let (balancer, store, inputs) = self.balancing();
                 balancer.consider(offer, store, inputs, turn);
             }
-            ToCoordinator::Watching => self.answer_standby(from, turn),
+            ToCoordinator::Watching(build) => self.answer_standby(from, build, turn),
             ToCoordinator::Admin(request) => {
                 let reply = self.administer(request, turn);
                 turn.out.send(from, reply);
@@ -371,12 +371,12 @@ impl Active {
 
     /// A coordinator that no node can reach gives no answer, so that the standby takes over. Nor
     /// does one whose write has waited for longer than the store needs to elect a new leader.
-    fn answer_standby(&mut self, standby: Addr, turn: &mut Turn) {
+    fn answer_standby(&mut self, standby: Addr, build: Option<Build>, turn: &mut Turn) {
         let state = self.store.committed();
         let store_answers = !self.store.is_writing()
             || turn.now < self.store_idle_at + turn.config.timing.failure_timeout * 2;
         if store_answers && (self.detector.hears_anyone(turn) || !state.map.is_formed()) {
-            self.standbys.heard(standby, turn);
+            self.standbys.heard(standby, build, turn);
             let counter = state.counter;
             turn.out.send(standby, ToCoordinator::Leading { counter });
         }
@@ -529,7 +529,7 @@ mod tests {
             driver.out.messages.clear();
             active.handle(
                 testing::addr(9),
-                ToCoordinator::Watching,
+                ToCoordinator::Watching(None),
                 &mut driver.turn(),
             );
             let is_leading = |(_, it): &(_, _)| {

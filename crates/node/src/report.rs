@@ -5,12 +5,12 @@ use crate::traffic::Traffic;
 use scatterback_commands::{ClientStats, Command, CommandLatency};
 use scatterback_log::Usage;
 use scatterback_master::Master;
-use scatterback_protocol::Time;
 use scatterback_protocol::admin::Figures;
 use scatterback_protocol::halves::{BackupStatus, DiskStats};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::room::SLOTS_REPORTED;
+use scatterback_protocol::{Build, Time};
 
 /// What a node's own monitoring port shows.
 pub struct Report {
@@ -75,6 +75,7 @@ impl Sources<'_> {
     pub fn figures(&self, health: &Health) -> Figures {
         let (disk, [reads, writes]) = (self.backup.disk, self.traffic.latency());
         Figures {
+            build: Some(Build::own()),
             slots_served: health.slots_served,
             slots_waiting: health.slots_waiting,
             slots_kept: health.slots_kept,

@@ -6,7 +6,7 @@ use crate::latency::Histogram;
 use crate::map::{Duty, Member};
 use crate::room::SLOTS_REPORTED;
 use crate::takeover::REMOVED_NAMES_MAX;
-use crate::{Addr, FeatureLevel, FeatureLevels, LogId, SegmentId, Slot, SlotRange};
+use crate::{Addr, Build, FeatureLevel, FeatureLevels, LogId, SegmentId, Slot, SlotRange};
 use minicbor::{Decode, Encode};
 use serde::Serialize;
 use std::time::Duration;
@@ -109,12 +109,26 @@ pub struct Status {
     pub history: History,
     #[n(11)]
     pub feature_level: FeatureLevel,
+    /// That of the active coordinator.
+    #[n(40)]
+    pub build: Option<Build>,
+    /// Those that it has lately heard.
+    #[cbor(n(41), default)]
+    pub standbys: Vec<StandbyStatus>,
     #[n(12)]
     pub store: Box<StoreStatus>,
     #[cbor(n(20), default)]
     pub racks: Box<RackStatus>,
     #[cbor(n(33), default)]
     pub clocks: ClockStatus,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
+pub struct StandbyStatus {
+    #[n(0)]
+    pub addr: Addr,
+    #[n(1)]
+    pub build: Build,
 }
 
 /// What the active coordinator knows about racks, beyond what the nodes say of themselves.
@@ -225,6 +239,8 @@ pub struct NodeStatus {
 /// field `#[cbor(default)]`, since older nodes will not send it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize)]
 pub struct Figures {
+    #[n(52)]
+    pub build: Option<Build>,
     #[n(0)]
     pub slots_served: usize,
     /// Slots that it owns and has not replayed yet.

@@ -6,6 +6,7 @@
 pub mod admin;
 mod average;
 pub mod blob;
+mod build;
 pub mod checksum;
 pub mod clocks;
 pub mod copies;
@@ -34,6 +35,7 @@ pub mod time;
 mod timeouts;
 
 pub use average::{Average, Peak};
+pub use build::Build;
 pub use ids::{AssignmentId, ClusterId, LogId, NodeId, SegmentId, Seq};
 pub use level::{FeatureLevel, FeatureLevels};
 pub use retry::{Backoff, Penalties, Retry};

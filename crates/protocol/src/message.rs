@@ -16,7 +16,7 @@ use crate::map::Profile;
 use crate::pubsub::PubSubMessage;
 use crate::segment::{DurableMark, Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo, Size};
 use crate::takeover::{Chunk, DirectoryRuns, MigrationChunk, Pull, Read, TakeoverReport, Ticket};
-use crate::{Addr, AssignmentId, FeatureLevel, LogId, NodeId, SegmentId, Slot, blob};
+use crate::{Addr, AssignmentId, Build, FeatureLevel, LogId, NodeId, SegmentId, Slot, blob};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use std::time::Duration;
@@ -537,7 +537,7 @@ pub enum ToCoordinator {
     },
     /// From a standby to the active coordinator, which answers [`ToCoordinator::Leading`].
     #[n(12)]
-    Watching,
+    Watching(#[n(0)] Option<Build>),
     #[n(13)]
     Leading {
         #[n(0)]

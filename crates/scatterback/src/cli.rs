@@ -10,6 +10,7 @@ use crate::{
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use scatterback_metastore::{Sqlite, serve_parent};
+use scatterback_protocol::Build;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use tracing::Level;
@@ -17,7 +18,7 @@ use tracing::Level;
 /// An in-memory key-value store that speaks the Redis Cluster protocol, keeps its backups on disk,
 /// and recovers a crashed server's keys within seconds. To try it, run `scatterback local up`.
 #[derive(Parser)]
-#[command(name = "scatterback", version)]
+#[command(name = "scatterback", version = Build::own().to_string())]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -88,6 +89,7 @@ enum Command {
 }
 
 pub fn main() -> ExitCode {
+    Build::set_own_commit(env!("SCATTERBACK_COMMIT"));
     let program = config::extend(Cli::command());
     let argv = match config::with_file(&program, std::env::args_os().collect()) {
         Ok(argv) => argv,
@@ -116,6 +118,9 @@ pub fn main() -> ExitCode {
         Command::Node(_) | Command::Coordinator(_) | Command::Proxy(_)
     );
     let log = logging::start(cli.log_level, cli.log_format, is_server);
+    if is_server {
+        tracing::info!("Scatterback {}", Build::own());
+    }
     for name in config::unknown_variables(&program) {
         tracing::warn!("the environment has {name}, which is not a setting");
     }

@@ -4,6 +4,7 @@
 //! plain integers instead, and those are copied here when someone asks.
 
 use prometheus::proto::{self, LabelPair, Metric, MetricFamily, MetricType};
+use scatterback_protocol::Build;
 use scatterback_protocol::latency::{BOUNDS_US, Histogram};
 use std::time::Duration;
 
@@ -57,12 +58,17 @@ impl Metrics {
 
     pub(super) fn build_info(&mut self) {
         let mut metric = gauge(true);
-        metric.set_label(label("version", env!("CARGO_PKG_VERSION").into()));
+        let build = Build::own();
+        let labels = [
+            label("commit", build.commit()),
+            label("version", build.version()),
+        ];
+        metric.set_label(labels.concat());
         self.add(
             "build_info",
             MetricType::GAUGE,
             vec![metric],
-            "The program's version",
+            "The program's version and commit",
         );
     }
 

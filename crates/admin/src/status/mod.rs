@@ -4,6 +4,7 @@ mod racks;
 mod render;
 mod store;
 mod summary;
+mod versions;
 
 pub use racks::{Rack, Racks};
 pub use render::{describe_incomplete, render};
@@ -14,3 +15,4 @@ pub(crate) use render::{State as NodeState, some_of};
 pub(crate) use store::describe_store;
 #[cfg(test)]
 pub(crate) use summary::tests;
+pub(crate) use versions::{Versions, build_of};

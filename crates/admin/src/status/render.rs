@@ -2,6 +2,7 @@
 
 use super::store::render_store;
 use super::summary::{Forecast, Outlier, Summary};
+use super::versions::Versions;
 use bytesize::ByteSize;
 use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::admin::{Figures, IncompleteLog, NodeStatus, RecoveryReport, Status};
@@ -211,6 +212,14 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         ("Recovery", forecast),
         ("Traffic", Some(traffic)),
         ("Latency", latency_line(summary)),
+        (
+            "Version",
+            Some(
+                Versions::of(status)
+                    .describe()
+                    .join(&format!("\n{:13}", "")),
+            ),
+        ),
         ("Upgrade", upgrade_line(status)),
         ("Balance", balance_line(status)),
         (

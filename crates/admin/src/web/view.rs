@@ -2,7 +2,9 @@
 //! to the page and may change with any build: programs should read `status --json`.
 
 use super::feed::{self, CHART_MS, Feed};
-use crate::status::{NodeState, Summary, describe_incomplete, describe_store, some_of};
+use crate::status::{
+    NodeState, Summary, Versions, build_of, describe_incomplete, describe_store, some_of,
+};
 use scatterback_protocol::admin::{Figures, NodeStatus, Status, StoreStatus};
 use scatterback_protocol::slot::SLOT_COUNT;
 use serde::Serialize;
@@ -41,6 +43,7 @@ pub fn of(feed: &Feed) -> Value {
             "wall_ms": wall_ms,
             "coordinator": status.coordinator,
             "feature_level": status.feature_level,
+            "versions": Versions::of(status).describe(),
             "absorb": status.absorb,
             "slots": {
                 "in_memory": status.slots_served.saturating_sub(slots_on_demand(status)),
@@ -156,6 +159,11 @@ fn remarks(status: &Status, summary: &Summary) -> Vec<Remark> {
         }
         remarks.extend(racks.warnings.iter().map(|it| remark(Tone::Warn, it)));
     }
+    let versions = Versions::of(status);
+    if versions.are_mixed() {
+        let text = format!("Mixed versions:\n{}", versions.describe().join("\n"));
+        remarks.push(remark(Tone::Busy, text));
+    }
     remarks.sort_by_key(|remark| remark.tone);
     remarks
 }
@@ -199,6 +207,7 @@ fn node(node: &NodeStatus, summary: &Summary) -> Value {
         "machine": profile.machine,
         "rack": profile.rack,
         "addr": profile.client_addr,
+        "version": build_of(node),
         "tone": tone,
         "state": state,
         "slots": node.slots,

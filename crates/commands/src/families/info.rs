@@ -6,6 +6,7 @@ use crate::outcome::Outcome;
 use crate::pubsub::Scope;
 use crate::request::Request;
 use bytesize::ByteSize;
+use scatterback_protocol::Build;
 use std::fmt::Write;
 
 type Lines = Vec<(String, String)>;
@@ -75,7 +76,8 @@ fn server(request: &mut Request) -> Lines {
         ("redis_version", &REDIS_VERSION),
         ("redis_mode", &"cluster"),
         ("server_name", &"scatterback"),
-        ("scatterback_version", &env!("CARGO_PKG_VERSION")),
+        ("scatterback_version", &Build::own().version()),
+        ("scatterback_commit", &Build::own().commit()),
         ("os", &std::env::consts::OS),
         ("tcp_port", &port),
         ("uptime_in_seconds", &uptime_s),

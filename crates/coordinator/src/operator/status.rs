@@ -5,10 +5,12 @@ use crate::membership::{Clocks, Membership};
 use crate::recovery::{Recoveries, Recovery};
 use crate::view::View;
 use crate::{Ticks, Turn};
-use scatterback_protocol::admin::{IncompleteLog, NodeStatus, RackStatus, Status, StoreStatus};
+use scatterback_protocol::admin::{
+    IncompleteLog, NodeStatus, RackStatus, StandbyStatus, Status, StoreStatus,
+};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::{Assignment, ClusterMap, Member, Source};
-use scatterback_protocol::{Addr, NodeId, Timing};
+use scatterback_protocol::{Addr, Build, NodeId, Timing};
 use std::collections::BTreeMap;
 
 /// The parts that the status reads.
@@ -22,19 +24,20 @@ pub struct Inputs<'a> {
     pub standbys: &'a Standbys,
 }
 
-/// When each standby was last heard.
+/// When each standby was last heard, and what it runs.
 #[derive(Default)]
-pub struct Standbys(BTreeMap<Addr, Ticks>);
+pub struct Standbys(BTreeMap<Addr, (Ticks, Build)>);
 
 impl Standbys {
-    pub fn heard(&mut self, standby: Addr, turn: &Turn) {
-        self.0.insert(standby, turn.ticks);
+    pub fn heard(&mut self, standby: Addr, build: Option<Build>, turn: &Turn) {
+        self.0
+            .insert(standby, (turn.ticks, build.unwrap_or(Build::UNTOLD)));
     }
 
-    fn heard_lately(&self, turn: &Turn) -> impl Iterator<Item = Addr> {
+    fn heard_lately(&self, turn: &Turn) -> impl Iterator<Item = StandbyStatus> {
         let since = (turn.ticks).saturating_sub(turn.config.ticks_in(Timing::heartbeat));
-        let lately = self.0.iter().filter(move |(_, heard)| **heard >= since);
-        lately.map(|(addr, _)| *addr)
+        let lately = self.0.iter().filter(move |(_, (heard, _))| *heard >= since);
+        lately.map(|(&addr, &(_, build))| StandbyStatus { addr, build })
     }
 }
 
@@ -60,6 +63,8 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
             .count(),
         assignments: assignments.len(),
         feature_level: map.feature_level,
+        build: Some(Build::own()),
+        standbys: inputs.standbys.heard_lately(turn).collect(),
         absorb: turn.config.absorb,
         failure_timeout: turn.config.timing.failure_timeout,
         coordinator: turn.config.name.clone(),
@@ -118,7 +123,7 @@ fn racks(map: &ClusterMap, standbys: &Standbys, turn: &Turn) -> RackStatus {
     };
     let coordinators = [turn.config.addr]
         .into_iter()
-        .chain(standbys.heard_lately(turn));
+        .chain(standbys.heard_lately(turn).map(|it| it.addr));
     RackStatus {
         is_absorbed: turn.config.absorb_rack,
         coordinators: coordinators.map(rack_at).collect(),

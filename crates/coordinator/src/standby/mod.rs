@@ -14,7 +14,9 @@ use scatterback_protocol::fence::{Fence, InquiryId};
 use scatterback_protocol::map::{Leader, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
-use scatterback_protocol::{Addr, AssignmentId, ClusterId, FeatureLevel, LogId, Time, Timing};
+use scatterback_protocol::{
+    Addr, AssignmentId, Build, ClusterId, FeatureLevel, LogId, Time, Timing,
+};
 use std::ops::Range;
 use store_check::{Lacking, StoreCheck};
 
@@ -218,7 +220,7 @@ impl Standby {
                     leader_is_gone: true,
                 };
             } else {
-                turn.out.send(peer, ToCoordinator::Watching);
+                turn.out.send(peer, watching());
             }
         }
     }
@@ -248,7 +250,7 @@ impl Standby {
             Step::Watching { .. } if is_tick && turn.is_due(Timing::renewal) => {
                 self.leader
                     .into_iter()
-                    .for_each(|leader| turn.out.send(leader, ToCoordinator::Watching));
+                    .for_each(|leader| turn.out.send(leader, watching()));
             }
             Step::AskingNodes { state, since, .. }
                 if state.counter < must_reach || turn.ticks - *since > timeout =>
@@ -381,7 +383,7 @@ impl Standby {
         let is_still_gone = std::mem::replace(&mut self.leader, leader) == leader && leader_is_gone;
         if let Some(leader) = leader.filter(|&leader| leader != turn.config.addr && !is_still_gone)
         {
-            turn.out.send(leader, ToCoordinator::Watching);
+            turn.out.send(leader, watching());
             self.step = Step::Watching { heard: turn.ticks };
             self.store_check = StoreCheck::default();
         } else {
@@ -403,6 +405,10 @@ impl Standby {
     }
 }
 
+fn watching() -> ToCoordinator {
+    ToCoordinator::Watching(Some(Build::own()))
+}
+
 fn ping_a_sample(state: &State, leader: Option<Addr>, inquiry: Option<InquiryId>, turn: &mut Turn) {
     for member in turn
         .rng
@@ -413,7 +419,7 @@ fn ping_a_sample(state: &State, leader: Option<Addr>, inquiry: Option<InquiryId>
     leader
         .filter(|&leader| leader != turn.config.addr)
         .into_iter()
-        .for_each(|leader| turn.out.send(leader, ToCoordinator::Watching));
+        .for_each(|leader| turn.out.send(leader, watching()));
 }
 
 fn ping(

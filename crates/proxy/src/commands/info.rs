@@ -6,6 +6,7 @@ use crate::cluster::Caller;
 use crate::replies;
 use crate::request::Origin;
 use scatterback_commands::REDIS_VERSION;
+use scatterback_protocol::Build;
 use scatterback_resp::frames;
 use scatterback_resp::words::{Args, Keyword};
 use std::cell::RefCell;
@@ -64,7 +65,8 @@ fn own_sections(proxy: &Proxy) -> Vec<Section> {
         line("redis_version", &REDIS_VERSION),
         line("redis_mode", &"standalone"),
         line("server_name", &"scatterback"),
-        line("scatterback_version", &env!("CARGO_PKG_VERSION")),
+        line("scatterback_version", &Build::own().version()),
+        line("scatterback_commit", &Build::own().commit()),
         line("process_id", &std::process::id()),
         line("uptime_in_seconds", &proxy.started_at.elapsed().as_secs()),
     ];

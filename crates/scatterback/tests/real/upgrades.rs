@@ -2,16 +2,16 @@
 
 use crate::fixture::{Fixture, Home};
 use crate::harness::{PROGRAM, eventually};
-use crate::traffic::Traffic;
+use crate::traffic::{Traffic, connect};
 use redis::cluster::ClusterConnection;
 use redis::{RedisResult, Value};
 use scatterback::local::{self, Cluster, Process, Role, Settings};
 use scatterback_protocol::admin::NodeStatus;
 use scatterback_protocol::level::{OLDEST_PEER, UPGRADE_STEP};
-use scatterback_protocol::{FeatureLevel, FeatureLevels, LogId};
+use scatterback_protocol::{Addr, FeatureLevel, FeatureLevels, LogId};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command};
 use std::time::{Duration, SystemTime};
 use tempfile::TempDir;
 
@@ -26,13 +26,13 @@ fn each_release_that_may_be_a_peer_rolls_to_this_build_and_back() {
     let peers = Vec::from_iter(versions.skip_while(|it| it != OLDEST_PEER));
     assert!(!peers.is_empty(), "{OLDEST_PEER} is not a release");
     for version in peers.iter().filter(|it| *it != env!("CARGO_PKG_VERSION")) {
-        roll(Upgrade::start(&program_of(version), None));
+        roll(&program_of(version), None);
     }
 }
 
 #[test]
 fn a_build_with_a_lower_feature_level_rolls_to_this_one_and_back() {
-    roll(Upgrade::start(PROGRAM, Some(LEVELS.lowest)));
+    roll(PROGRAM, Some(LEVELS.lowest));
 }
 
 #[test]
@@ -131,15 +131,50 @@ enum Build {
     New,
 }
 
-/// A cluster under load, each of whose processes can run either build.
+/// A cluster under load, each of whose processes can run either build. The load also passes
+/// through the proxies, if there are any.
 struct Upgrade {
-    fixture: Fixture,
     traffic: Traffic,
+    proxies: Vec<Proxy>,
+    fixture: Fixture,
     /// The processes as the old build started them.
     old: Vec<Process>,
 }
 
-fn roll(mut upgrade: Upgrade) {
+struct Proxy {
+    child: Child,
+    addr: Addr,
+}
+
+impl Proxy {
+    fn start(program: &str, addr: Addr, nodes: &[Addr]) -> Proxy {
+        let nodes = Vec::from_iter(nodes.iter().map(Addr::to_string)).join(",");
+        let flags = format!("proxy --listen {addr} --cluster {nodes} --log-level error");
+        let child = Command::new(program)
+            .args(flags.split(' '))
+            .spawn()
+            .unwrap();
+        let proxy = Proxy { child, addr };
+        proxy.await_answer();
+        proxy
+    }
+
+    fn await_answer(&self) {
+        eventually("the proxy answers", || {
+            let mut connection = connect(self.addr, Duration::from_secs(10))?;
+            redis::Cmd::get("key:0").query::<String>(&mut connection)
+        });
+    }
+}
+
+impl Drop for Proxy {
+    fn drop(&mut self) {
+        drop((self.child.kill(), self.child.wait()));
+    }
+}
+
+fn roll(program: &str, cap: Option<FeatureLevel>) {
+    let mut upgrade = Upgrade::with_proxies(program, cap, &[program, PROGRAM]);
     let old_level = upgrade.level();
     let order = [Role::Coordinator, Role::Node]
         .map(|role| upgrade.fixture.names(role))
@@ -153,6 +188,9 @@ fn roll(mut upgrade: Upgrade) {
     upgrade.crash(&[&active, "node-3"]);
     upgrade.replace(&first[1..], Build::New);
     upgrade.expect_refusal("nodes left to upgrade: 3");
+    if program != PROGRAM {
+        upgrade.expect_mixed_versions("node-3, node-4, node-5");
+    }
     upgrade.crash(&["node-0"]);
     upgrade.crash(&["node-4"]);
     upgrade.replace(second, Build::New);
@@ -184,8 +222,12 @@ fn roll(mut upgrade: Upgrade) {
 }
 
 impl Upgrade {
-    /// The old program lays out the cluster, since it may not know the flags that this one uses.
     fn start(program: &str, cap: Option<FeatureLevel>) -> Upgrade {
+        Upgrade::with_proxies(program, cap, &[])
+    }
+
+    /// The old program lays out the cluster, since it may not know the flags that this one uses.
+    fn with_proxies(program: &str, cap: Option<FeatureLevel>, proxies: &[&str]) -> Upgrade {
         let home = Home::new();
         let flags = "local up --detach --nodes 6 --segment-size 64KiB --failure-timeout 1s";
         let mut command = Command::new(program);
@@ -209,16 +251,24 @@ impl Upgrade {
             home,
         };
         fixture.write_data();
-        let traffic = fixture.traffic();
+        let (mut addrs, port) = (fixture.cluster.client_addrs(), fixture.home.ports.first - 1);
+        let start = |(host, program): (u8, &&str)| {
+            Proxy::start(program, ([127, 0, 0, host], port).into(), &addrs)
+        };
+        let proxies = Vec::from_iter((1..).zip(proxies).map(start));
+        addrs.extend(proxies.iter().map(|it| it.addr));
+        let traffic = Traffic::start(addrs);
         Upgrade {
             fixture,
             traffic,
+            proxies,
             old,
         }
     }
 
     /// Every answer that the clients got must be right, and no two builds may have fallen out.
     fn check(self) {
+        self.proxies.iter().for_each(Proxy::await_answer);
         self.traffic.check();
         for process in &self.old {
             let log = fs::read_to_string(process.log_path()).unwrap();
@@ -274,9 +324,25 @@ impl Upgrade {
         });
         self.fixture.cluster.kill(names).unwrap();
         self.fixture.check_data();
+        self.proxies.iter().for_each(Proxy::await_answer);
         self.traffic.await_writes();
         self.fixture.restart(names);
         self.fixture.wait_until_ready();
+    }
+
+    fn expect_mixed_versions(&self, old_nodes: &str) {
+        let version = output_of(Command::new(PROGRAM).arg("--version"));
+        let version = version.trim_end().strip_prefix("scatterback ").unwrap();
+        eventually("the status names who runs which version", || {
+            let (_, text) = self.fixture.home.run("status", "");
+            let new = text
+                .lines()
+                .find(|it| it.contains(&format!("{version} on coordinator-")));
+            let names_all = new.is_some_and(|it| it.matches("the standby at").count() == 2);
+            (names_all && text.contains(&format!(" on {old_nodes}\n")))
+                .then_some(())
+                .ok_or(text)
+        });
     }
 
     fn expect_refusal(&self, reason: &str) {

@@ -21,7 +21,8 @@ function draw() {
   document.body.classList.toggle("stale", Boolean(view.is_stale));
   const cluster = view.cluster;
   if (!cluster) return;
-  const facts = `${cluster.coordinator} is active · feature level ${cluster.feature_level}`;
+  const version = cluster.versions.length > 1 ? "mixed versions" : `version ${cluster.versions[0]}`;
+  const facts = `${cluster.coordinator} is active · ${version} · feature level ${cluster.feature_level}`;
   show("source", view.is_stale
     ? key("bad", `As it was at ${clock(cluster.wall_ms)}`)
     : key("ok", `Live${view.served_by === cluster.coordinator ? "" : ` through ${view.served_by}`} · ${facts}`));

@@ -30,7 +30,7 @@ export function drawNodes(latest) {
   const size = nodes.length <= CARDS_MAX ? "cards" : nodes.length <= LARGE_SQUARES_MAX ? "large" : "small";
 
   const draw = (node) => {
-    const isMatch = [node.name, node.rack, node.machine, node.addr, node.state].join(" ").toLowerCase().includes(wanted);
+    const isMatch = [node.name, node.rack, node.machine, node.addr, node.state, node.version].join(" ").toLowerCase().includes(wanted);
     const isShaded = measure && node.figures && node.tone !== "bad";
     const attributes = {
       "data-name": node.name,
@@ -87,6 +87,7 @@ function drawTip() {
   const it = node.figures;
   const rows = [
     ["Where", [node.rack, node.machine, node.addr].filter(Boolean).join(" · ")],
+    ["Version", node.version ?? "unknown"],
     ["Slots", count(node.slots)],
     ...(it ? [
       ["Memory", `${bytes(it.live_bytes)} of ${bytes(it.capacity_bytes)}`],
