@@ -59,7 +59,7 @@ pub enum WireError {
     Version(u16),
     #[error("it supports {0} of the cluster's features, and this program {ours}", ours = FeatureLevels::OF_THIS_BUILD)]
     NoCommonLevel(FeatureLevels),
-    #[error("it is older than release {OLDEST_PEER}: {UPGRADE_STEP}")]
+    #[error("it is a build from before release {OLDEST_PEER}: {UPGRADE_STEP}")]
     Outdated,
     #[error("it announced a message of {0} bytes")]
     TooLarge(usize),
