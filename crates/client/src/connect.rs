@@ -8,6 +8,7 @@ use crate::home::{Home, Identity};
 use crate::reply::Parser;
 use crate::{Command, Login, Reply, Tls};
 use bytes::BytesMut;
+use scatterback_protocol::level::{OLDEST_PEER, UPGRADE_STEP};
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -39,7 +40,7 @@ pub async fn dial(
     Ok(stream)
 }
 
-/// Asks all seeds at once, and fails if they are of more than one cluster. One that does not
+/// Asks all seeds at once, and fails if they are of more than one cluster, or if one is too old. One that does not
 /// answer has no say.
 pub async fn survey_seeds(
     home: &Home,
@@ -47,18 +48,24 @@ pub async fn survey_seeds(
     login: Option<&Login>,
 ) -> Result<(), String> {
     let (mut meetings, patience) = (JoinSet::new(), STAGGER * ATTEMPTS_MAX as u32);
-    for &seed in home.seeds().iter().filter(|_| home.seeds().len() > 1) {
+    for &seed in home.seeds() {
         let (tls, login) = (tls.cloned(), login.cloned());
         meetings.spawn(async move {
             let met = meet(seed, tls.as_ref(), login.as_ref(), patience).await;
-            met.map(|(_, identity)| (seed, identity))
+            (seed, met.map(|(_, identity)| identity))
         });
     }
     let (mut answers, mut deadline) = (Vec::new(), Instant::now() + patience);
     while let Ok(Some(met)) = timeout_at(deadline, meetings.join_next()).await {
-        if let Ok(Ok(answer)) = met {
-            answers.push(answer);
-            deadline = deadline.min(Instant::now() + 2 * STAGGER);
+        match met {
+            Ok((seed, Ok(identity))) => {
+                answers.push((seed, identity));
+                deadline = deadline.min(Instant::now() + 2 * STAGGER);
+            }
+            Ok((seed, Err(error))) if error.kind() == io::ErrorKind::Unsupported => {
+                return Err(format!("the node at {seed} was refused, because {error}"));
+            }
+            _ => {}
         }
     }
     home.settle(answers)
@@ -94,21 +101,49 @@ async fn greet(stream: &mut impl Stream, login: Option<&Login>) -> io::Result<Id
         auth.arg(&login.password).encode(&mut wire);
     }
     Command::keyless("CLIENT").arg("CLUSTER").encode(&mut wire);
-    stream.write_all(&wire).await?;
+    let mut replies = ask(stream, &wire, 1 + usize::from(login.is_some())).await?;
+    let identity = Identity::of(replies.pop().expect("it has answered"))?;
+    if identity == Identity::Unnamed {
+        refuse_if_outdated(stream).await?;
+    }
+    Ok(identity)
+}
+
+/// Release 0.1.0 does not say its age either, but its map has a fifth field, which older ones lack.
+async fn refuse_if_outdated(stream: &mut impl Stream) -> io::Result<()> {
+    let mut wire = Vec::new();
+    Command::keyless("CLUSTER")
+        .arg("NEXTMAP")
+        .arg("-1")
+        .encode(&mut wire);
+    match &ask(stream, &wire, 1).await?[..] {
+        [Reply::Array(fields)] if fields.len() < 5 => Err(io::Error::new(
+            io::ErrorKind::Unsupported,
+            format!("it is a build from before release {OLDEST_PEER}: {UPGRADE_STEP}"),
+        )),
+        // It has not joined yet.
+        [Reply::Error(text)] if !text.starts_with("ERR ") => Err(io::Error::other(text.clone())),
+        _ => Ok(()),
+    }
+}
+
+/// Sends so many requests, and reads their replies. An error from any but the last is a refused
+/// login.
+async fn ask(stream: &mut impl Stream, wire: &[u8], count: usize) -> io::Result<Vec<Reply>> {
+    stream.write_all(wire).await?;
     stream.flush().await?;
-    let (mut parser, mut bytes) = (Parser::default(), BytesMut::new());
-    let mut awaits_login = login.is_some();
-    loop {
+    let (mut parser, mut bytes, mut replies) = (Parser::default(), BytesMut::new(), Vec::new());
+    while replies.len() < count {
         match parser.next(&mut bytes)? {
-            Some(Reply::Error(text)) if awaits_login => return Err(denied(text)),
-            Some(_) if awaits_login => awaits_login = false,
-            Some(reply) => return Identity::of(reply),
+            Some(Reply::Error(text)) if replies.len() + 1 < count => return Err(denied(text)),
+            Some(reply) => replies.push(reply),
             None if stream.read_buf(&mut bytes).await? == 0 => {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             None => {}
         }
     }
+    Ok(replies)
 }
 
 /// The result of whichever attempt ends first. Earlier ones go on, since the network may be merely

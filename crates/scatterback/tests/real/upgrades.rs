@@ -66,6 +66,25 @@ fn this_build_does_not_join_a_cluster_of_release_0_0_3() {
         upgrade.start_as(name, Build::Old);
         upgrade.fixture.wait_until_ready();
     }
+
+    // The snapshot is taken with the Rust client.
+    let (node, home) = (
+        upgrade.fixture.cluster.client_addrs()[0],
+        &upgrade.fixture.home,
+    );
+    for words in [
+        format!("snapshot --to {}/snapshot", home.dir.path().display()),
+        format!("proxy --listen 127.0.0.1:{}", home.ports.first - 1),
+    ] {
+        let mut command = Command::new("timeout");
+        command.args(["60", PROGRAM]).args(words.split(' '));
+        let output = command.arg(format!("--cluster={node}")).output().unwrap();
+        let errors = String::from_utf8(output.stderr).unwrap();
+        assert!(
+            output.status.code() == Some(1) && errors.contains(UPGRADE_STEP),
+            "{errors}"
+        );
+    }
     upgrade.fixture.check_data();
     upgrade.traffic.check();
 }
@@ -154,9 +173,7 @@ impl Proxy {
             .args(flags.split(' '))
             .spawn()
             .unwrap();
-        let proxy = Proxy { child, addr };
-        proxy.await_answer();
-        proxy
+        Proxy { child, addr }
     }
 
     fn await_answer(&self) {
@@ -256,6 +273,7 @@ impl Upgrade {
             Proxy::start(program, ([127, 0, 0, host], port).into(), &addrs)
         };
         let proxies = Vec::from_iter((1..).zip(proxies).map(start));
+        proxies.iter().for_each(Proxy::await_answer);
         addrs.extend(proxies.iter().map(|it| it.addr));
         let traffic = Traffic::start(addrs);
         Upgrade {
