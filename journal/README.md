@@ -132,4 +132,5 @@ master's keys waited until its whole log had been replayed.
 - [suspicions.md](suspicions.md): what became of the suspicions that came from reading alone
 - [changed-fault-tests.md](changed-fault-tests.md): what we do when a fault test fails, and the review of every change
   to one
+- [manual.md](manual.md): cutting the manual by over half without losing its facts, and the lists that are generated
 - [cold-read.md](cold-read.md): what a reader who had never seen the code could not explain back from the documents
