@@ -3,6 +3,7 @@
 //! A part is `slots-FIRST-LAST.rdb` and its manifest, `slots-FIRST-LAST.json`. The manifest is
 //! written last, and a snapshot is whole only if its manifests name every slot exactly once.
 
+use super::leftovers;
 use anyhow::{Context, bail, ensure};
 use scatterback_protocol::{Slot, SlotRange};
 use serde::{Deserialize, Serialize};
@@ -75,8 +76,35 @@ impl Manifest {
 }
 
 impl Source {
-    /// The files that a path stands for: itself, a whole snapshot, or a folder's other RDB files.
-    pub fn all_at(path: &Path) -> anyhow::Result<Vec<Source>> {
+    /// The files that these paths stand for. Nothing in a folder is passed over in silence.
+    pub fn all_at(paths: &[PathBuf]) -> anyhow::Result<Vec<Source>> {
+        let mut all = Vec::new();
+        for path in paths {
+            let sources = Source::at(path)?;
+            for source in &sources {
+                leftovers::check_for_later_writes(&source.path)?;
+            }
+            if path.is_dir() {
+                let is_used = |file: &PathBuf| {
+                    let is_manifest = is_of_snapshot(file) && has_extension(file, "json");
+                    is_manifest || sources.iter().any(|it| it.path == *file)
+                };
+                for file in files_in(path)?.iter().filter(|file| !is_used(file)) {
+                    leftovers::check(file, paths)?;
+                }
+            }
+            ensure!(
+                !sources.is_empty(),
+                "{} has no snapshot and no RDB file",
+                path.display()
+            );
+            all.extend(sources);
+        }
+        Ok(all)
+    }
+
+    /// The path itself, a whole snapshot, or a folder's other RDB files.
+    fn at(path: &Path) -> anyhow::Result<Vec<Source>> {
         let lone = |path| Source {
             path,
             manifest: None,
@@ -89,14 +117,8 @@ impl Source {
             return Source::of_snapshot(path)
                 .with_context(|| format!("{} is not a whole snapshot", path.display()));
         }
-        let rdb_files = files.into_iter().filter(|file| has_extension(file, "rdb"));
-        let sources: Vec<_> = rdb_files.map(lone).collect();
-        ensure!(
-            !sources.is_empty(),
-            "{} has no snapshot and no RDB file",
-            path.display()
-        );
-        Ok(sources)
+        let is_rdb = |file: &PathBuf| has_extension(file, "rdb") && !file.is_dir();
+        Ok(files.into_iter().filter(is_rdb).map(lone).collect())
     }
 
     fn of_snapshot(folder: &Path) -> anyhow::Result<Vec<Source>> {
@@ -149,5 +171,5 @@ fn is_of_snapshot(path: &Path) -> bool {
 }
 
 fn has_extension(path: &Path, extension: &str) -> bool {
-    path.extension().is_some_and(|it| it == extension)
+    path.extension().is_some_and(|it| it.eq_ignore_ascii_case(extension))
 }

@@ -7,10 +7,12 @@
 //! | `slot_reader` | reading one slot as it was at one instant |
 //! | `manifest` | what marks a snapshot as whole |
 //! | `restore` | `restore`: checking the files, and then going through them again |
+//! | `leftovers` | what else lies in the folders that `restore` is given |
 //! | `lanes` | how many keys of a slot are sent at once |
 //! | `loader` | writing one key, in several steps if it is large |
 
 mod lanes;
+mod leftovers;
 mod loader;
 mod manifest;
 pub mod restore;

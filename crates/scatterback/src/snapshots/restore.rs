@@ -126,8 +126,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
 
 fn open_all(paths: &[PathBuf]) -> anyhow::Result<Vec<(Source, Mmap)>> {
     let mut files = Vec::new();
-    for path in paths {
-        for source in Source::all_at(path)? {
+    for source in Source::all_at(paths)? {
             // SAFETY: the file must not change while it is mapped. Redis and `snapshot` both write
             // a new file and rename it, so only an operator's mistake could do that.
             #[expect(unsafe_code, reason = "a file can be far larger than the memory")]
@@ -135,7 +134,6 @@ fn open_all(paths: &[PathBuf]) -> anyhow::Result<Vec<(Source, Mmap)>> {
             let mapped =
                 mapped.with_context(|| format!("cannot read {}", source.path.display()))?;
             files.push((source, mapped));
-        }
     }
     Ok(files)
 }
