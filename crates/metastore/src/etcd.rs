@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
-const COUNTER_KEY: &str = "scatterback/counter";
+pub(crate) const COUNTER_KEY: &str = "scatterback/counter";
 const TAG_BYTES: usize = 8;
 /// Copies of a larger record cost etcd enough to keep it from ever answering, if they come too
 /// fast.

@@ -120,10 +120,11 @@ fn read(
         .map_err(failed)?;
     match serde_json::from_slice::<Value>(&text) {
         Ok(value) if head.status.is_success() => Ok(value),
-        Ok(value) => Err(format!(
-            "{member}: {}",
-            value["error"].as_str().unwrap_or(head.status.as_str())
-        )),
+        Ok(value) => {
+            // From 3.6 on, etcd sends only the second of these.
+            let why = value["error"].as_str().or(value["message"].as_str());
+            Err(format!("{member}: {}", why.unwrap_or(head.status.as_str())))
+        }
         Err(_) => Err(format!("{member}: {}, without JSON", head.status)),
     }
 }

@@ -43,7 +43,7 @@ pub struct Flags {
     /// Listen beyond loopback, although anyone who can connect can rewrite the cluster's state
     #[arg(long)]
     allow_unauthenticated: bool,
-    /// More flags for etcd
+    /// More flags for etcd, but none that moves its data or changes its members
     #[arg(last = true)]
     etcd_flags: Vec<String>,
 }

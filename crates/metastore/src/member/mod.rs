@@ -8,7 +8,9 @@
 //! - If not, the members compare their logs, and [`rule`] says which of them start. The rest then
 //!   join as new members, in the order of their names.
 
+mod extras;
 pub mod rule;
+mod saved;
 mod starts;
 mod version;
 pub(crate) mod waiting;
@@ -44,7 +46,6 @@ const WAITS_PER_START: u32 = 4;
 const WAIT_IF_BEHIND: Duration = Duration::from_secs(5);
 /// etcd keeps all that it has in this part of the data folder.
 const LOG_FOLDER: &str = "member";
-const PREVIOUS_LOG_FOLDER: &str = "member.previous";
 /// An operator creates this file in the data folder to let a member without a log vote, once.
 const ACCEPT_LOSS_FILE: &str = "accept-loss";
 
@@ -81,9 +82,12 @@ impl Launcher {
     /// Becomes etcd, and so returns only on failure.
     pub fn run(&self) -> Result<std::convert::Infallible, Error> {
         tracing::info!(name = self.myself.name, "store member started");
-        let version = version::check()?;
+        let variables = std::env::vars_os().filter(|(_, value)| !value.is_empty());
+        let variables = variables.filter_map(|(name, _)| name.into_string().ok());
+        extras::check(&self.extra_flags, variables).map_err(Error::Machine)?;
+        let version = version::check(&self.extra_flags)?;
         let _lock = DataDir::lock(&self.data_dir)?;
-        let log = wal::read(&self.data_dir).map_err(|error| self.folder_error(error))?;
+        let log = wal::read(&self.data_dir.join(LOG_FOLDER)).map_err(|error| self.folder_error(error))?;
         tracing::info!(etcd = version, ?log, "this member's log");
         let addr = self.myself.client_addr;
         let gateway = Gateway::new(CALL_TIMEOUT, self.tls.as_ref());
@@ -105,7 +109,7 @@ impl Launcher {
         let announcer = TcpListener::bind(addr)
             .and_then(|listener| Announcer::start(listener, self.tls.clone(), state, others))
             .map_err(|error| Error::Listen(addr, error))?;
-        let (mut etcd, expects_quorum) = self.await_turn(claim, &gateway, &announcer)?;
+        let (mut etcd, expects_quorum) = self.await_turn(claim, &version, &gateway, &announcer)?;
         if self.log_now(claim) == Log::Empty {
             starts.forget();
         } else if expects_quorum {
@@ -121,6 +125,7 @@ impl Launcher {
     fn await_turn(
         &self,
         claim: Claim,
+        version: &str,
         gateway: &Gateway,
         announcer: &Announcer,
     ) -> Result<(Command, bool), Error> {
@@ -130,7 +135,11 @@ impl Launcher {
         let behind_until = Instant::now() + self.wait_for_members.min(WAIT_IF_BEHIND);
         loop {
             // The attempt to join may take long, so the decision rests on a fresh look.
-            if let Some(via) = self.find_quorum(gateway, &seen) {
+            if let Some(via) = self.find_quorum(gateway, &seen)
+                && let Ok(versions) = gateway.get(via, "/version")
+            {
+                // This comes before the member gives up its place and its log.
+                version::may_join(version, &versions["etcdcluster"]).map_err(Error::Machine)?;
                 announcer.announce(Seen::Starting(self.log_now(claim)));
                 if let Some(command) = self.join_anew(gateway, via)? {
                     return Ok((command, true));
@@ -279,6 +288,7 @@ impl Launcher {
             Decision::Wait(_) => Ok(None),
             Decision::Found => {
                 self.set_log_aside()?;
+                saved::keep_for_good(&self.data_dir).map_err(|it| self.folder_error(it))?;
                 Ok(Some(self.etcd(everyone(), "new")))
             }
             Decision::Resume | Decision::ResumeWithoutSilent => {
@@ -478,16 +488,8 @@ impl Launcher {
         }
     }
 
-    /// Empties the member, but keeps its last log. Should the quorum turn out to have gone back in
-    /// time, that log is what an operator needs.
     fn set_log_aside(&self) -> Result<(), Error> {
-        let [log, aside] = [LOG_FOLDER, PREVIOUS_LOG_FOLDER].map(|name| self.data_dir.join(name));
-        if !log.exists() {
-            return Ok(());
-        }
-        unless_absent(std::fs::remove_dir_all(&aside))
-            .and_then(|()| std::fs::rename(log, aside))
-            .map_err(|error| self.folder_error(error))
+        saved::set_aside(&self.data_dir).map_err(|error| self.folder_error(error))
     }
 
     fn everyone(&self) -> impl Iterator<Item = &Member> {

@@ -36,15 +36,18 @@ struct Reader {
     checksum: u32,
 }
 
-/// Reads the log in etcd's data folder.
-pub fn read(data_dir: &Path) -> io::Result<Log> {
-    let mut paths = match std::fs::read_dir(data_dir.join("member/wal")) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Log::Empty),
+/// Reads the log in etcd's folder `member`, or in a saved copy of that.
+pub fn read(member: &Path) -> io::Result<Log> {
+    let mut paths = match std::fs::read_dir(member.join("wal")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         entries => entries?
             .map(|entry| Ok(entry?.path()))
             .collect::<io::Result<Vec<_>>>()?,
     };
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "wal"));
+    if paths.is_empty() && has_records(member)? {
+        return Ok(Log::Damaged);
+    }
     paths.sort();
     let mut reader = Reader::default();
     for path in &paths {
@@ -64,6 +67,17 @@ pub fn read(data_dir: &Path) -> io::Result<Log> {
     } else {
         Log::Empty
     })
+}
+
+/// A member whose database has been written to is not new. Its log may be on a disk that is not
+/// mounted, and it must not found a store.
+fn has_records(member: &Path) -> io::Result<bool> {
+    let database = match std::fs::read(member.join("snap/db")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        read => read?,
+    };
+    let key = crate::etcd::COUNTER_KEY.as_bytes();
+    Ok(database.windows(key.len()).any(|it| it == key))
 }
 
 /// Whether the bad frame at this offset is a last write that a power cut has interrupted. etcd had
