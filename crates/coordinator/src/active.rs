@@ -100,12 +100,13 @@ impl Active {
         let (store, view) = (&self.store, View::new(&self.store, &self.detector));
         match message {
             ToCoordinator::Join {
-                profile,
+                mut profile,
                 nonce,
                 replaces,
                 watch,
                 ..
             } => {
+                crate::membership::spelling::unify(&mut profile, store.draft());
                 let request = JoinRequest {
                     profile,
                     nonce,

@@ -1,5 +1,7 @@
 //! The cluster map: who is a member, and who owns which slots. Every node has a recent copy.
 
+pub mod spelling;
+
 use crate::{Addr, AssignmentId, FeatureLevel, FeatureLevels, LogId, NodeId, Slot, SlotRange};
 use minicbor::{Decode, Encode};
 use serde::Serialize;

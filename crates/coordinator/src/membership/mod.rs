@@ -25,6 +25,7 @@ mod exits;
 pub mod expiry_watermark;
 pub mod feature_level;
 pub mod min_open_segment;
+pub mod spelling;
 mod timeline;
 mod verdict;
 pub mod witnesses;

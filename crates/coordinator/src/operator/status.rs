@@ -9,6 +9,7 @@ use scatterback_protocol::admin::{
     IncompleteLog, NodeStatus, RackStatus, StandbyStatus, Status, StoreStatus,
 };
 use scatterback_protocol::health::Health;
+use scatterback_protocol::map::spelling::key;
 use scatterback_protocol::map::{Assignment, ClusterMap, Member, Source};
 use scatterback_protocol::{Addr, Build, NodeId, Timing};
 use std::collections::BTreeMap;
@@ -119,7 +120,17 @@ fn racks(map: &ClusterMap, standbys: &Standbys, turn: &Turn) -> RackStatus {
                 .clone()
         };
         let listed = turn.config.host_racks.get(&addr.ip());
-        listed.cloned().or_else(of_a_node)
+        let as_in_map = |rack: &String| {
+            let mut racks = map
+                .members
+                .values()
+                .filter_map(|it| it.profile.rack.as_ref());
+            racks
+                .find(|it| key(it) == key(rack))
+                .unwrap_or(rack)
+                .clone()
+        };
+        listed.map(as_in_map).or_else(of_a_node)
     };
     let coordinators = [turn.config.addr]
         .into_iter()

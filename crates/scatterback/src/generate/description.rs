@@ -3,6 +3,7 @@
 use super::ranges::{check_name, expand, expand_all};
 use crate::flags;
 use anyhow::{Context, Result, anyhow, ensure};
+use scatterback_protocol::map::spelling;
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -207,6 +208,15 @@ impl Description {
             count(Role::StoreMember) % 2 == 1,
             "store-members needs an odd number of hosts, usually five"
         );
+        let host_names = Vec::from_iter(hosts.iter().map(|it| &it.name));
+        for names in [host_names, self.racks.keys().collect()] {
+            let mut spellings = BTreeMap::new();
+            for name in names {
+                if let Some(other) = spellings.insert(spelling::key(name), name) {
+                    anyhow::bail!("{other} and {name} are one name: spell it in one way");
+                }
+            }
+        }
         let mut names = BTreeMap::new();
         for host in hosts {
             if let Some(other) = names.insert(host.ip, &host.name) {

@@ -1,0 +1,82 @@
+//! Gives each machine and each rack one spelling in the map, so that all else can compare names as
+//! they are.
+//!
+//! A node that joins takes the spelling that the map has already. No running node's entry changes,
+//! since its master would then take its own machine for another.
+
+use crate::store::State;
+use scatterback_protocol::map::Profile;
+use scatterback_protocol::map::spelling::{key, visible};
+
+/// Respells the machine and the rack of a node that asks to join.
+pub fn unify(profile: &mut Profile, state: &State) {
+    let members = || state.map.members.values().map(|it| &it.profile);
+    let witnesses = state.witnesses.iter().map(|(name, it)| (name, &it.machine));
+    let machines = members().map(|it| (&it.name, &it.machine)).chain(witnesses);
+    respell(&mut profile.machine, &profile.name, machines);
+    if let Some(rack) = &mut profile.rack {
+        let racks = members().filter_map(|it| Some((&it.name, it.rack.as_ref()?)));
+        respell(rack, &profile.name, racks);
+    }
+}
+
+/// A store of release 0.1.0 may have several spellings. All then move to the least, whose own node
+/// keeps it, so one is left once each node has restarted.
+fn respell<'a>(
+    name: &mut String,
+    node: &str,
+    known: impl Iterator<Item = (&'a String, &'a String)>,
+) {
+    let wanted = key(name);
+    let alike = Vec::from_iter(known.filter(|(_, spelling)| key(spelling) == wanted));
+    let least = alike.iter().map(|(_, spelling)| *spelling).min();
+    let is_shared = alike.iter().any(|(other, _)| *other != node);
+    *name = (least.filter(|_| is_shared).cloned()).unwrap_or_else(|| visible(name));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn join(known: &[(String, String)], node: &str, spelling: &str) -> String {
+        let mut name = spelling.into();
+        respell(&mut name, node, known.iter().map(|(node, it)| (node, it)));
+        name
+    }
+
+    #[test]
+    fn a_node_takes_the_spelling_that_its_machine_has() {
+        let known = [("a".into(), "Kv2".into())];
+        for spelling in [
+            "kv2",
+            "KV2 ",
+            "kv2\r",
+            "\u{feff}kv2",
+            "kv2.",
+            "\"kv2\"",
+            "kv2\u{a0}",
+        ] {
+            assert_eq!(join(&known, "b", spelling), "Kv2");
+        }
+        assert_eq!(join(&known, "b", "kv20\r"), "kv20");
+        assert_eq!(join(&known, "a", "kv2"), "kv2");
+    }
+
+    #[test]
+    fn the_spellings_in_an_old_store_become_one_in_any_order_of_restarts() {
+        for order in [
+            [0, 1, 2],
+            [0, 2, 1],
+            [1, 0, 2],
+            [1, 2, 0],
+            [2, 0, 1],
+            [2, 1, 0],
+        ] {
+            let mut known = ["m", "M", "m "].map(|it| (format!("on {it}"), it.to_owned()));
+            for node in order {
+                known[node].1 = join(&known, &known[node].0, &known[node].1);
+            }
+            assert!(known.iter().all(|it| it.1 == "M"), "{known:?}");
+        }
+    }
+}
