@@ -9,6 +9,7 @@ use scatterback_protocol::{Addr, ClusterId};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{IpAddr, Ipv4Addr, TcpStream};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 /// A paused coordinator costs this much. It doubles with each round, for one that is merely slow.
@@ -20,6 +21,8 @@ pub struct Admin {
     coordinators: Vec<Addr>,
     tls: Option<PeerTls>,
     own_ip: IpAddr,
+    /// That of the first coordinator to name one. Addresses are reused, so no other is heeded.
+    cluster: OnceLock<ClusterId>,
 }
 
 /// A blocking connection to a peer port.
@@ -42,6 +45,7 @@ impl Admin {
         Admin {
             coordinators,
             tls: None,
+            cluster: OnceLock::new(),
             own_ip: Ipv4Addr::UNSPECIFIED.into(),
         }
     }
@@ -53,6 +57,31 @@ impl Admin {
     /// A server calls from its own address, so that firewalls know it.
     pub fn calling_from(self, own_ip: IpAddr) -> Admin {
         Admin { own_ip, ..self }
+    }
+
+    /// Asks all coordinators at once which cluster they are of, and fails if they name two.
+    pub fn survey(&self) -> Result<(), String> {
+        let ask = |addr| {
+            let mut call = self.call(addr, FIRST_TIMEOUT).ok()?;
+            let (cluster, _) = call
+                .ask(ClusterId::UNKNOWN, &AdminRequest::FeatureLevels)
+                .ok()?;
+            (cluster != ClusterId::UNKNOWN).then_some((addr, cluster))
+        };
+        let named: Vec<_> = std::thread::scope(|scope| {
+            let start = |&addr| scope.spawn(move || ask(addr));
+            let calls = Vec::from_iter(self.coordinators.iter().map(start));
+            calls.into_iter().filter_map(|it| it.join().ok()?).collect()
+        });
+        for &(addr, cluster) in &named {
+            if *self.cluster.get_or_init(|| cluster) != cluster {
+                let (first, other) = named[0];
+                return Err(format!(
+                    "the addresses name two clusters: {first} belongs to cluster {other}, and {addr} to cluster {cluster}"
+                ));
+            }
+        }
+        Ok(())
     }
 
     pub fn status(&mut self, timeout: Duration) -> Result<Status, NoCoordinator> {
@@ -73,10 +102,7 @@ impl Admin {
         loop {
             let mut problems = Vec::new();
             for addr in self.coordinators.clone() {
-                match self
-                    .call(addr, attempt_timeout)
-                    .and_then(|mut it| it.ask(request))
-                {
+                match self.ask_at(addr, request, attempt_timeout) {
                     Ok(AdminReply::NotActive(active)) => {
                         problems.push(format!("{addr}: a standby"));
                         active.into_iter().for_each(|active| self.prefer(active));
@@ -107,13 +133,28 @@ impl Admin {
         request: &AdminRequest,
         timeout: Duration,
     ) -> Vec<(Addr, io::Result<AdminReply>)> {
-        let ask = |&addr| {
-            (
-                addr,
-                self.call(addr, timeout).and_then(|mut it| it.ask(request)),
-            )
-        };
+        let ask = |&addr| (addr, self.ask_at(addr, request, timeout));
         self.coordinators.iter().map(ask).collect()
+    }
+
+    /// A coordinator ignores an order for another cluster. Questions name none, since a standby that
+    /// cannot read the store does not know its cluster, and must still say so.
+    fn ask_at(
+        &self,
+        addr: Addr,
+        request: &AdminRequest,
+        timeout: Duration,
+    ) -> io::Result<AdminReply> {
+        use AdminRequest::{FeatureLevels, Status, Store};
+        let is_order = !matches!(request, Status | Store | FeatureLevels);
+        let only_for = self.cluster.get().filter(|_| is_order).copied();
+        let mut call = self.call(addr, timeout)?;
+        let (theirs, reply) = call.ask(only_for.unwrap_or(ClusterId::UNKNOWN), request)?;
+        if theirs != ClusterId::UNKNOWN && *self.cluster.get_or_init(|| theirs) != theirs {
+            let why = format!("it belongs to another cluster, {theirs}");
+            return Err(io::Error::other(why));
+        }
+        Ok(reply)
     }
 
     fn call(&self, addr: Addr, timeout: Duration) -> io::Result<Call> {
@@ -151,14 +192,15 @@ impl Call {
         }
     }
 
-    fn ask(&mut self, request: &AdminRequest) -> io::Result<AdminReply> {
-        self.send(
-            ClusterId::UNKNOWN,
-            ToCoordinator::Admin(request.clone()).into(),
-        )?;
+    fn ask(
+        &mut self,
+        cluster: ClusterId,
+        request: &AdminRequest,
+    ) -> io::Result<(ClusterId, AdminReply)> {
+        self.send(cluster, ToCoordinator::Admin(request.clone()).into())?;
         loop {
-            if let (_, Message::Operator(reply)) = self.receive()? {
-                return Ok(reply);
+            if let (theirs, Message::Operator(reply)) = self.receive()? {
+                return Ok((theirs, reply));
             }
         }
     }

@@ -201,6 +201,10 @@ mod tests {
                     Ok((_, Message::Coordinator(ToCoordinator::Admin(AdminRequest::Store)))) => {
                         AdminReply::Store(doubts.next().unwrap())
                     }
+                    Ok((
+                        _,
+                        Message::Coordinator(ToCoordinator::Admin(AdminRequest::FeatureLevels)),
+                    )) => continue,
                     Ok(_) if words.send(()).is_ok() => AdminReply::Done,
                     _ => continue,
                 };

@@ -93,13 +93,22 @@ impl Target {
     pub fn admin(&self) -> anyhow::Result<Admin> {
         if self.dir.is_none() && !self.coordinators.is_empty() {
             let tls = self.tls_dir.as_deref().map(PeerTls::load).transpose()?;
-            return Ok(Admin::new(self.coordinators.clone()).with_tls(tls));
+            let admin = Admin::new(self.coordinators.clone()).with_tls(tls);
+            admin.survey().map_err(anyhow::Error::msg)?;
+            return Ok(admin);
         }
         let dir = self.dir.as_deref().unwrap_or(local::DEFAULT_DIR.as_ref());
-        local::admin(
-            dir,
-            &local::read_processes(dir).context("name a cluster with --dir or --coordinators")?,
-        )
+        let processes =
+            local::read_processes(dir).context("name a cluster with --dir or --coordinators")?;
+        // Another local cluster may have taken the addresses of one that is stopped.
+        anyhow::ensure!(
+            !local::find_running(&processes)?.is_empty(),
+            "no active coordinator answers (the cluster in {} is stopped)",
+            dir.display()
+        );
+        let admin = local::admin(dir, &processes)?;
+        admin.survey().map_err(anyhow::Error::msg)?;
+        Ok(admin)
     }
 }
 
