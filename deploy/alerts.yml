@@ -21,6 +21,23 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $value }} nodes take no writes"}
 
+      - alert: TooFewMachines
+        expr: scatterback_sound_machines < 4
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A write needs four machines with sound disks, and {{ $value }} are up"}
+
+      - alert: OutOfMemory
+        expr: scatterback_nodes_out_of_memory > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} nodes refuse writes for lack of memory"}
+
+      - alert: StoreRefusesWrites
+        expr: max by (job) (scatterback_store_alarm) > 0
+        labels: {severity: page}
+        annotations: {summary: "etcd has raised an alarm, so no crash would be recovered"}
+
       - alert: NoActiveCoordinator
         expr: max by (job) (scatterback_coordinator_active) == 0 or absent(scatterback_coordinator_active)
         for: 1m

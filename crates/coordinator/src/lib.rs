@@ -174,7 +174,8 @@ impl Coordinator {
         self.store_members = members;
     }
 
-    fn store_status(&mut self) -> StoreStatus {
+    /// A standby knows this too.
+    pub fn store_status(&mut self) -> StoreStatus {
         let doubts = match self.split(&mut Outbox::default()) {
             (Role::Standby(standby), _) => standby.store_status(),
             (Role::Active(active), turn) => {

@@ -10,7 +10,7 @@ use crate::member::{
 };
 use crate::tls::StoreTls;
 use scatterback_protocol::Addr;
-use scatterback_protocol::admin::{StoreMember, StoreMemberState};
+use scatterback_protocol::admin::{StoreAlarm, StoreMember, StoreMemberState};
 use serde_json::{Value, json};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -75,9 +75,13 @@ impl Surveyor {
 
     /// Asks every member how it is. This takes a few seconds if some do not answer.
     pub fn survey(&self) -> Vec<StoreMember> {
-        let members = gateway::at_once(self.addresses.get(), |addr| StoreMember {
-            addr,
-            state: self.state(addr),
+        let members = gateway::at_once(self.addresses.get(), |addr| {
+            let status = self.call(addr, "/v3/maintenance/status", json!({}));
+            StoreMember {
+                addr,
+                alarm: status.as_ref().and_then(alarm),
+                state: self.state(addr, status),
+            }
         });
         let leader = members
             .iter()
@@ -94,8 +98,8 @@ impl Surveyor {
         members
     }
 
-    fn state(&self, member: Addr) -> StoreMemberState {
-        let Some(status) = self.call(member, "/v3/maintenance/status", json!({})) else {
+    fn state(&self, member: Addr, status: Option<Value>) -> StoreMemberState {
+        let Some(status) = status else {
             return match waiting::ask(&self.gateway, member, None).and_then(Seen::log) {
                 Some(Log::Ends { .. }) => StoreMemberState::Waiting,
                 Some(_) => StoreMemberState::WaitingWithoutLog,
@@ -114,6 +118,16 @@ impl Surveyor {
     fn call(&self, member: Addr, path: &str, body: Value) -> Option<Value> {
         self.gateway.post(member, path, &body).ok()
     }
+}
+
+fn alarm(status: &Value) -> Option<StoreAlarm> {
+    let errors = status["errors"].to_string();
+    let alarms = [
+        ("CORRUPT", StoreAlarm::Corrupt),
+        ("NOSPACE", StoreAlarm::NoSpace),
+    ];
+    let raised = alarms.into_iter().find(|(name, _)| errors.contains(name));
+    raised.map(|(_, alarm)| alarm)
 }
 
 fn client_addr(listed: &Value) -> Option<Addr> {

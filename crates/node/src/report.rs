@@ -89,6 +89,7 @@ impl Sources<'_> {
             requests_per_second: self.traffic.exact_rate(),
             hottest: health.hottest,
             is_walked: health.is_walked,
+            is_out_of_memory: health.is_out_of_memory,
             reads,
             writes,
             replicas: disk.replicas as u64,

@@ -180,6 +180,17 @@ pub struct StoreMember {
     pub addr: Addr,
     #[n(1)]
     pub state: StoreMemberState,
+    #[n(2)]
+    pub alarm: Option<StoreAlarm>,
+}
+
+/// While one is raised, etcd refuses every write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
+pub enum StoreAlarm {
+    #[n(0)]
+    NoSpace,
+    #[n(1)]
+    Corrupt,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -208,6 +219,20 @@ pub struct StoreBehind {
 }
 
 impl StoreStatus {
+    pub fn alarm(&self) -> Option<StoreAlarm> {
+        self.members.iter().find_map(|it| it.alarm)
+    }
+
+    /// Why etcd takes no writes, so that no crash can be recovered.
+    pub fn refusal(&self) -> Option<&'static str> {
+        match self.alarm() {
+            Some(StoreAlarm::NoSpace) => Some("etcd has raised the alarm NOSPACE"),
+            Some(StoreAlarm::Corrupt) => Some("etcd has raised the alarm CORRUPT"),
+            None if self.members.is_empty() || self.members_in_quorum() > 0 => None,
+            None => Some("etcd has no quorum"),
+        }
+    }
+
     pub fn members_in_quorum(&self) -> usize {
         let members = self.members.iter();
         members.filter(|it| it.state.is_in_quorum()).count()
@@ -318,6 +343,9 @@ pub struct Figures {
     /// A client has lately scanned or flushed it, for which rebalancing waits.
     #[cbor(n(47), default)]
     pub is_walked: bool,
+    /// It has lately refused a write for lack of memory.
+    #[cbor(n(48), default)]
+    pub is_out_of_memory: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]

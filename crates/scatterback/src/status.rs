@@ -2,7 +2,7 @@
 
 use crate::flags::Target;
 use clap::Args;
-use scatterback_admin::status::{Summary, render, render_store};
+use scatterback_admin::status::{Refusals, Summary, render, render_store};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_runtime::admin::Admin;
@@ -14,7 +14,8 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 #[command(
-    after_help = "Exits with 0 if every slot is served, 3 if not, and 1 if no coordinator answers."
+    after_help = "Exits with 0 if all is well, 3 if a slot is not served, 4 if nodes or the store \
+    refuse writes, and 1 if no coordinator answers."
 )]
 pub struct Flags {
     #[command(flatten)]
@@ -50,10 +51,11 @@ pub fn run(flags: &Flags) -> anyhow::Result<ExitCode> {
         let status = ask(&mut admin)?;
         // A reader such as `head` may have seen enough.
         writeln!(stdout(), "{}", show(&status)?).ok();
-        return Ok(if status.slots_served == SLOT_COUNT {
-            ExitCode::SUCCESS
-        } else {
-            ExitCode::from(3)
+        let refuses = !Refusals::of(&status).causes.is_empty() || status.store.refusal().is_some();
+        return Ok(match status.slots_served {
+            SLOT_COUNT if refuses => ExitCode::from(4),
+            SLOT_COUNT => ExitCode::SUCCESS,
+            _ => ExitCode::from(3),
         });
     }
     let clear_screen = if stdout().is_terminal() && !flags.json {

@@ -2,14 +2,15 @@
 
 use super::{Metrics, Snapshot};
 use crate::status::Summary;
-use scatterback_protocol::admin::Status;
+use scatterback_protocol::admin::{Status, StoreStatus};
 use std::time::Duration;
 
-impl Snapshot for Option<Status> {
+impl Snapshot for (Option<Status>, StoreStatus) {
     #[rustfmt::skip]
     fn write_metrics(&self, metrics: &mut Metrics) {
-        metrics.gauge("coordinator_active", self.is_some(), "Whether it is the active one");
-        let Some(status) = self else { return };
+        metrics.gauge("coordinator_active", self.0.is_some(), "Whether it is the active one");
+        metrics.gauge("store_alarm", self.1.alarm().is_some(), "Whether etcd has raised an alarm, and so refuses all writes");
+        let Some(status) = &self.0 else { return };
         let summary = Summary::of(status);
         metrics.gauge("slots_served", status.slots_served, "Slots that are served, of 16384");
         metrics.gauge("slots_recovering", summary.slots_recovering, "Slots that will be served again by themselves");
@@ -24,6 +25,8 @@ impl Snapshot for Option<Status> {
         metrics.gauge("nodes_up", up.len(), "Nodes that are members now");
         metrics.gauge("nodes_down", missing, "Nodes that are down and have not been drained");
         metrics.gauge("nodes_read_only", read_only, "Nodes that are up and take no writes");
+        metrics.gauge("nodes_out_of_memory", summary.refusals.nodes_out_of_memory, "Nodes that have lately refused a write for lack of memory");
+        metrics.gauge("sound_machines", summary.refusals.sound_machines, "Machines that are up with a disk that works; a write needs four");
         metrics.gauge("nodes_hot", summary.hot_nodes.len(), "Nodes with far more requests than the mean");
 
         let own_clock = status.clocks.wrong.iter().find(|it| it.name == status.coordinator);
@@ -56,8 +59,8 @@ impl Snapshot for Option<Status> {
         }
     }
 
-    /// Standing by is a standby's whole job.
+    /// Standing by is a standby's whole job, but it could not take over without the store.
     fn readiness(&self) -> Result<(), &'static str> {
-        Ok(())
+        self.1.refusal().map_or(Ok(()), Err)
     }
 }

@@ -47,9 +47,9 @@ impl Snapshot for Report {
             _ if self.is_stopping => Err("it is stopping"),
             _ if self.disk.is_disk_failed => Err("its disk has failed"),
             None => Err("it has not joined the cluster"),
-            Some(figures) if !figures.takes_writes => {
-                Err("it has no lease, or too few backups for writes")
-            }
+            Some(figures) if !figures.takes_writes => Err(
+                "it has no lease, or too few backups for writes: too few machines are up, or have room on their disks",
+            ),
             Some(_) => Ok(()),
         }
     }

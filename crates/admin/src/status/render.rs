@@ -195,8 +195,15 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         "{requests} requests/s; disks sync in {sync}; {abandoned} stalled backups were replaced"
     );
     let racks = summary.racks.as_ref().map(|racks| racks.describe(status));
+    let causes = &summary.refusals.causes;
+    let refusals = !causes.is_empty();
     let lines = [
         ("Slots", Some(slots_line(status, summary))),
+        (
+            "Writes",
+            refusals.then(|| format!("REFUSED: {}", causes.join("; "))),
+        ),
+        ("Names", super::double_names(status)),
         ("Nodes", Some(nodes_line(status))),
         ("Copies", Some(copies)),
         (

@@ -53,6 +53,14 @@ pub(crate) fn describe_store(store: &StoreStatus) -> Vec<String> {
     }
     let (all, up) = (store.members.len(), store.members_in_quorum());
     let quorum = all / 2 + 1;
+    if let Some(why) = store.refusal().filter(|_| store.alarm().is_some()) {
+        lines.push(format!("REFUSES ALL WRITES: {why}"));
+        lines.push(
+            "No crash is recovered meanwhile. See \"StoreRefusesWrites\" in docs/runbook.md."
+                .into(),
+        );
+        return lines;
+    }
     lines.push(match up {
         0 => format!("NO QUORUM: {quorum} of its {all} members are needed"),
         _ => format!(

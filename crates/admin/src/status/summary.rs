@@ -1,7 +1,7 @@
 //! What a status comes to: the answers that `status` prints, and that coordinators export as
 //! metrics.
 
-use super::Racks;
+use super::{Racks, Refusals};
 use scatterback_protocol::Slot;
 use scatterback_protocol::admin::{Figures, NodeStatus, Status};
 use scatterback_protocol::health::Health;
@@ -27,6 +27,7 @@ pub struct Summary<'a> {
     pub slots_unavailable: usize,
     /// The others that are not served.
     pub slots_recovering: usize,
+    pub refusals: Refusals,
     pub segments: u64,
     pub segments_short: u64,
     pub segments_delayed: u64,
@@ -110,6 +111,7 @@ impl Summary<'_> {
         Summary {
             slots_unavailable,
             slots_recovering: unserved - slots_unavailable,
+            refusals: Refusals::of(status),
             segments: sum(|it| it.segments),
             segments_short: sum(|it| it.segments_short),
             segments_delayed: sum(|it| it.segments_delayed),

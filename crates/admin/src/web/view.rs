@@ -96,6 +96,21 @@ fn verdict(status: &Status, summary: &Summary) -> (Remark, String) {
         let text = format!("{} of keys are not served", share(waiting));
         let detail = format!("{waiting} slots wait for a recovery, or for a silent owner.");
         (Tone::Bad, text, detail)
+    } else if summary.refusals.slots_read_only > 0 {
+        let text = format!(
+            "{} of keys take no writes",
+            share(summary.refusals.slots_read_only)
+        );
+        (
+            Tone::Bad,
+            text,
+            format!("{}.", summary.refusals.causes.join("; ")),
+        )
+    } else if let Some(cause) = summary.refusals.causes.first() {
+        (Tone::Bad, "Memory is full".into(), format!("Some {cause}."))
+    } else if let Some(why) = status.store.refusal() {
+        let detail = format!("Every key is served, but {why}.");
+        (Tone::Bad, "No crash can be recovered".into(), detail)
     } else {
         let detail = match (slots_on_demand(status), status.slots_moving) {
             (0, 0) => "All 16,384 slots are in memory.".into(),
@@ -124,6 +139,7 @@ fn remarks(status: &Status, summary: &Summary) -> Vec<Remark> {
     let mut remarks: Vec<_> = logs
         .map(|log| remark(Tone::Bad, describe_incomplete(log).join("\n")))
         .chain(store_remark(&status.store))
+        .chain(crate::status::double_names(status).map(|it| remark(Tone::Warn, it)))
         .collect();
     let states = by_name(status)
         .into_iter()
@@ -171,7 +187,7 @@ fn remarks(status: &Status, summary: &Summary) -> Vec<Remark> {
 fn store_remark(store: &StoreStatus) -> Option<Remark> {
     let (all, up) = (store.members.len(), store.members_in_quorum());
     let tone = match store.behind {
-        None if store.awaits_confirmation() => Tone::Bad,
+        None if store.awaits_confirmation() || store.refusal().is_some() => Tone::Bad,
         None if up == all => return None,
         None if up > 0 => Tone::Warn,
         _ => Tone::Bad,
@@ -257,6 +273,23 @@ mod tests {
         let view = view_of(move || Ok(status.clone()));
         assert_eq!(view["verdict"]["text"], "Under 0.1% of keys are not served");
         assert_eq!(view["verdict"]["tone"], "bad");
+    }
+
+    #[test]
+    fn the_verdict_is_bad_while_the_nodes_or_the_store_refuse_writes() {
+        use scatterback_protocol::admin::{StoreAlarm, StoreMember, StoreMemberState};
+        let (mut read_only, mut alarmed) = (made_up(3), made_up(6));
+        (0..3).for_each(|node| health(&mut read_only, node).takes_writes = false);
+        alarmed.store.members.push(StoreMember {
+            addr: ([10, 0, 0, 1], 2379).into(),
+            state: StoreMemberState::Leader,
+            alarm: Some(StoreAlarm::NoSpace),
+        });
+        for (status, cause) in [(read_only, "3 are up"), (alarmed, "NOSPACE")] {
+            let view = view_of(move || Ok(status.clone()));
+            assert_eq!(view["verdict"]["tone"], "bad");
+            assert!(view["detail"].as_str().unwrap().contains(cause));
+        }
     }
 
     #[test]

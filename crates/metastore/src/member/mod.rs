@@ -87,7 +87,8 @@ impl Launcher {
         extras::check(&self.extra_flags, variables).map_err(Error::Machine)?;
         let version = version::check(&self.extra_flags)?;
         let _lock = DataDir::lock(&self.data_dir)?;
-        let log = wal::read(&self.data_dir.join(LOG_FOLDER)).map_err(|error| self.folder_error(error))?;
+        let log =
+            wal::read(&self.data_dir.join(LOG_FOLDER)).map_err(|error| self.folder_error(error))?;
         tracing::info!(etcd = version, ?log, "this member's log");
         let addr = self.myself.client_addr;
         let gateway = Gateway::new(CALL_TIMEOUT, self.tls.as_ref());

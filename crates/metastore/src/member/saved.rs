@@ -58,7 +58,13 @@ mod tests {
         let entry = [0x10, term, 0x18, index];
         let sum = extend(0, &entry);
         let digits = [0, 7, 14, 21].map(|shift| (sum >> shift) as u8 | 0x80);
-        let record = [&[8, 2, 0x10][..], &digits, &[(sum >> 28) as u8, 0x1a, 4], &entry].concat();
+        let record = [
+            &[8, 2, 0x10][..],
+            &digits,
+            &[(sum >> 28) as u8, 0x1a, 4],
+            &entry,
+        ]
+        .concat();
         let frame = [&(record.len() as u64).to_le_bytes()[..], &record].concat();
         fs::write(member.join("wal/0.wal"), frame).unwrap();
     }

@@ -25,7 +25,10 @@ pub fn check(flags: &[String]) -> io::Result<String> {
 /// etcd exits if the store has moved on to a later minor version. One that has not yet decided on
 /// its version takes any.
 pub fn may_join(ours: &str, of_store: &Value) -> Result<(), String> {
-    let (mine, needed) = (numbers(ours), numbers(of_store.as_str().unwrap_or_default()));
+    let (mine, needed) = (
+        numbers(ours),
+        numbers(of_store.as_str().unwrap_or_default()),
+    );
     match needed[..] {
         [major, minor, ..] if mine[..] < [major, minor][..] => Err(format!(
             "the store runs at version {major}.{minor} of etcd, which etcd {ours} cannot join; \

@@ -102,7 +102,8 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let tls = common.peer_tls()?;
     let mut driver = driver.with_tls(tls.clone(), None);
     let site = flags.page.start(common, addr, tls)?;
-    (common.monitor).start(&mut driver, Coordinator::status, site)?;
+    let snapshot = |it: &mut Coordinator| (it.status(), it.store_status());
+    (common.monitor).start(&mut driver, snapshot, site)?;
     if let Some(surveyor) = surveyor {
         let inspector = driver.inspector();
         std::thread::Builder::new()

@@ -171,5 +171,6 @@ fn is_of_snapshot(path: &Path) -> bool {
 }
 
 fn has_extension(path: &Path, extension: &str) -> bool {
-    path.extension().is_some_and(|it| it.eq_ignore_ascii_case(extension))
+    path.extension()
+        .is_some_and(|it| it.eq_ignore_ascii_case(extension))
 }

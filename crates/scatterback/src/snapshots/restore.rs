@@ -127,13 +127,12 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
 fn open_all(paths: &[PathBuf]) -> anyhow::Result<Vec<(Source, Mmap)>> {
     let mut files = Vec::new();
     for source in Source::all_at(paths)? {
-            // SAFETY: the file must not change while it is mapped. Redis and `snapshot` both write
-            // a new file and rename it, so only an operator's mistake could do that.
-            #[expect(unsafe_code, reason = "a file can be far larger than the memory")]
-            let mapped = File::open(&source.path).and_then(|file| unsafe { Mmap::map(&file) });
-            let mapped =
-                mapped.with_context(|| format!("cannot read {}", source.path.display()))?;
-            files.push((source, mapped));
+        // SAFETY: the file must not change while it is mapped. Redis and `snapshot` both write
+        // a new file and rename it, so only an operator's mistake could do that.
+        #[expect(unsafe_code, reason = "a file can be far larger than the memory")]
+        let mapped = File::open(&source.path).and_then(|file| unsafe { Mmap::map(&file) });
+        let mapped = mapped.with_context(|| format!("cannot read {}", source.path.display()))?;
+        files.push((source, mapped));
     }
     Ok(files)
 }

@@ -1,5 +1,6 @@
 //! Tests that start the real program. They need no privileges, and may run beside each other.
 
+mod apart;
 mod browser;
 mod damaged_memory;
 mod deployment;

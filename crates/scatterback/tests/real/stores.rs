@@ -847,8 +847,14 @@ fn settings_that_etcd_must_not_get_are_refused_before_anything_is_touched() {
         ("--no-such-flag", "UNUSED", "no-such-flag"),
     ] {
         let mut member = Command::new(PROGRAM);
-        member.args(["store-member", "--name=a", "--member=a=127.0.0.1:1,127.0.0.1:2"]);
-        member.args(["--data-dir=data", "--", flag]).current_dir(&dir);
+        member.args([
+            "store-member",
+            "--name=a",
+            "--member=a=127.0.0.1:1,127.0.0.1:2",
+        ]);
+        member
+            .args(["--data-dir=data", "--", flag])
+            .current_dir(&dir);
         let output = member.env(variable, "elsewhere").output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && said.contains(named), "{said}");

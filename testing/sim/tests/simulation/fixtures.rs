@@ -43,6 +43,7 @@ fn rare_messages() -> Vec<Message> {
     let member = StoreMember {
         addr: ([10, 0, 0, 1], 2379).into(),
         state: StoreMemberState::Follower,
+        alarm: None,
     };
     let behind = Some(StoreBehind {
         counter: 5,

@@ -1,0 +1,104 @@
+//! Clusters and machines must not be taken for one another, nor a sick cluster for a sound one.
+
+use crate::fixture::Fixture;
+use crate::harness::{PROGRAM, eventually};
+use scatterback::local::{Role, Settings};
+use scatterback_client::{Client, Options};
+use std::io::copy;
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::process::Command;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+fn start() -> Fixture {
+    Fixture::start_with_fixed_slots(Settings {
+        nodes: 4,
+        ..Settings::default()
+    })
+}
+
+fn coordinator(fixture: &Fixture) -> SocketAddr {
+    let mut processes = fixture.cluster.processes().iter();
+    let found = processes.find(|it| it.role == Role::Coordinator);
+    found.unwrap().peer_addr
+}
+
+fn run(words: &str) -> (i32, String) {
+    let output = Command::new(PROGRAM).args(words.split(' ')).output();
+    let output = output.unwrap();
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into();
+    (output.status.code().unwrap(), said)
+}
+
+/// An address whose new connections reach whichever node is set.
+fn reusable_address(node: Arc<Mutex<SocketAddr>>) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let addr = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let far = TcpStream::connect(*node.lock().unwrap()).unwrap();
+            for (from, to) in [(&near, &far), (&far, &near)] {
+                let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                std::thread::spawn(move || {
+                    drop(copy(&mut from, &mut to));
+                    to.shutdown(std::net::Shutdown::Both)
+                });
+            }
+        }
+    });
+    addr
+}
+
+#[tokio::test]
+async fn nothing_is_asked_of_another_cluster() {
+    let (mut ours, theirs) = (start(), start());
+    let [our_node, their_node] = [&ours, &theirs].map(|it| it.cluster.client_addrs()[0]);
+    let (both, controls) = (
+        format!("--cluster {our_node},{their_node}"),
+        format!(
+            "--coordinators {},{}",
+            coordinator(&ours),
+            coordinator(&theirs)
+        ),
+    );
+    let folder = ours.home.dir.path().join("snapshot");
+    for words in [
+        format!(
+            "proxy --listen 127.0.0.1:{} {both}",
+            ours.home.ports.first - 1
+        ),
+        format!("snapshot --to {} {both}", folder.display()),
+        format!("status {controls}"),
+        format!("drain node-0 {controls}"),
+    ] {
+        let (code, said) = run(&words);
+        assert!(
+            code != 0 && said.contains("two clusters"),
+            "{words}: {said}"
+        );
+    }
+
+    let behind = Arc::new(Mutex::new(our_node));
+    let options = Options {
+        timeout: Duration::from_secs(3),
+        ..Options::default()
+    };
+    let seeds = [reusable_address(behind.clone())];
+    let client = Client::connect(&seeds, options).await.unwrap();
+    client.set("home", "ours").await.unwrap();
+    *behind.lock().unwrap() = their_node;
+    ours.cluster.kill(&ours.names(Role::Node)).unwrap();
+    assert!(client.set("home", "strayed").await.is_err());
+    assert_eq!(client.nodes()[0], our_node);
+}
+
+#[test]
+fn status_fails_while_too_few_machines_take_writes() {
+    let mut fixture = start();
+    fixture.cluster.kill(&["node-3"]).unwrap();
+    let words = format!("status --coordinators {}", coordinator(&fixture));
+    eventually("status names the cause", || match run(&words) {
+        (4, said) if said.contains("and 3 are up") => Ok(()),
+        other => Err(other),
+    });
+}
