@@ -22,7 +22,9 @@ impl Versions {
                 format!("the standby at {}", standby.addr),
             );
         }
-        for node in status.nodes.iter().filter(|it| it.health.is_some()) {
+        let mut nodes = Vec::from_iter(status.nodes.iter().filter(|it| it.health.is_some()));
+        nodes.sort_by_key(|it| (it.member.profile.name.len(), &it.member.profile.name));
+        for node in nodes {
             note(build_of(node), node.member.profile.name.clone());
         }
         Versions(versions)

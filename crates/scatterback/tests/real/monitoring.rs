@@ -1,10 +1,10 @@
 //! Metrics, health checks and logs, as a monitoring system meets them.
 
 use crate::fixture::{Fixture, Home};
-use crate::harness::{await_log, eventually};
+use crate::harness::{PROGRAM, await_log, eventually};
 use crate::traffic::connect;
 use rustix::process::{Pid, Signal, kill_process};
-use scatterback::local::{Role, Settings, read_processes};
+use scatterback::local::{Cluster, Role, Settings, read_processes};
 use scatterback_protocol::Addr;
 use serde_json::{Value, json};
 use std::fs::File;
@@ -132,6 +132,49 @@ fn the_histograms_count_each_request_under_its_command() {
     // A write's time includes its round trip to the backups.
     assert_eq!(figure(r#"bucket{command="append",le="0.00001"}"#), 0.0);
     assert!(figure(r#"sum{command="append"}"#) > 0.0);
+}
+
+#[test]
+fn every_process_shows_its_version_and_commit() {
+    let said = Command::new(PROGRAM).arg("--version").output().unwrap();
+    let said = String::from_utf8(said.stdout).unwrap();
+    let (version, build) = (
+        env!("CARGO_PKG_VERSION"),
+        said.trim_end().split_once(' ').unwrap().1,
+    );
+    let commit = build
+        .strip_prefix(version)
+        .unwrap()
+        .trim_matches([' ', '(', ')']);
+    // The test may have been built before the last commit was made, so any hash will do.
+    assert!(
+        commit.len() == 8 && u32::from_str_radix(commit, 16).is_ok(),
+        "{said}"
+    );
+
+    let home = Home::new();
+    let (code, said) = home.run(
+        &format!("local up --detach --base-port {}", home.ports.first),
+        "",
+    );
+    assert_eq!(code, 0, "{said}");
+    // The first is the proxy.
+    for port in [home.ports.first - 1, home.ports.first] {
+        let mut server = connect(([127, 0, 0, 1], port).into(), Duration::from_secs(60)).unwrap();
+        let info: String = redis::cmd("INFO").arg("server").query(&mut server).unwrap();
+        let lines = format!("scatterback_version:{version}\r\nscatterback_commit:{commit}\r\n");
+        assert!(info.contains(&lines), "{info}");
+    }
+    let cluster = Cluster::attach(home.dir.path()).unwrap();
+    let metric = format!(r#"scatterback_build_info{{commit="{commit}",version="{version}"}} 1"#);
+    for role in [Role::Node, Role::Coordinator] {
+        expect(cluster.metrics_addrs(role)[0], "/metrics", &metric).unwrap();
+    }
+    let (_, status) = home.run("status", "");
+    assert!(
+        status.contains(&format!("\nVersion      {build}\n")),
+        "{status}"
+    );
 }
 
 #[test]
