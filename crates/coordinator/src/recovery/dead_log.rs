@@ -1,9 +1,4 @@
-//! The recovery of one dead log.
-//!
-//! ```text
-//! seal, and take inventory -> prove the end -> read its digest -> three copies of the end
-//!   -> record the end -> locate every segment -> manifests to the new owners
-//! ```
+//! The recovery of one dead log, which goes through the [phases](super::phase).
 //!
 //! Only the end is recorded. The rest is worked out anew from what backups and owners say, so a new
 //! coordinator simply starts again, and a recovery that is stuck goes on by itself when a backup
@@ -12,6 +7,8 @@
 use super::copies::Copies;
 use super::digest::DigestFetcher;
 use super::locator::Locator;
+use super::loss::Loss;
+use super::phase::Phase;
 use super::proof::{self, Restarted};
 use super::recovery_masters::RecoveryMasters;
 use super::replica_map::ReplicaMap;
@@ -37,30 +34,20 @@ const SHORT_SEGMENTS_PER_TURN: usize = 256;
 pub struct Recovery {
     log: LogId,
     declared: Time,
+    phase: Phase,
     replica_map: ReplicaMap,
     /// Something has been learned since the last poll.
     has_news: bool,
     digests: DigestFetcher,
-    /// Until then, the dead master may hold a lease (rule: wait-out-the-lease).
-    fence: Option<Time>,
-    /// When its process was first known to have exited, which ends the fence.
+    /// When its process was first known to have exited, which ends its lease.
     exited: Option<Time>,
     copies: Copies,
-    /// Exists once the end is recorded and its digest is known.
-    locator: Option<Locator>,
     recovery_masters: RecoveryMasters,
-    /// An operator has just run `accept-loss`. It is good for one decision, which waits until every
-    /// owner has heard of it.
-    consent: Option<Consent>,
-    /// A guess at the end takes no later head than this.
-    newest_guess: SegmentId,
+    loss: Loss,
     ask_for_prefixes: Retry,
-    announce_loss: Retry,
     restarted: Restarted,
     /// When an owner last reported, the log was incomplete.
     is_stuck: bool,
-    /// The end that is recorded or proposed says that an operator has given up part of the log.
-    has_gap: bool,
     report: RecoveryReport,
 }
 
@@ -87,22 +74,22 @@ impl Recovery {
             has_news: true,
             digests: DigestFetcher::new(log),
             // Whoever recorded the end had sealed the log before, and that is all that is known.
-            fence: record.valid_end().map(|end| turn.now + end.lease),
+            phase: record
+                .valid_end()
+                .map_or(Phase::Proving, |end| Phase::Recorded {
+                    lease_until: turn.now + end.lease,
+                }),
             exited: None,
             copies: Copies::new(log),
-            locator: None,
             recovery_masters: RecoveryMasters::new(log),
-            consent: None,
-            newest_guess: SegmentId(u64::MAX),
+            loss: Loss::new(record.valid_end().is_some_and(End::has_gap)),
             ask_for_prefixes: Retry::default(),
-            announce_loss: Retry::default(),
             restarted: match turn.config.confirm_disks {
                 ConfirmDisks::Always => Restarted::Doubted,
                 ConfirmDisks::InDoubt => Restarted::IfWhole,
                 ConfirmDisks::Never => Restarted::Believed,
             },
             is_stuck: false,
-            has_gap: record.valid_end().is_some_and(End::has_gap),
             report: RecoveryReport {
                 log,
                 node,
@@ -135,7 +122,7 @@ impl Recovery {
     }
 
     pub fn is_walking(&self) -> bool {
-        self.locator.as_ref().is_some_and(Locator::is_walking)
+        self.phase.locator().is_some_and(Locator::is_walking)
     }
 
     pub fn holders(&self) -> impl Iterator<Item = Addr> {
@@ -155,15 +142,11 @@ impl Recovery {
     /// Whether its owner may stand in for this log. It may not for one with a gap, since the next
     /// owner would serve without hearing of that (rule: no-torn-collections).
     pub fn has_replayed(&self, assignment: AssignmentId) -> bool {
-        !self.expects_gap() && self.recovery_masters.has_replayed(assignment)
-    }
-
-    fn expects_gap(&self) -> bool {
-        self.has_gap || self.is_giving_up()
+        !self.loss.expects_gap() && self.recovery_masters.has_replayed(assignment)
     }
 
     pub fn is_giving_up(&self) -> bool {
-        self.consent.is_some()
+        self.loss.is_pending()
     }
 
     /// An owner may have read a part before that was lost. Until it knows that the part is given
@@ -175,7 +158,7 @@ impl Recovery {
     /// Says how much longer a new owner may put off copying, if that differs from its own plan. It
     /// is wanted for at most so long after the death, and never once a segment is down to one copy.
     pub fn postpone_copying(&mut self, wanted: Option<Duration>, turn: &Turn) -> Option<Duration> {
-        let located = self.locator.as_ref().and_then(Locator::located);
+        let located = self.phase.located();
         let is_sound = located.is_some_and(|it| {
             it.missing.is_empty() && (it.lone == 0 || self.seals_awaited(turn) > 0)
         });
@@ -189,7 +172,7 @@ impl Recovery {
 
     /// Also true of a log that never had a writable head. It is proven empty, and needs no digest.
     pub fn has_digest(&self) -> bool {
-        self.digests.latest().is_some() || self.locator.is_some()
+        self.digests.latest().is_some() || self.phase.locator().is_some()
     }
 
     pub fn size_of(&self, slot: Slot) -> Option<Size> {
@@ -213,13 +196,13 @@ impl Recovery {
         let head = record.valid_end().and_then(|end| end.head);
         head.is_some_and(|head| consent.segments.contains(&head.id))
             && record.seq_max.is_none()
-            && self.locator.is_none()
+            && self.phase.locator().is_none()
             && !consent.later_writes
             && !Mutant::EndWithoutHighestNumber.is_on()
     }
 
     pub fn accept_loss(&mut self, consent: Consent) {
-        (self.consent, self.newest_guess) = (Some(consent), SegmentId(u64::MAX));
+        self.loss.accept(consent);
         self.recovery_masters.tell_all_again();
         self.confirm_disks();
     }
@@ -231,7 +214,8 @@ impl Recovery {
     pub fn follow_map(&mut self, view: View, turn: &mut Turn) {
         self.replica_map.follow_map(view, turn);
         // It may have taken writes since the operator decided, which the loss would now take too.
-        if self.recovery_masters.has_unaware_died(&view.state.map) && self.consent.take().is_some()
+        if self.recovery_masters.has_unaware_died(&view.state.map)
+            && self.loss.take_consent().is_some()
         {
             tracing::warn!(log = %self.log, "a new owner has died, so the loss is not accepted");
         }
@@ -268,8 +252,8 @@ impl Recovery {
         turn: &mut Turn,
     ) {
         self.report.note_harm(&report.removed, &report.withheld);
-        let located = self.locator.as_ref().and_then(Locator::located);
-        let (checksum, expects_gap) = (located.map(|it| it.checksum), self.expects_gap());
+        let located = self.phase.located();
+        let (checksum, expects_gap) = (located.map(|it| it.checksum), self.loss.expects_gap());
         let lacks_manifest = self
             .recovery_masters
             .heard(owner, report, checksum, expects_gap);
@@ -280,10 +264,12 @@ impl Recovery {
         if progress == Some(Progress::Replayed) {
             self.report.replayed.get_or_insert(took);
         }
-        self.has_news |= self.locator.is_some();
+        self.has_news |= self.phase.locator().is_some();
         let incomplete = self.incomplete(view, turn);
         self.is_stuck = incomplete.is_some();
-        if let Some(incomplete) = incomplete.filter(|_| lacks_manifest && self.locator.is_none()) {
+        if let Some(incomplete) =
+            incomplete.filter(|_| lacks_manifest && self.phase.locator().is_none())
+        {
             Mark::LogIncomplete.hit();
             let what = match incomplete.end_proven {
                 true => "its last segment cannot be found",
@@ -322,39 +308,41 @@ impl Recovery {
             self.replica_map.ask_again(turn);
         }
         let record = &view.state.logs[&self.log];
-        self.has_gap |= record.valid_end().is_some_and(End::has_gap);
+        if record.valid_end().is_some_and(End::has_gap) {
+            self.loss.note_gap();
+        }
         if record.process == Process::Exited && self.exited.is_none() {
             (self.exited, self.has_news) = (Some(turn.now), true);
             self.recovery_masters.tell_all_again();
         }
-        let is_locating = self
-            .locator
-            .as_ref()
-            .is_none_or(|it| it.is_walking() || it.located().is_none());
+        let is_locating = self.is_walking() || self.phase.located().is_none();
         let has_work = record.valid_end().is_some() && is_locating;
-        let mut to_record = None;
-        if may_record && (std::mem::take(&mut self.has_news) || is_tick || has_work) {
-            to_record = match record.valid_end() {
+        if !(may_record && (std::mem::take(&mut self.has_news) || is_tick || has_work)) {
+            return None;
+        }
+        if let Some(end) = record.valid_end() {
+            return self.use_end(end, work_left, view, turn);
+        }
+        match self.find_end(record, view, turn) {
+            Ok((end, lease_until)) => {
+                self.phase.enter(Phase::Recording { lease_until });
                 // An operator who has accepted an unproven end has not seen which segments it
                 // lacks. And the loss of an earlier end may have been accepted under another
                 // coordinator.
-                None => self
-                    .find_end(record, view, turn)
-                    .map(|end| End {
-                        is_guess: self.consent.take().is_some() || record.has_lost_an_end(),
-                        ..end
-                    })
-                    .map(Decision::Record),
-                Some(end) => self.use_end(end, work_left, view, turn),
-            };
+                let is_guess = self.loss.take_consent().is_some() || record.has_lost_an_end();
+                Some(Decision::Record(End { is_guess, ..end }))
+            }
+            Err(phase) => {
+                self.phase.enter(phase);
+                None
+            }
         }
-        to_record
     }
 
     /// What is missing, once there has been time for the backups to answer.
     pub fn incomplete(&self, view: View, turn: &Turn) -> Option<IncompleteLog> {
         let record = &view.state.logs[&self.log];
-        let missing: Vec<SegmentInfo> = match (&self.locator, record.valid_end()) {
+        let missing: Vec<SegmentInfo> = match (self.phase.locator(), record.valid_end()) {
             (Some(_), _) => self.lost_segments(),
             (None, Some(end)) => end
                 .head
@@ -436,7 +424,7 @@ impl Recovery {
 
     pub fn report(&self) -> RecoveryReport {
         let mut report = self.report.clone();
-        if self.expects_gap() {
+        if self.loss.expects_gap() {
             report.unaware_of_loss = self.recovery_masters.unaware_count();
         }
         report
@@ -467,18 +455,21 @@ impl Recovery {
         report
     }
 
-    /// Returns an end only when it can no longer be lost (rule: end-recorded-first).
-    fn find_end(&mut self, record: &LogRecord, view: View, turn: &mut Turn) -> Option<End> {
-        self.locator = None;
+    /// Returns an end only when it can no longer be lost (rule: end-recorded-first), together with the
+    /// end of its master's lease. Otherwise it says what is awaited.
+    fn find_end(
+        &mut self,
+        record: &LogRecord,
+        view: View,
+        turn: &mut Turn,
+    ) -> Result<(End, Time), Phase> {
         let lease = turn.config.timing.lease();
-        // A guess fences nobody (rule: one-owner).
-        let may_guess = (self.consent.as_ref())
-            .is_some_and(|it| it.end && (it.master_is_off || self.is_gone(record, view)));
+        let may_guess = self.loss.may_guess_end(|| self.is_gone(record, view));
         let proof = proof::prove(&self.replica_map, record, self.restarted, turn.now);
         let is_guess = proof.is_none();
         let proven = match proof {
             None if may_guess => {
-                proof::best_guess(&self.replica_map, self.newest_guess, turn.now, lease)
+                proof::best_guess(&self.replica_map, self.loss.newest_guess(), turn.now, lease)
             }
             Some(newest) if turn.now >= self.declared + turn.config.timing.failure_timeout => Some(
                 proof::with_most_copies(&self.replica_map, record, self.restarted, newest),
@@ -488,34 +479,26 @@ impl Recovery {
         let Some(proven) = proven else {
             self.learn_sizes(turn);
             self.check_prefixes(record, turn);
-            self.fence = may_guess.then_some(turn.now + lease);
             // The head that an earlier guess went back to may only have gone away.
-            let is_last_guess = self.newest_guess == SegmentId(u64::MAX);
-            self.newest_guess = SegmentId(u64::MAX);
-            return (may_guess && is_last_guess).then_some(End {
-                head: None,
-                lease,
-                given_up: Vec::new(),
-                is_guess: false,
-            });
+            let is_last_guess = self.loss.guess_anew();
+            let nothing = (End::proven(None, lease), turn.now + lease);
+            return (may_guess && is_last_guess)
+                .then_some(nothing)
+                .ok_or(Phase::Proving);
         };
-        self.fence = Some(proven.fence);
-        let end = End {
-            head: proven.head,
-            lease: proven.lease,
-            given_up: Vec::new(),
-            is_guess: false,
-        };
+        let end = (End::proven(proven.head, proven.lease), proven.fence);
         let Some(head) = proven.head else {
-            return Some(end);
+            return Ok(end);
         };
-        let fetched = self.digests.fetch(head.id, &self.replica_map, turn)?;
+        let fetched = self.digests.fetch(head.id, &self.replica_map, turn);
+        let fetched = fetched.ok_or(Phase::ReadingDigest)?;
         if is_guess
             && let Some(short) = proof::cut_short(&self.replica_map, &fetched.digest.segments)
             && short < head.id
         {
-            (self.newest_guess, self.has_news) = (short, true);
-            return None;
+            self.loss.guess_no_later_than(short);
+            self.has_news = true;
+            return Err(Phase::Proving);
         }
         let digest = fetched.bytes.clone();
         let is_safe = self.copies.replicate_end(
@@ -526,7 +509,9 @@ impl Recovery {
             view,
             turn,
         );
-        (is_safe || Mutant::RecordEndUncopied.is_on()).then_some(end)
+        (is_safe || Mutant::RecordEndUncopied.is_on())
+            .then_some(end)
+            .ok_or(Phase::CopyingEnd)
     }
 
     /// Whether the log's master has exited, or has been succeeded at its address while every backup
@@ -555,58 +540,44 @@ impl Recovery {
         view: View,
         turn: &mut Turn,
     ) -> Option<Decision> {
-        if self.locator.is_none() {
-            let mut segments = Vec::from_iter(end.head);
-            if let Some(head) = end.head {
-                let do_owners_know = self.do_owners_know();
-                if let Some(consent) = &mut self.consent
-                    && consent.segments.contains(&head.id)
-                    && !self.replica_map.has_digest(head.id)
-                {
-                    if !do_owners_know {
-                        self.announce_loss_of_end(turn);
-                        return None;
-                    }
-                    // Its master was fenced before that end was recorded.
-                    (consent.end, consent.master_is_off) = (true, true);
-                    return Some(Decision::ForgetEnd(head.id));
-                }
-                segments.extend(
-                    &self
-                        .digests
-                        .fetch(head.id, &self.replica_map, turn)?
-                        .digest
-                        .segments,
-                );
-            }
-            segments.retain(|segment| segment.length > 0);
-            self.report.segments = segments.len();
-            self.report.log_bytes = segments.iter().map(|it| u64::from(it.length)).sum();
-            let seq_max = (view.state.logs[&self.log].seq_max)
-                .filter(|_| !Mutant::EndWithoutHighestNumber.is_on());
-            self.locator = Some(Locator::new(segments, end.is_guess, seq_max));
+        if let Phase::Recording { lease_until } = self.phase {
+            self.phase.enter(Phase::Recorded { lease_until });
         }
+        if let Phase::Recorded { lease_until } = self.phase {
+            let is_lost =
+                |it: &SegmentInfo| self.loss.covers(it.id) && !self.replica_map.has_digest(it.id);
+            if let Some(head) = end.head.filter(is_lost) {
+                return self.give_up_end(head.id, turn);
+            }
+            let locator = Box::new(self.list_segments(end, view, turn)?);
+            self.phase.enter(Phase::Locating {
+                lease_until,
+                locator,
+            });
+        }
+        let Phase::Locating { locator, .. } = &mut self.phase else {
+            unreachable!("only this recovery records an end");
+        };
         let is_early = turn.now < self.declared + turn.config.timing.failure_timeout;
-        let locator = self.locator.as_mut().expect("it has just been made");
         let missing_before = locator.located().map(|located| located.missing.len());
         if locator.give_up(&end.given_up) {
             self.recovery_masters.tell_all_again();
         }
         let is_urgent = is_early && missing_before != Some(0);
         locator.poll(&self.replica_map, is_urgent, work_left, view, turn);
-        let located = self.locator.as_ref()?.located()?;
+        let located = locator.located()?;
         if missing_before.is_some_and(|before| before != located.missing.len()) {
             self.recovery_masters.tell_all_again();
         }
         if self.do_owners_know()
-            && let Some(consent) = self.consent.take()
+            && let Some(consent) = self.loss.take_consent()
         {
             let lost = self.lost_segments().into_iter().map(|segment| segment.id);
             let lost = lost.filter(|id| consent.segments.contains(id));
             let given_up: Vec<SegmentId> = end.given_up.iter().copied().chain(lost).collect();
             if given_up != end.given_up {
                 Mark::LossAccepted.hit();
-                self.has_gap = true;
+                self.loss.note_gap();
                 return Some(Decision::Record(End {
                     given_up,
                     ..end.clone()
@@ -618,31 +589,34 @@ impl Recovery {
         None
     }
 
-    /// There is no manifest to say it with, though owners may have an earlier coordinator's.
-    fn announce_loss_of_end(&mut self, turn: &mut Turn) {
-        if !self
-            .announce_loss
-            .fire(turn.now, turn.config.timing.retry())
-        {
-            return;
+    fn give_up_end(&mut self, head: SegmentId, turn: &mut Turn) -> Option<Decision> {
+        if !self.do_owners_know() {
+            let owners = self.recovery_masters.unaware_owners();
+            self.loss.announce(self.log, owners, turn);
+            return None;
         }
-        let (source, is_giving_up) = (self.log, true);
-        for owner in self.recovery_masters.unaware_owners() {
-            let why = format!("the end of log {source} is being given up");
-            turn.out.send(
-                owner,
-                ToMaster::Incomplete {
-                    source,
-                    why,
-                    is_giving_up,
-                },
-            );
+        self.loss.allow_another_end();
+        Some(Decision::ForgetEnd(head))
+    }
+
+    /// None until the end's digest has come.
+    fn list_segments(&mut self, end: &End, view: View, turn: &mut Turn) -> Option<Locator> {
+        let mut segments = Vec::from_iter(end.head);
+        if let Some(head) = end.head {
+            let fetched = self.digests.fetch(head.id, &self.replica_map, turn)?;
+            segments.extend(&fetched.digest.segments);
         }
+        segments.retain(|segment| segment.length > 0);
+        self.report.segments = segments.len();
+        self.report.log_bytes = segments.iter().map(|it| u64::from(it.length)).sum();
+        let seq_max = (view.state.logs[&self.log].seq_max)
+            .filter(|_| !Mutant::EndWithoutHighestNumber.is_on());
+        Some(Locator::new(segments, end.is_guess, seq_max))
     }
 
     /// Has the segments that lack a copy copied again.
     fn repair(&mut self, end: &End, view: View, turn: &mut Turn) {
-        let Some(located) = self.locator.as_ref().and_then(Locator::located) else {
+        let Some(located) = self.phase.located() else {
             return;
         };
         // A source is usually dropped within seconds, and repairing it meanwhile would only slow
@@ -672,7 +646,9 @@ impl Recovery {
 
     /// Sends the manifest, with which the new owners may serve once the fence has passed.
     fn tell_recovery_masters(&mut self, is_early: bool, counter: u64, turn: &mut Turn) {
-        let Some(located) = self.locator.as_ref().and_then(Locator::located) else {
+        let (&Phase::Locating { lease_until, .. }, Some(located)) =
+            (&self.phase, self.phase.located())
+        else {
             return;
         };
         if located.missing.is_empty() {
@@ -681,8 +657,7 @@ impl Recovery {
             // Keys would be called unavailable although their backups are about to answer.
             return;
         }
-        let Some(fence) = self.fence else { return };
-        let fence = fence.min(self.exited.unwrap_or(Time::NEVER));
+        let fence = lease_until.min(self.exited.unwrap_or(Time::NEVER));
         self.report.fenced = Some(fence - self.declared);
         self.report.backups_read = self.report.backups_read.max(located.readers);
         let size_of = |slot| self.digests.size_of(slot);
@@ -697,7 +672,7 @@ impl Recovery {
         if turn.now >= self.declared + turn.config.timing.failure_timeout / 2
             && let Some(guess) = proof::best_guess(
                 &self.replica_map,
-                self.newest_guess,
+                self.loss.newest_guess(),
                 turn.now,
                 Duration::ZERO,
             )
@@ -712,7 +687,7 @@ impl Recovery {
 
     /// The segments that no backup holds, or that have damaged entries.
     fn lost_segments(&self) -> Vec<SegmentInfo> {
-        let Some(locator) = &self.locator else {
+        let Some(locator) = self.phase.locator() else {
             return Vec::new();
         };
         let missing = locator.located().into_iter().flat_map(|it| &it.missing);

@@ -102,6 +102,16 @@ pub struct End {
 }
 
 impl End {
+    /// An end of which nothing is given up.
+    pub fn proven(head: Option<SegmentInfo>, lease: Duration) -> End {
+        End {
+            head,
+            lease,
+            given_up: Vec::new(),
+            is_guess: false,
+        }
+    }
+
     /// Whether an operator has given up some part of the log.
     pub fn has_gap(&self) -> bool {
         self.is_guess || !self.given_up.is_empty()

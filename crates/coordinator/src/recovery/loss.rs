@@ -1,0 +1,107 @@
+//! An operator's acceptance that part of a dead log is lost (rule: no-torn-collections).
+//!
+//! A consent is good for one decision, and only for what the operator was shown.
+
+use crate::Turn;
+use scatterback_protocol::admin::Consent;
+use scatterback_protocol::message::ToMaster;
+use scatterback_protocol::{Addr, LogId, Retry, SegmentId};
+
+const ANY_HEAD: SegmentId = SegmentId(u64::MAX);
+
+pub struct Loss {
+    /// An operator has just run `accept-loss`. The decision waits until every owner has heard of it.
+    consent: Option<Consent>,
+    /// The end that is recorded or proposed says that part of the log is given up.
+    has_gap: bool,
+    /// A guess at the end takes no later head than this.
+    newest_guess: SegmentId,
+    announcement: Retry,
+}
+
+impl Loss {
+    pub fn new(has_gap: bool) -> Loss {
+        Loss {
+            consent: None,
+            has_gap,
+            newest_guess: ANY_HEAD,
+            announcement: Retry::default(),
+        }
+    }
+
+    pub fn accept(&mut self, consent: Consent) {
+        (self.consent, self.newest_guess) = (Some(consent), ANY_HEAD);
+    }
+
+    /// Uses up the consent, and returns it if there was one.
+    pub fn take_consent(&mut self) -> Option<Consent> {
+        self.consent.take()
+    }
+
+    pub fn is_pending(&self) -> bool {
+        self.consent.is_some()
+    }
+
+    pub fn note_gap(&mut self) {
+        self.has_gap = true;
+    }
+
+    /// Whether the log has a gap, or is about to.
+    pub fn expects_gap(&self) -> bool {
+        self.has_gap || self.is_pending()
+    }
+
+    /// Whether the operator has given up this segment.
+    pub fn covers(&self, segment: SegmentId) -> bool {
+        (self.consent.as_ref()).is_some_and(|it| it.segments.contains(&segment))
+    }
+
+    /// The recorded end is given up, so another may be guessed. The master was fenced before that end
+    /// was recorded.
+    pub fn allow_another_end(&mut self) {
+        let consent = self
+            .consent
+            .as_mut()
+            .expect("only an operator gives up an end");
+        (consent.end, consent.master_is_off) = (true, true);
+    }
+
+    /// A guess fences nobody, so the master must be known not to run (rule: one-owner).
+    pub fn may_guess_end(&self, is_master_gone: impl FnOnce() -> bool) -> bool {
+        (self.consent.as_ref()).is_some_and(|it| it.end && (it.master_is_off || is_master_gone()))
+    }
+
+    pub fn newest_guess(&self) -> SegmentId {
+        self.newest_guess
+    }
+
+    pub fn guess_no_later_than(&mut self, head: SegmentId) {
+        self.newest_guess = head;
+    }
+
+    /// Lets the next guess take any head, and returns whether the last one could already.
+    pub fn guess_anew(&mut self) -> bool {
+        std::mem::replace(&mut self.newest_guess, ANY_HEAD) == ANY_HEAD
+    }
+
+    /// Tells these owners that the end is being given up. There is no manifest to say it with, though
+    /// they may have an earlier coordinator's.
+    pub fn announce(
+        &mut self,
+        log: LogId,
+        owners: impl IntoIterator<Item = Addr>,
+        turn: &mut Turn,
+    ) {
+        if !self.announcement.fire(turn.now, turn.config.timing.retry()) {
+            return;
+        }
+        for owner in owners {
+            let news = ToMaster::Incomplete {
+                source: log,
+                why: format!("the end of log {log} is being given up"),
+                is_giving_up: true,
+            };
+            turn.out.send(owner, news);
+        }
+    }
+}
