@@ -51,6 +51,27 @@ pub fn prove(
     recorded.or_else(|| by_open_heads(replica_map, record, restarted).next())
 }
 
+/// Checks an end that open heads have proven, by other means than those that found it.
+fn check(proven: &Proven, replica_map: &ReplicaMap, record: &LogRecord) {
+    if Mutant::is_any_on() {
+        return;
+    }
+    let head = proven.head.expect("an open head has been found");
+    assert!(
+        head.id >= record.min_open_segment,
+        "no end is below the min open segment"
+    );
+    let mut open = open_replicas(replica_map, head.id);
+    assert!(
+        open.any(|(_, it, _)| it == head),
+        "a sealed backup has the end open"
+    );
+    assert!(
+        open_replicas(replica_map, head.id).any(|(it, ..)| it.lease_until <= proven.fence),
+        "the wait outlasts the last lease of some backup of the end"
+    );
+}
+
 /// For when the newest end cannot be copied. A master that was being cut off may have opened its
 /// last head only on nodes that are cut off with it.
 pub fn with_most_copies(
@@ -127,7 +148,7 @@ fn by_open_heads(
         .replicas()
         .take_while(move |(_, replica)| replica.segment.id >= min_open_segment);
     let is_believed = restarted >= Restarted::Believed || Mutant::SkipConfirmation.is_on();
-    replicas.filter_map(move |(_, replica)| match &replica.state {
+    let ends = replicas.filter_map(move |(_, replica)| match &replica.state {
         ReplicaState::Open(terms) => {
             by_unbroken_replica(replica_map, replica.segment.id, terms, restarted).or_else(|| {
                 let (id, durable_mark) = (replica.segment.id, record.durable_mark);
@@ -139,7 +160,8 @@ fn by_open_heads(
             best_guess(replica_map, SegmentId(u64::MAX), Time(0), Duration::ZERO)
         }
         _ => None,
-    })
+    });
+    ends.inspect(|proven| check(proven, replica_map, record))
 }
 
 /// The most that can be had, for an operator who accepts that it may not be all.
