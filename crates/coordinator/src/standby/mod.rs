@@ -519,9 +519,15 @@ mod tests {
         }
     }
 
+    fn founded() -> State {
+        let state = testing::store(4).committed().clone();
+        let cluster = ClusterId(1);
+        State { cluster, ..state }
+    }
+
     #[test]
     fn coordinators_that_keep_restarting_do_not_use_up_the_ids_of_assignments() {
-        let state = testing::store(4).committed().clone();
+        let state = founded();
         let store = claim(state.clone(), false, &[], &mut Driver::new().turn());
         assert_eq!(store.draft().last_assignment, state.last_assignment);
     }
@@ -529,7 +535,7 @@ mod tests {
     /// The first takeover is lost, and so are the admissions that followed it.
     #[test]
     fn two_takeovers_from_one_state_give_out_ids_of_logs_that_are_far_apart() {
-        let (state, mut driver) = (testing::store(4).committed().clone(), Driver::new());
+        let (state, mut driver) = (founded(), Driver::new());
         let mut take_over = || claim(state.clone(), false, &[], &mut driver.turn());
         let mut last_log = || take_over().draft().last_log.0;
         let close = (0..1000).filter(|_| last_log().abs_diff(last_log()) < 100);
