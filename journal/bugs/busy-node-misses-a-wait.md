@@ -31,7 +31,7 @@ The test is `known_bug_a_loader_is_refused_if_its_node_is_paused_just_before_it_
 In [`master/paused_node`](../../testing/reproductions/master/paused_node.py), a node gets SIGSTOP. A client sends 1,000 or 2,000 `SET`s, closes after 150 ms, and writes a newer value. On 24f71d60 that value was replaced in 4 of 4 cases, and in 3 of 4 over TLS.
 
 **Fix.** When the driver learns of a hang-up, it asks the kernel how long before the last packet the last data came, [as the proxy does](urgent-byte.md). From 100 ms on, none of that client's writes runs. Now the value stayed in all 8 cases.
-The last packet need not be the close, and the close need not have been sent when it arrives. So [`patience.rs`](../../crates/runtime/src/patience.rs) leaves out what has another explanation:
+The last packet need not be the close, and the close need not have been sent when it arrives. So `patience.rs` leaves out what has another explanation:
 
 - A reply is acknowledged after a round trip, and up to 200 ms more if no request followed it. While one is unacknowledged, nothing counts.
 - A client that reads its replies late announces its larger window, if that has doubled. The driver notes where the window ends, and nothing counts if it may have doubled since. Without this, a loader that had left 100 kB unread had all its writes refused.

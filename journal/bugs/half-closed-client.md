@@ -30,7 +30,7 @@ On real processes of 3f21284, with the backups paused, the closed client's `SET`
 
 - The driver now tells the port as soon as the kernel has the close (`EPOLLRDHUP`). If the connection has had no reply for 100 ms while a request waited, none of its writes runs.
 - A close can also be stuck on the client's machine, behind data for which the node's socket has no room. But a closed socket answers any data with a reset. So after a second without a reply, a connection with unread input
-  writes again only 100 ms after its next reply. If it has none to send, its first write gets `-TRYAGAIN` ([`stall.rs`](../../crates/commands/src/stall.rs)).
+  writes again only 100 ms after its next reply. If it has none to send, its first write gets `-TRYAGAIN` (`stall.rs`).
 - The proxy takes a client that hangs up after 250 ms without a reply to have given up. It begins and repeats none of its writes, and has the nodes refuse those that they hold (`CLIENT WITHDRAW`). It waits for a reset as a node does.
   It stops a flush by resetting the links that carry it, which may lose the same user's messages that wait behind it. Only a transaction that has begun on several slots is finished. [A later fix](gone-client.md) covers clients that close sooner.
 

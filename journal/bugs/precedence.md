@@ -7,14 +7,14 @@ or if [the kernel could not tell](busy-node-misses-a-wait.md) that the client ha
 
 **Cause.** Such a client looks like a loader whose requests must run. The earlier fixes chose only between running and refusing them, and ran them by turns with everybody else's.
 
-**Fix.** A node need not tell the two apart, since both are served rightly if the older writes run first ([`precedence.rs`](../../crates/commands/src/precedence.rs)).
+**Fix.** A node need not tell the two apart, since both are served rightly if the older writes run first (`precedence.rs`).
 
 - A write waits until the node has run all the input of the clients that hung up before it arrived. The driver tells of all hang-ups before it reads anything, and looks for one when it accepts a connection.
 - A close may be hidden if a connection has had over 64 kB waiting and no reply for 100 ms, or has 32 kB waiting after a pause of the node. Its first write then runs ahead of later ones to its slot.
   The rest wait until a reply has had 100 ms to bring a reset. Before, that took a silence of a second.
 - Neither wait counts toward giving up, and neither refuses a request.
 
-**Tests.** The port's [`precedence.rs`](../../crates/commands/tests/port/precedence.rs) and `nor_if_the_close_stays_on_the_clients_machine_for_under_a_second`, which was an expected failure. On real processes, the three that begin with `a_newer_value_stays` fail without the fix,
+**Tests.** The port's `precedence.rs` and `nor_if_the_close_stays_on_the_clients_machine_for_under_a_second`, which was an expected failure. On real processes, the three that begin with `a_newer_value_stays` fail without the fix,
 and `a_loader_that_has_filled_a_paused_nodes_socket_loses_no_write` guards the loaders. All cases of [`master/paused_node`](../../testing/reproductions/master/paused_node.py) behave, with and without TLS, and so do `ops/half_closed_client` and the audit's `gone-clients`.
 
 **Cost.** All writes at a node, whatever their keys, wait while it runs the rest of the input of a client that has hung up, for a second at most, or 10 s if their own clients have hung up. Reads do not wait. A direct client's deep pipeline pauses for 100 ms after each stall of 100 ms, which on very slow disks can halve its rate.
@@ -24,7 +24,7 @@ On a very busy machine, 16 loaders each half-closed behind 20,000 `INCR`s. Anoth
 **What would not do.** We first asked the kernel when the last data had come, to learn that a full socket had lain unread. But the sender's window probe brings more data after about 250 ms. The driver now goes by the gap between its own turns.
 
 **Connections that are not yet accepted.** The kernel does not tell when one was closed, so it went behind the accepted ones. With random mixes of both kinds at a paused node, 322 of 400 chains of four closes ran out of order.
-In [`master/connection_flood`](../../testing/reproductions/master/connection_flood.py), a third to a half of the newer values were replaced. Both numbers are now zero ([`order.rs`](../../crates/runtime/src/order.rs)).
+In [`master/connection_flood`](../../testing/reproductions/master/connection_flood.py), a third to a half of the newer values were replaced. Both numbers are now zero (`order.rs`).
 
 - The kernel does tell when a socket's last data came, to the nanosecond (`SO_TIMESTAMPNS`). A newer write comes after the older close, so that orders the closes rightly. Among accepted connections, the order of the closes still counts first.
 - A write waits until the connections that were waiting when it was read are accepted, however long a flood lasts. Reads go on. A connection that was reset while it waited is dropped at once.

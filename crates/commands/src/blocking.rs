@@ -12,6 +12,7 @@ use crate::outcome::{Blocked, Outcome, Stop, error};
 use crate::receipts::{self, RequestId};
 use crate::request::{Call, Request};
 use crate::score::parse_double;
+use crate::table::Command;
 use crate::view::LOOKUP_WORK;
 use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::stream::StreamId;
@@ -87,7 +88,7 @@ struct Line {
 /// Runs a command that may block, with an id if it came in `ONCE`.
 pub fn run<'a>(
     request: &mut Request<'a>,
-    command: fn(&mut Call) -> Outcome,
+    command: &Command,
     args: Args<'a>,
     slot: Option<Slot>,
     id: Option<RequestId>,

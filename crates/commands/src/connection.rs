@@ -1,6 +1,8 @@
 //! One client: runs its requests in order, and keeps each reply back until it may be sent.
 
 pub mod freshness;
+pub mod refusals;
+mod sender;
 
 use crate::blocking::Wait;
 use crate::families::auth::{UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX};
@@ -9,28 +11,28 @@ use crate::families::client::{Fence, Inquiry};
 use crate::families::scans::Listing;
 use crate::families::slowlog;
 use crate::families::transactions::{self, Transaction};
-use crate::hold::Situation;
+use crate::hold;
 use crate::host::{Access, Conditions, Host};
 use crate::input::{Input, WINDOW_BYTES};
 use crate::lookahead::{self, DRY_RUN_WORK};
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::output::Output;
 use crate::parser::Parsed;
-use crate::precedence::Precedence;
 use crate::pubsub::Subscribed;
-use crate::request::{Request, Tally};
+use crate::request::{self, Request, Standing, Tally};
 use crate::shared::{Config, Shared};
-use crate::stall::{GIVEN_UP_AFTER, Stall, Writing};
 use crate::table::Command;
 use crate::users::Role;
 use crate::watches::Watched;
 use bumpalo::Bump;
 use freshness::Freshness;
+use refusals::Refusals;
 use scatterback_keyspace::read_ahead::read_ahead;
 use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::late::{FULL_BYTES, Sighting, Socket, Stamp};
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{Addr, Clock, Slot, Time};
-use std::time::Duration;
+use sender::Sender;
 
 const NOT_JOINED: &str = "TRYAGAIN this node has not joined the cluster; after a power cut, an operator must run `scatterback confirm-disks`";
 /// What parsing and answering a request costs, in bytes copied.
@@ -41,19 +43,12 @@ pub struct Connection {
     pub input: Input,
     pub output: Output,
     pub session: Session,
-    /// Whether the last request that could not be served was refused rather than held.
-    gave_up_hold: bool,
     /// It is to be closed without waiting for its replies to be sent.
     aborted: bool,
     /// All that the client will ever send has been read.
     has_input_ended: bool,
-    /// The client has left replies unread, so its close would come at once, as a reset.
-    is_socket_full: bool,
-    /// The front request's, which it has once it has been run and is not deferred. An `Option` is larger.
-    rank: u64,
-    has_rank: bool,
-    /// It hung up as a user that may only read, and later writes have gone ahead of it.
-    has_given_way: bool,
+    sender: Sender,
+    refusals: Option<Box<Refusals>>,
 }
 
 /// What commands remember about their connection.
@@ -63,7 +58,7 @@ pub struct Session {
     pub origin: Origin,
     pub name: Box<[u8]>,
     /// The name and the version of the client's library.
-    pub library: [Box<[u8]>; 2],
+    pub library: Option<Box<[Box<[u8]>; 2]>>,
     pub user: Box<[u8]>,
     /// When it was answered, and what it ran.
     pub last_request: Option<(Time, Option<&'static Command>)>,
@@ -98,11 +93,8 @@ pub struct Session {
     pub freshness: Freshness,
     /// What the front request is blocked for.
     pub wait: Option<Box<Wait>>,
-    /// The client sends nothing more, and nothing tells whether it is still there. If it has gone, it
-    /// may be writing over another connection, so its requests run at once or not at all.
+    /// The client sends nothing more, and may have gone.
     pub has_hung_up: bool,
-    /// It has hung up, and its requests have had to wait, so none may write.
-    pub is_late: bool,
     /// Nothing more is run, and the connection ends when its replies are sent.
     pub quitting: bool,
 }
@@ -139,6 +131,7 @@ pub enum Step {
 /// different.
 pub struct Hold {
     pub slot: Slot,
+    pub cause: Cause,
     pub conditions: Conditions,
     pub until: Time,
     /// What the attempt cost.
@@ -166,39 +159,26 @@ impl Session {
 }
 
 impl Connection {
-    /// Runs the front request, if there is one and there is room for its reply.
-    pub fn step(&mut self, context: &mut Context) -> Step {
-        let step = self.try_front(context);
-        // Others wait only for a client that can still write, and that does not wait itself.
-        let is_stuck = matches!(step, Step::AwaitsMap | Step::Blocked(_)) || !self.has_room();
-        self.has_given_way |= self.session.has_hung_up
-            && self.session.role == Some(Role::ReadOnly)
-            && context.shared.precedence.has_waiters();
-        self.session.is_late |= self.has_given_way && self.session.role != Some(Role::ReadOnly);
-        if self.session.quitting || self.session.is_late || self.has_given_way {
-            (context.shared.precedence).release(self.session.origin.client);
-        } else if is_stuck {
-            (context.shared.precedence).give_way(self.session.origin.client);
+    pub fn new(session: Session) -> Connection {
+        Connection {
+            sender: Sender::new(session.origin.opened_at),
+            session,
+            ..Connection::default()
         }
-        step
     }
 
-    fn has_room(&self) -> bool {
+    /// One that has hung up is not made to wait for its own writes to be saved, since others wait for it.
+    pub fn has_room(&self) -> bool {
         self.output.has_room() || self.session.has_hung_up && !self.output.is_full()
     }
 
-    fn try_front(&mut self, context: &mut Context) -> Step {
+    /// Runs the front request, if there is one and there is room for its reply.
+    pub fn step(&mut self, context: &mut Context) -> Step {
         // A blocked request that did not run when its key is written would lose its place in line.
         if self.session.wait.is_none() {
             self.output.throttle(context.host.log().unsaved_bytes());
         }
         if self.session.quitting || !self.has_room() {
-            // Only a reply that is sent would bring a reset from a client that has gone.
-            let is_kept_back = self.output.first_gate().is_some() || self.output.awaits_delivery();
-            self.session.is_late |= self.session.has_hung_up && is_kept_back;
-            if !self.output.is_full() || is_kept_back {
-                self.input.note_wait(context.clock.now);
-            }
             return Step::Idle;
         }
         self.output.reply.begin();
@@ -251,7 +231,7 @@ impl Connection {
                 outcome,
                 Err(Stop::Held(
                     _,
-                    Cause::Precedence | Cause::Reset | Cause::Unconfirmed
+                    Cause::Departed | Cause::Late | Cause::Unconfirmed
                 ))
             )
         {
@@ -262,7 +242,7 @@ impl Connection {
             work += self.look_ahead(slot, tally, context);
         }
         if let Err(stop) = outcome
-            && let Some(step) = self.wait_or_answer(stop, work, context)
+            && let Some(step) = self.wait_or_answer(stop, tally.slot, work, context)
         {
             return step;
         }
@@ -274,11 +254,17 @@ impl Connection {
     }
 
     /// Returns what the front request is to wait for, or else writes its error as its reply.
-    fn wait_or_answer(&mut self, stop: Stop, work: usize, context: &mut Context) -> Option<Step> {
+    fn wait_or_answer(
+        &mut self,
+        stop: Stop,
+        slot: Option<Slot>,
+        work: usize,
+        context: &mut Context,
+    ) -> Option<Step> {
         let now = context.clock.now;
         match stop {
             Stop::Error(text) => self.output.reply.error(&text),
-            Stop::Refused(text) => self.refuse(&text, context),
+            Stop::Refused(text) => self.refuse(&text, slot, context),
             Stop::Unfinished => {
                 self.session.began.get_or_insert(now);
                 return Some(Step::Worked(work));
@@ -290,64 +276,38 @@ impl Connection {
                 return Some(Step::Blocked(work));
             }
             Stop::Held(_, Cause::SameMap) => return Some(Step::AwaitsMap),
-            Stop::Held(slot, cause) => match self.hold_until(cause, now) {
-                Some(until) => {
+            // The acknowledgement of an earlier reply would show that the client is still there.
+            Stop::Held(_, Cause::Late)
+                if self.output.is_empty() && self.sender.has_given_up(now) =>
+            {
+                self.refuse(&request::late(now), slot, context)
+            }
+            Stop::Held(slot, cause) => {
+                if let Some(until) = self.hold_until(cause, now) {
                     Mark::RequestHeld.hit();
-                    self.note_hold(slot, cause, &mut context.shared.precedence, now);
+                    self.sender.is_undecided = cause == Cause::Late;
                     self.session.began.get_or_insert(now);
                     return Some(Step::Held(Hold {
                         slot,
+                        cause,
                         conditions: Conditions::of(slot, context.host),
                         until,
                         work,
                     }));
                 }
-                None if cause == Cause::OldMap => {
-                    self.refuse("TRYAGAIN this node's map may be old", context)
-                }
-                None if !matches!(cause, Cause::NotReady | Cause::Unconfirmed) => {
-                    self.refuse("TRYAGAIN writes are backed up", context)
-                }
-                None if context.host.myself().is_none() => self.refuse(NOT_JOINED, context),
-                None => self.refuse(&format!("TRYAGAIN slot {slot} is not ready yet"), context),
-            },
+                Mark::HoldGivenUp.hit();
+                let text = match cause {
+                    Cause::OldMap => "TRYAGAIN this node's map may be old",
+                    Cause::NotReady | Cause::Unconfirmed => match context.host.myself() {
+                        Some(_) => &format!("TRYAGAIN slot {slot} is not ready yet"),
+                        None => NOT_JOINED,
+                    },
+                    _ => "TRYAGAIN writes are backed up",
+                };
+                self.refuse(text, Some(slot), context);
+            }
         }
         None
-    }
-
-    fn note_hold(&mut self, slot: Slot, cause: Cause, precedence: &mut Precedence, now: Time) {
-        let (client, has_hung_up) = (self.session.origin.client, self.session.has_hung_up);
-        let may_hide_close = !has_hung_up && self.may_hide_close() && !self.input.has_room();
-        match cause {
-            Cause::Reset => self.input.note_put_off(false, now),
-            Cause::Precedence => {
-                self.input.note_put_off(may_hide_close, now);
-                if self.has_rank {
-                    precedence.add_waiter(client, slot, self.rank);
-                }
-            }
-            _ => self.input.note_wait(now),
-        }
-        match cause {
-            // One that has read all its replies closes without a reset, so its writes may yet run.
-            Cause::Reset if has_hung_up => {}
-            // A client that outlasts the wait for a reset has not gone.
-            Cause::Reset => precedence.release(client),
-            // These hold no write.
-            Cause::OldMap | Cause::Announcing => precedence.give_way(client),
-            _ if has_hung_up => {}
-            // A claim would put a deferred request ahead of the closes that it is waiting to hear of.
-            _ if !self.has_rank => {}
-            _ if may_hide_close || precedence.number_of(client).is_some() => {
-                precedence.claim_slot(client, slot)
-            }
-            _ => {}
-        }
-    }
-
-    /// Those who send `CLIENT NO-HOLD` reset the connections that they give up.
-    fn may_hide_close(&self) -> bool {
-        !self.session.no_hold && !self.is_socket_full
     }
 
     /// The front request has its reply. Keeps that back until what it shows is saved, and removes
@@ -379,10 +339,7 @@ impl Connection {
                 .consider(args, &self.session, began, context.clock);
         }
         (self.session.requests, self.session.wait) = (self.session.requests + 1, None);
-        (self.session.listing, self.has_rank) = (None, false);
-        if !self.session.has_hung_up {
-            (context.shared.precedence).release(self.session.origin.client);
-        }
+        self.session.listing = None;
         self.input.pop()
     }
 
@@ -422,60 +379,67 @@ impl Connection {
             self.output.reply.error("TRYAGAIN the log is dead");
         }
         self.output.cut_off();
-        self.input = Input::default();
+        (self.input, self.refusals) = (Input::default(), None);
         (self.session.transaction, self.session.flush_cursor) = (None, None);
         (self.session.wait, self.session.inquiry) = (None, None);
         self.session.listing = None;
         (self.session.quitting, self.aborted) = (true, true);
     }
 
-    /// The requests that were sent are still run, up to the first that blocks.
-    pub fn hang_up(&mut self, waited: Duration) {
-        self.session.has_hung_up = true;
-        self.session.is_late |= waited >= GIVEN_UP_AFTER;
-        if self.session.wait.is_some() {
+    /// The driver has read these bytes, and before that had last polled at `polled_at`.
+    pub fn receive(&mut self, bytes: &[u8], polled_at: Time) {
+        self.input.push(bytes);
+        if let Some(refusals) = &mut self.refusals
+            && (self.output.ends().0 < refusals.output_end || self.sender.is_backed_up)
+        {
+            refusals.input_end = self.input.ends().1;
+        }
+        self.sender.is_backed_up = bytes.len() >= FULL_BYTES || !self.input.has_room();
+        if self.sender.is_backed_up {
+            self.sender.presence.note_poll(polled_at);
+            self.sender.presence.note_full();
+        }
+    }
+
+    /// The requests of a client that has hung up are still run, up to the first that blocks.
+    pub fn observe(&mut self, (polled_at, now): (Time, Time), sighting: Sighting) {
+        self.sender.presence.note_poll(polled_at);
+        self.sender.observe(now, sighting);
+        self.session.has_hung_up = self.sender.presence.has_hung_up();
+        if self.session.has_hung_up && self.session.wait.is_some() {
             self.stop_waiting();
         }
     }
 
-    /// Returns whether the front request is to go before others' writes.
-    pub fn note_neglect(&mut self) -> bool {
-        let may_hide_close = !self.session.has_hung_up && self.may_hide_close();
-        if may_hide_close {
-            self.input.note_neglect();
-        }
-        may_hide_close && !self.session.quitting
+    pub fn wants_look(&self, now: Time) -> bool {
+        self.sender.wants_look(self.refusals.is_some(), now)
     }
 
-    /// Returns whether the front request may have been waiting for that.
-    pub fn end_deferral(&mut self, bytes: usize) -> bool {
-        self.input.end_deferral(bytes);
-        !self.has_rank
+    /// Whether the front request waits for the driver to look at the socket.
+    pub fn awaits_look(&self) -> bool {
+        self.sender.is_undecided && !self.sender.has_looked
     }
 
-    pub fn end_input(&mut self) {
+    pub fn end_input(&mut self, now: Time) {
         self.has_input_ended = true;
+        if !self.session.has_hung_up {
+            let sighting = Sighting {
+                socket: Socket::HungUp,
+                ..Sighting::default()
+            };
+            self.observe((now, now), sighting);
+        }
     }
 
     /// The driver has sent so many bytes of the replies.
     pub fn advance(&mut self, sent: usize, now: Time) {
         self.output.advance(sent);
-        self.is_socket_full &= sent == 0;
-        if let Some(stall) = self.input.stall().filter(|_| sent > 0) {
-            stall.note_reply_sent(now);
+        if sent > 0 {
+            (self.sender.presence).note_reply(now, !self.input.has_room());
         }
-    }
-
-    /// A busy node takes many turns over a deep pipeline. If the replies are kept back, the client's
-    /// wait has begun with the first.
-    pub fn note_turn_ended(&mut self, now: Time) {
-        if self.output.first_gate().is_some() && !self.session.has_hung_up {
-            self.input.note_turn_ended(now);
+        if self.output.is_empty() && self.input.is_empty() {
+            self.sender.note_idle();
         }
-    }
-
-    pub fn note_socket_full(&mut self) {
-        self.is_socket_full = true;
     }
 
     /// Ends the connection after the replies to the requests before the front one.
@@ -487,9 +451,10 @@ impl Connection {
         self.aborted || self.session.quitting && self.output.is_empty()
     }
 
-    /// A blocked client is read without end, since only that shows whether it is still there.
+    /// A client that is blocked, or may be late, is read on, since that shows whether it is still there.
     pub fn wants_input(&self) -> bool {
-        let has_room = self.input.has_room() || self.session.wait.is_some();
+        let has_room =
+            self.input.has_room() || self.session.wait.is_some() || self.sender.is_undecided;
         has_room && !self.session.quitting && !self.has_input_ended
     }
 
@@ -531,24 +496,10 @@ impl Connection {
                 &mut context.shared.hints,
             );
         }
-        let mut writing = Writing::Allowed;
-        if let Some(stall) = self.input.stall() {
-            if self.is_socket_full {
-                *stall = Stall::default();
-            }
-            self.session.is_late |= self.session.has_hung_up && stall.is_long(context.clock.now);
-            if !self.session.no_hold {
-                writing = stall.writing(!self.output.is_empty(), context.clock.now);
-            }
-        }
-        let precedence = &context.shared.precedence;
-        let input_rank = self.input.rank(precedence.next_rank());
-        let own_claim = precedence.number_of(self.session.origin.client);
-        // All the input of a client that has hung up came before its claim.
-        let rank = (self.has_rank.then_some(self.rank).or(input_rank))
-            .or(own_claim.filter(|_| self.session.has_hung_up))
-            .map(|it| it.min(own_claim.unwrap_or(u64::MAX)));
-        (self.rank, self.has_rank) = (rank.unwrap_or_default(), rank.is_some());
+        let stamp = self.stamp(context);
+        let number =
+            (context.shared.departed).number(self.session.origin.client, self.input.ends());
+        (self.refusals).take_if(|it| it.input_end <= self.input.offset());
         let is_first_in_line =
             self.output.first_gate().is_none() || Mutant::SavedReadPassesOwnWrite.is_on();
         let mut request = Request {
@@ -560,9 +511,12 @@ impl Connection {
             reply: &mut self.output.reply,
             arena: context.arena,
             is_first_in_line,
-            writing,
-            rank,
-            has_input_ended: self.has_input_ended,
+            standing: Standing {
+                stamp,
+                is_forwarded: false,
+                number,
+                refusals: self.refusals.as_deref(),
+            },
             scope: None,
             tally: Tally::default(),
         };
@@ -572,6 +526,24 @@ impl Connection {
             request.run()
         };
         (outcome, request.tally)
+    }
+
+    #[inline]
+    fn stamp(&mut self, context: &Context) -> Stamp {
+        let mut until = self.sender.vouch(context.clock.now);
+        if until <= context.clock.now && !self.session.has_hung_up {
+            // Reading on must not get a connection closed for lack of memory.
+            let shared = &context.shared;
+            if self.input.has_read_on() || shared.buffer_bytes > shared.config.buffer_bytes_max / 4
+            {
+                until = Time::NEVER;
+            }
+        }
+        Stamp {
+            until,
+            writer: self.session.id,
+            finishes: false,
+        }
     }
 
     /// Starts fetching what the held request, and those behind it, will wait for next. Returns the
@@ -593,9 +565,7 @@ impl Connection {
             reply: &mut self.output.reply,
             arena: context.arena,
             is_first_in_line: false,
-            writing: Writing::Allowed,
-            rank: Some(0),
-            has_input_ended: false,
+            standing: Standing::default(),
             scope: None,
             tally: Tally::default(),
         };
@@ -613,7 +583,7 @@ impl Connection {
                 false => lookahead::dry_run(&mut request, args),
             };
             self.input.note_dry_run(length, finding);
-            // How long it may be held depends on those behind it, so it must not use up their share.
+            // It must not use up the share of those behind it.
             if std::mem::take(&mut is_front) {
                 work_max += request.tally.work;
             }
@@ -623,7 +593,7 @@ impl Connection {
 
     /// Says that the front request had no effect. Of a `FLUSHALL` that has begun, that would be a
     /// lie.
-    fn refuse(&mut self, text: &str, context: &mut Context) {
+    fn refuse(&mut self, text: &str, slot: Option<Slot>, context: &mut Context) {
         if self.session.flush_cursor.is_some() {
             return self.abort();
         }
@@ -633,6 +603,11 @@ impl Connection {
             context.shared,
         );
         self.output.reply.error(text);
+        if Refusals::are_needed_after(text) && !self.session.no_hold {
+            let refusals = self.refusals.get_or_insert_default();
+            refusals.add(slot, text);
+            (refusals.input_end, refusals.output_end) = (self.input.ends().1, self.output.ends().1);
+        }
     }
 
     /// When to run the front request again at the latest. None if it has been held for long enough.
@@ -640,19 +615,6 @@ impl Connection {
         if cause == Cause::Announcing {
             return Some(self.session.subscribing_since.unwrap_or(now) + ANNOUNCING_MAX);
         }
-        let situation = Situation {
-            cause,
-            waiting: self.input.waiting(now),
-            prefers_refusal: self.session.no_hold,
-            has_hung_up: self.session.has_hung_up,
-            all_are_affected: self.input.all_are_affected(),
-            follows_refusal: self.gave_up_hold,
-        };
-        let retry_at = situation.retry_at(now);
-        self.gave_up_hold = retry_at.is_none();
-        if self.gave_up_hold {
-            Mark::HoldGivenUp.hit();
-        }
-        retry_at
+        hold::retry_at(cause, self.input.waiting(now), self.session.no_hold, now)
     }
 }

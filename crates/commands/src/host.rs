@@ -32,6 +32,11 @@ pub trait Host {
     /// A request waits until [`Self::confirmed_at`] has reached this ticket.
     fn ask_confirmation(&mut self, _ticket: Time) {}
 
+    /// The earlier owners of this node's slots wrote nothing after this time (rule: no-late-writes).
+    fn inherited_until(&self) -> Time {
+        Time(0)
+    }
+
     /// Whether a write may be appended now.
     fn writes(&self) -> Writes;
 

@@ -6,11 +6,12 @@ use crate::families::once::PREFIX_ARGS;
 use crate::lookahead::{DryRuns, Finding};
 use crate::parser::{Malformed, Parsed, Parser};
 use crate::score;
-use crate::stall::Stall;
+use crate::table::Command;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use scatterback_keyspace::read_ahead::Wanted;
-use scatterback_protocol::Time;
+use scatterback_protocol::late::READ_ON_BYTES;
+use scatterback_protocol::{Slot, Time};
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use std::time::Duration;
 /// How much is read beyond the request at the front.
 const AHEAD_BYTES_MAX: usize = 64 << 10;
 /// How much is parsed at a time beyond what is known of the front request. Only behind a blocked
-/// request does more than this pile up.
+/// or late request does more than this pile up.
 pub const WINDOW_BYTES: usize = 2 * AHEAD_BYTES_MAX;
 /// The keys of this many pipelined requests are prefetched together.
 const PREVIEW_REQUESTS: usize = 16;
@@ -38,28 +39,15 @@ pub struct Input {
     /// The keys of the requests before this offset have been given out by `upcoming`.
     previewed: usize,
     /// Few connections ever need it.
-    dry_runs: Option<Box<DryRuns>>,
-    arrivals: Option<Box<Arrivals>>,
-    /// The stream had reached this offset before the claim with that number was made.
-    ranked: (usize, u64),
-    /// So many bytes at the end of the stream cannot be given a rank yet.
-    deferred: usize,
+    held: Option<Box<Held>>,
 }
 
-/// The stream had reached each offset by that time.
+/// What is kept only from when a request is held.
 #[derive(Default)]
-struct Arrivals {
-    /// Kept only from when a request is held, and only roughly.
-    held: VecDeque<(usize, Time)>,
-    /// The earlier values of [`Input::ranked`] that still cover a request.
-    ranks: VecDeque<(usize, u64)>,
-    stall: Stall,
-}
-
-/// Since when the front request has waited, and the one behind it if there is one.
-pub struct Waiting {
-    pub front: Time,
-    pub next: Option<Time>,
+struct Held {
+    dry_runs: DryRuns,
+    /// The stream had reached each offset by roughly that time.
+    arrivals: VecDeque<(usize, Time)>,
 }
 
 pub struct Upcoming<'a> {
@@ -148,26 +136,19 @@ impl Input {
 
     /// Makes `next_for_dry_run` begin with the front request again.
     pub fn restart_dry_runs(&mut self) {
-        self.dry_runs
-            .get_or_insert_default()
-            .begin_again(self.offset);
-    }
-
-    /// Whether the requests behind the front one are known to be for recovering slots too.
-    pub fn all_are_affected(&self) -> bool {
-        let dry_runs = self.dry_runs.as_ref();
-        dry_runs.is_some_and(|it| it.all_are_affected(self.offset))
+        let offset = self.offset;
+        self.dry_runs().begin_again(offset);
     }
 
     /// Whether `next_for_dry_run` would give out the front request.
     pub fn front_needs_dry_run(&self) -> bool {
-        (self.dry_runs.as_ref()).is_none_or(|it| it.next(self.offset) == self.offset)
+        (self.held.as_ref()).is_none_or(|it| it.dry_runs.next(self.offset) == self.offset)
     }
 
     /// This is what came of the request that `next_for_dry_run` gave out.
     pub fn note_dry_run(&mut self, length: usize, finding: Finding) {
-        let dry_runs = self.dry_runs.get_or_insert_default();
-        let start = dry_runs.next(self.offset);
+        let (offset, dry_runs) = (self.offset, self.dry_runs());
+        let start = dry_runs.next(offset);
         dry_runs.note(start..start + length, finding);
     }
 
@@ -183,7 +164,8 @@ impl Input {
             let args = arguments.map(|range| &*arena.alloc_slice_copy(&request[range.clone()]));
             arena.alloc_slice_fill_iter(args)
         };
-        let ahead = self.dry_runs.get_or_insert_default().next(self.offset) - self.offset;
+        let offset = self.offset;
+        let ahead = self.dry_runs().next(offset) - offset;
         let window = self.start + ahead..self.window_end();
         let rest = self.bytes.get_mut(window)?;
         let (args, length) = if ahead == 0 {
@@ -196,6 +178,28 @@ impl Input {
             (args?, length)
         };
         Some((args, length))
+    }
+
+    /// The slots of the whole requests behind the front one, as far as the window reaches.
+    pub fn slots(&self) -> Vec<Slot> {
+        // Parsing a typed line changes it.
+        let mut bytes = self.bytes[self.start + self.parser.extent()..self.window_end()].to_vec();
+        let (mut rest, mut parser, mut slots) = (&mut bytes[..], Parser::default(), Vec::new());
+        while let Ok(Parsed::Request) = parser.parse(rest) {
+            let args: Vec<_> = parser
+                .arguments()
+                .iter()
+                .map(|it| &rest[it.clone()])
+                .collect();
+            let is_wrapped = args.len() > PREFIX_ARGS && args[0].eq_ignore_ascii_case(b"once");
+            let args = &args[if is_wrapped { PREFIX_ARGS } else { 0 }..];
+            slots.extend(
+                args.first()
+                    .and_then(|_| Command::find(args).ok()?.slot(args).ok()?),
+            );
+            rest = &mut rest[parser.finish()..];
+        }
+        slots
     }
 
     /// What is probably the key, if there is just one small request.
@@ -211,36 +215,25 @@ impl Input {
     pub fn pop(&mut self) -> usize {
         let length = self.parser.finish();
         self.consume(length);
-        if let Some(stall) = self.stall() {
-            stall.note_request_done();
-        }
         length
     }
 
-    /// Notes that all input has arrived by `now`. Only a held request asks, so others pay nothing
-    /// for this.
-    pub fn waiting(&mut self, now: Time) -> Waiting {
-        let (front_end, end) = (self.offset + self.parser.extent(), self.offset + self.len());
-        let arrivals = &mut self.arrivals.get_or_insert_default().held;
+    /// Since when the front request has waited. It notes that all input has arrived by `now`. Only a held
+    /// request asks, so others pay nothing for this.
+    pub fn waiting(&mut self, now: Time) -> Time {
+        let (front_end, end) = self.ends();
+        let arrivals = &mut self.held.get_or_insert_default().arrivals;
         match arrivals.back_mut() {
             Some((reached, at)) if *reached == end || now - *at < ARRIVAL_GRAIN => *reached = end,
             _ => arrivals.push_back((end, now)),
         }
-        let reached = |offset| {
-            arrivals
-                .iter()
-                .find(|&&(end, _)| end >= offset)
-                .map(|&(_, at)| at)
-        };
-        Waiting {
-            front: reached(front_end).unwrap_or(now),
-            next: reached(front_end + 1),
-        }
+        let reached = arrivals.iter().find(|&&(end, _)| end >= front_end);
+        reached.map_or(now, |&(_, at)| at)
     }
 
     /// When the front request had arrived, if it has been held or has waited behind one that was.
     pub fn waiting_since(&self) -> Option<Time> {
-        self.arrivals.as_ref()?.held.front().map(|&(_, at)| at)
+        self.held.as_ref()?.arrivals.front().map(|&(_, at)| at)
     }
 
     /// Where in the whole stream the front request ends, and where all input so far does.
@@ -249,73 +242,20 @@ impl Input {
         (self.offset + self.parser.extent(), self.offset + self.len())
     }
 
-    pub fn defer(&mut self, bytes: usize) {
-        self.deferred += bytes;
-    }
-
-    pub fn end_deferral(&mut self, bytes: usize) {
-        self.deferred = self.deferred.saturating_sub(bytes);
-    }
-
-    /// The front request's rank (see [`crate::precedence`]), unless it is deferred. Input that is new since
-    /// the last call gets `next_rank`.
-    #[inline]
-    pub fn rank(&mut self, next_rank: u64) -> Option<u64> {
-        let front_end = self.offset + self.parser.extent();
-        let end = (self.offset + self.len()).saturating_sub(self.deferred);
-        if end < front_end {
-            return None;
-        }
-        if self.ranked.0 < end {
-            let earlier = std::mem::replace(&mut self.ranked, (end, next_rank));
-            if earlier.0 >= front_end && earlier.1 != next_rank {
-                (self.arrivals.get_or_insert_default().ranks).push_back(earlier);
-            }
-        }
-        let earlier = self.arrivals.as_mut().and_then(|arrivals| {
-            while arrivals.ranks.pop_front_if(|it| it.0 < front_end).is_some() {}
-            arrivals.ranks.front().copied()
-        });
-        Some(earlier.unwrap_or(self.ranked).1)
-    }
-
     /// The next [`Self::waiting`] takes all input as new.
     pub fn forget_arrivals(&mut self) {
-        if let Some(arrivals) = &mut self.arrivals {
-            arrivals.held.clear();
-            arrivals.stall = Stall::default();
-        }
+        self.held.iter_mut().for_each(|it| it.arrivals.clear());
     }
 
-    /// Notes that what has arrived cannot be run yet.
-    pub fn note_wait(&mut self, now: Time) {
-        if !self.is_empty() {
-            let is_full = !self.has_room();
-            (self.arrivals.get_or_insert_default().stall).note_wait(is_full, now);
-        }
+    /// Where in the whole stream the front request starts.
+    #[inline]
+    pub fn offset(&self) -> usize {
+        self.offset
     }
 
-    /// See [`Stall::note_put_off`].
-    pub fn note_put_off(&mut self, may_hide_close: bool, now: Time) {
-        (self.arrivals.get_or_insert_default().stall).note_put_off(may_hide_close, now);
-    }
-
-    /// See [`Stall::note_neglect`].
-    pub fn note_neglect(&mut self) {
-        self.arrivals.get_or_insert_default().stall.note_neglect();
-    }
-
-    /// Notes that what is left waits for the connection's next turn.
-    pub fn note_turn_ended(&mut self, now: Time) {
-        if !self.is_empty() {
-            let is_full = !self.has_room();
-            (self.arrivals.get_or_insert_default().stall).note_turn_ended(is_full, now);
-        }
-    }
-
-    /// None if no request has had to wait.
-    pub fn stall(&mut self) -> Option<&mut Stall> {
-        self.arrivals.as_mut().map(|it| &mut it.stall)
+    /// Whether any close that was sent right behind the front request would have been found by now.
+    pub fn has_read_on(&self) -> bool {
+        self.len() >= self.parser.extent() + READ_ON_BYTES
     }
 
     pub fn footprint(&self) -> usize {
@@ -325,12 +265,16 @@ impl Input {
     /// Gives back the room beyond `spare_bytes`, if none of it is in use.
     pub fn trim(&mut self, spare_bytes: usize) {
         if self.is_empty() && self.bytes.capacity() > spare_bytes {
-            (self.bytes, self.start, self.arrivals) = (Vec::new(), 0, None);
+            (self.bytes, self.start, self.held) = (Vec::new(), 0, None);
         }
     }
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    fn dry_runs(&mut self) -> &mut DryRuns {
+        &mut self.held.get_or_insert_default().dry_runs
     }
 
     fn len(&self) -> usize {
@@ -344,9 +288,9 @@ impl Input {
     fn consume(&mut self, length: usize) {
         self.start += length;
         self.offset += length;
-        if let Some(arrivals) = &mut self.arrivals {
-            while arrivals
-                .held
+        if let Some(held) = &mut self.held {
+            while held
+                .arrivals
                 .pop_front_if(|(end, _)| *end <= self.offset)
                 .is_some()
             {}

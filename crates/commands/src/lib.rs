@@ -18,7 +18,7 @@
 //! | `clients` | all connections, and whose turn it is |
 //! | `shared` | the configuration, and what commands share among connections |
 //! | `connection`, `hold` | one of them, and how long its request may be held |
-//! | `stall`, `precedence` | keeping the writes of a client that has gone from replacing later ones |
+//! | `written`, `departed` | keeping the writes of a client that has gone from replacing later ones |
 //! | `input` | from bytes to requests |
 //! | `output` | from replies to bytes, once they are saved |
 //! | `request` | running one request on a `View` of the `keyspace` crate |
@@ -41,6 +41,7 @@ mod blocking;
 mod clients;
 mod connection;
 mod decimal;
+mod departed;
 mod families;
 pub mod glob;
 mod hold;
@@ -51,14 +52,12 @@ mod lookahead;
 mod new_keys;
 mod next_map;
 mod output;
-mod precedence;
 mod pubsub;
 mod receipts;
 mod request;
 mod score;
 mod script_cache;
 mod shared;
-mod stall;
 mod stats;
 mod sweeper;
 mod table;
@@ -66,6 +65,7 @@ mod timer;
 mod users;
 mod walks;
 mod watches;
+mod written;
 
 use scatterback_keyspace::{outcome, view};
 use scatterback_resp::{parser, reply};

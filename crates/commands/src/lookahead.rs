@@ -11,7 +11,7 @@ use crate::host::Access;
 use crate::outcome::{Outcome, Stop};
 use crate::receipts;
 use crate::request::Request;
-use crate::table::{Command, Run};
+use crate::table::Command;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -29,8 +29,6 @@ pub struct DryRuns {
     seen: usize,
     /// The requests that lacked a key in their last dry run.
     lacking: BTreeSet<usize>,
-    /// The last request that was not for a recovering slot.
-    last_unaffected: usize,
 }
 
 /// What a dry run has found.
@@ -38,8 +36,6 @@ pub struct DryRuns {
 pub enum Finding {
     LacksKeys,
     HasKeys,
-    /// The request is not for a recovering slot.
-    Unaffected,
 }
 
 impl DryRuns {
@@ -63,15 +59,6 @@ impl DryRuns {
         } else {
             self.lacking.remove(&request.start);
         }
-        if finding == Finding::Unaffected {
-            self.last_unaffected = self.last_unaffected.max(request.start);
-        }
-    }
-
-    /// Whether the front request has had a dry run, and all that have been behind it are for
-    /// recovering slots too.
-    pub fn all_are_affected(&self, front: usize) -> bool {
-        self.seen > front && self.last_unaffected <= front
     }
 }
 
@@ -91,23 +78,23 @@ fn foresee<'a>(request: &mut Request<'a>, mut args: Args<'a>, has_run: bool) -> 
         (client, args) = (Some(args[1]), &args[PREFIX_ARGS..]);
     }
     let Some(command) = args.first().and_then(|_| Command::find(args).ok()) else {
-        return Finding::Unaffected;
+        return Finding::HasKeys;
     };
     let Ok(Some(slot)) = command.slot(args) else {
-        return Finding::Unaffected;
+        return Finding::HasKeys;
     };
     match request.host.access(slot) {
         Access::Restoring { .. } => {}
         Access::Wait => return Finding::LacksKeys,
-        _ => return Finding::Unaffected,
+        _ => return Finding::HasKeys,
     }
     let (reply_bytes, mut lacks_keys) = (request.reply.written().len(), false);
     // The body always fails, so nothing that it has written is appended.
     let _: Outcome = request.on_slot_uncounted(Some(slot), |call| {
-        if let Run::Keys(run) = command.run {
-            lacks_keys = has_run || matches!(call.run(run, args), Err(Stop::Held(..)));
+        if command.fits_transaction() {
+            lacks_keys = has_run || matches!(call.run(command, args), Err(Stop::Held(..)));
         }
-        let needs_keys = lacks_keys || !matches!(command.run, Run::Keys(_));
+        let needs_keys = lacks_keys || !command.fits_transaction();
         // A command stops at the first key that it lacks, but will probably read all that it names.
         for key in command.keys.of(args).filter(|_| needs_keys) {
             call.keys.foresee(key)?;
@@ -134,7 +121,7 @@ mod tests {
             (0, LacksKeys),
             (10, HasKeys),
             (20, LacksKeys),
-            (30, Unaffected),
+            (30, HasKeys),
         ] {
             assert_eq!(dry_runs.next(0), start);
             dry_runs.note(start..start + 10, finding);
@@ -145,9 +132,5 @@ mod tests {
             dry_runs.note(start..start + 10, HasKeys);
         }
         assert_eq!(dry_runs.next(70), 70);
-        assert_eq!(
-            [20, 40, 70].map(|front| dry_runs.all_are_affected(front)),
-            [false, true, false]
-        );
     }
 }

@@ -137,6 +137,14 @@ impl Output {
         }
     }
 
+    /// Where in the whole stream the sent replies end, and where all of them do.
+    pub fn ends(&self) -> (usize, usize) {
+        (
+            self.offset + self.sent,
+            self.offset + self.reply.bytes.len(),
+        )
+    }
+
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }

@@ -3,19 +3,22 @@
 use crate::arguments::{Args, Keyword};
 use crate::blocking::{self, Attempt};
 use crate::connection::Session;
+use crate::connection::refusals::Refusals;
+use crate::departed::Ahead;
 use crate::families::{auth, channels, transactions};
 use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
 use crate::pubsub::{Publication, Stamp};
 use crate::reply::Reply;
 use crate::shared::Shared;
-use crate::stall::Writing;
 use crate::table::{Command, Run};
 use crate::users::Role;
 use crate::view::{Effects, FRESH_BYTE_WORK, REQUEST_WORK_MAX, STEP_WORK, View};
+use crate::written;
 use bumpalo::Bump;
 use scatterback_log::{AppendError, Kind, Write};
 use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::late;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
 
 /// One request, and all that it may touch. Commands about the node or the connection are given
@@ -30,15 +33,39 @@ pub struct Request<'a> {
     pub arena: &'a Bump,
     /// No earlier reply on its connection is waiting to be saved.
     pub is_first_in_line: bool,
-    pub writing: Writing,
-    /// Its writes wait for the claims with lower numbers. See [`crate::precedence`]. Without a rank,
-    /// they wait until they have one.
-    pub rank: Option<u64>,
-    /// All that its client will ever send has been read, so little of it is left.
-    pub has_input_ended: bool,
+    pub standing: Standing<'a>,
     /// The slots to which `INSLOTS` confines it.
     pub scope: Option<SlotRange>,
     pub tally: Tally,
+}
+
+/// What decides whether a request may run after those that have run before it.
+#[derive(Clone, Copy)]
+pub struct Standing<'a> {
+    pub stamp: late::Stamp,
+    /// That has come with the request, so its sender is to be told if it is late.
+    pub is_forwarded: bool,
+    /// Its writes wait for the departed clients with lower numbers.
+    pub number: u64,
+    /// Of the earlier requests on its connection.
+    pub refusals: Option<&'a Refusals>,
+}
+
+impl Default for Standing<'_> {
+    /// For the node's own work, which nothing is ahead of.
+    fn default() -> Self {
+        let stamp = late::Stamp {
+            until: Time::NEVER,
+            writer: 0,
+            finishes: false,
+        };
+        Standing {
+            stamp,
+            is_forwarded: false,
+            number: 0,
+            refusals: None,
+        }
+    }
 }
 
 /// What the connection needs to know of a request, besides its reply.
@@ -50,6 +77,8 @@ pub struct Tally {
     pub work: usize,
     /// What it ran, or wrapped in `ONCE`.
     pub command: Option<&'static Command>,
+    /// The last slot that it asked for.
+    pub slot: Option<Slot>,
     /// The slot that it turned out to need, although it names no key.
     pub found_slot: Option<Slot>,
     /// It is held for a key that was not being fetched yet.
@@ -84,10 +113,7 @@ pub struct Call<'a: 'log, 'log> {
     pub is_repeated: bool,
     /// The client knows of a death that this node's map may not show.
     pub is_map_behind: bool,
-    /// The keys that its commands could have changed, if any of them could write. This is kept only
-    /// while `may_overtake` says that another client's writes may have to go first.
-    meant_keys: Option<Vec<&'a [u8]>>,
-    may_overtake: bool,
+    stamp: late::Stamp,
 }
 
 impl<'a> Request<'a> {
@@ -114,24 +140,24 @@ impl<'a> Request<'a> {
         }
     }
 
-    fn dispatch(&mut self, command: &Command) -> Outcome {
+    fn dispatch(&mut self, command: &'static Command) -> Outcome {
         match command.run {
             Run::Control(run) => run(self),
             _ if self.session.transaction.is_some() => transactions::queue(self, command),
             Run::Server(run) => run(self),
-            Run::Keys(run) => {
+            Run::Keys(_) => {
                 let (args, slot) = (self.args, command.slot(self.args)?);
                 if command.may_block(args) {
-                    return blocking::run(self, run, args, slot, None);
+                    return blocking::run(self, command, args, slot, None);
                 }
-                self.on_slot(slot, |call| call.run(run, args))?;
+                self.on_slot(slot, |call| call.run(command, args))?;
                 if !command.writes
                     && self.is_first_in_line
                     && self.can_afford_second_run()
                     && !self.host.log().is_saved(self.tally.shown)
                     && self.host.log().may_read_saved(self.clock.wall_ms)
                 {
-                    self.answer_from_saved(slot.or(self.tally.found_slot), run);
+                    self.answer_from_saved(slot.or(self.tally.found_slot), command);
                 }
                 Ok(())
             }
@@ -174,7 +200,6 @@ impl<'a> Request<'a> {
             call.keys.check_gap().map(|()| result)
         });
         let (first_sent_ms, is_repeated) = (call.first_sent_ms, call.is_repeated);
-        let meant_keys = call.meant_keys;
         let (effects, publications) = (call.keys.into_effects(), call.publications);
         self.tally.work += effects.work;
         let result = match result {
@@ -192,6 +217,9 @@ impl<'a> Request<'a> {
         if !publications.is_empty() && self.host.myself().is_none() {
             return Err(refused("TRYAGAIN this node has not joined the cluster"));
         }
+        if self.shared.written.has_named() || !publications.is_empty() {
+            self.admit_write(slot)?;
+        }
         let needs_no_append = effects.writes.is_empty()
             || effects
                 .only_expiries
@@ -200,24 +228,12 @@ impl<'a> Request<'a> {
             (self.session.freshness).note_read(self.tally.command, effects.work);
             self.confirm(slot_if_any)?;
         }
-        if let Some(rank) = self.rank.filter(|_| self.shared.precedence.has_claims()) {
-            let is_change = effects.only_expiries.is_none();
-            let writes = if is_change { &effects.writes[..] } else { &[] };
-            let keys = (writes, meant_keys.as_deref().unwrap_or_default());
-            let (client, is_short) = (self.session.origin.client, self.has_input_ended);
-            (self.shared.precedence).line_up(client, is_short, slot, rank, keys);
-        }
         let appended = if needs_no_append {
             Seq(0)
         } else {
             self.append(slot, &effects, first_sent_ms)?
         };
-        // A write that changes nothing now might have after the older ones. One that has appended has
-        // waited already.
-        if let Some(keys) = meant_keys {
-            let rank = self.await_older_writes(slot)?;
-            self.shared.precedence.note_keys(&keys, rank);
-        }
+        (self.shared.written).end_request(self.standing.stamp.writer, self.clock.now);
         self.tally.shown = self.tally.shown.max(effects.newest_seen).max(appended);
         if let Some(at_ms) = effects.first_expiry_ms
             && !(self.is_first_in_line && self.host.log().is_saved(self.tally.shown))
@@ -238,8 +254,7 @@ impl<'a> Request<'a> {
         let (seed, wall_ms) = (self.seed(), self.clock.wall_ms);
         let needed = self.session.map_version_min;
         let is_map_behind = needed > 0 && self.host.map().is_none_or(|it| it.version < needed);
-        let may_overtake =
-            slot.is_some() && (self.rank.is_none() || self.shared.precedence.has_claims());
+        self.shared.written.begin_request();
         let (log, in_slot) = (self.host.log(), slot.unwrap_or_default());
         let mut keys = View::new(log, in_slot, final_above, wall_ms, seed, self.arena);
         keys.may_tie = self.shared.feature_level >= Some(FeatureLevel::SAFEGUARDS);
@@ -262,8 +277,7 @@ impl<'a> Request<'a> {
             publications: Vec::new(),
             is_repeated: false,
             is_map_behind,
-            meant_keys: None,
-            may_overtake,
+            stamp: self.standing.stamp,
         }
     }
 
@@ -305,7 +319,9 @@ impl<'a> Request<'a> {
 
     /// Whether the slot may be served now, which includes the check of the lease. While it is being
     /// replayed, returns the number above which entries are final.
-    pub fn admit(&self, slot: Slot) -> Outcome<Option<Seq>> {
+    pub fn admit(&mut self, slot: Slot) -> Outcome<Option<Seq>> {
+        self.tally.slot = Some(slot);
+        (self.standing.refusals).map_or(Ok(()), |it| it.admit(slot))?;
         match self.host.access(slot) {
             Access::Open => Ok(None),
             Access::Restoring { final_above, .. } => Ok(Some(final_above)),
@@ -329,14 +345,14 @@ impl<'a> Request<'a> {
     /// A read has met an unsaved write, and its reply would have to wait. Replaces that reply, if
     /// it can, by the one that the read would have got just before that write.
     #[cold]
-    fn answer_from_saved(&mut self, slot: Option<Slot>, run: fn(&mut Call) -> Outcome) {
+    fn answer_from_saved(&mut self, slot: Option<Slot>, command: &Command) {
         let Ok(final_above) = self.admit(slot.unwrap_or_default()) else {
             return;
         };
         let (first_bytes, args) = (self.reply.written().len(), self.args);
         let mut call = self.call(slot, final_above);
         call.keys.is_of_saved = true;
-        let outcome = call.run(run, args);
+        let outcome = call.run(command, args);
         let effects = call.keys.into_effects();
         self.tally.work += effects.work;
         // It writes if it finds a key expired, and that may be shown only once it is saved.
@@ -428,12 +444,49 @@ impl<'a> Request<'a> {
         matches!(self.host.writes(), Writes::Refused(_)) && self.host.reach_expiry_watermark(at_ms)
     }
 
-    /// Returns the request's rank once no departed client's writes to this slot have to go first.
+    /// Whether the write that has just run on a view may take effect. That is asked even if it has changed
+    /// nothing, since it might have after the older ones.
     #[inline]
-    pub fn await_older_writes(&self, slot: Slot) -> Outcome<u64> {
-        let (precedence, client) = (&self.shared.precedence, self.session.origin.client);
-        let rank = self.rank.filter(|&it| !precedence.holds(client, slot, it));
-        rank.ok_or(Stop::Held(slot, Cause::Precedence))
+    fn admit_write(&mut self, slot: Slot) -> Outcome {
+        // A blocked request keeps the place that it had when it first ran, and a hang-up ends it.
+        if self.session.wait.is_some() {
+            return Ok(());
+        }
+        self.await_turn(Some(slot))?;
+        let stamp = self.standing.stamp;
+        if stamp.until > self.clock.now || stamp.finishes || !self.shared.written.has_named() {
+            return Ok(());
+        }
+        let is_inherited = stamp.until < self.host.inherited_until();
+        let is_late = is_inherited || self.shared.written.conflicts(stamp);
+        match is_late {
+            true if self.standing.is_forwarded => Err(Stop::Refused(late(self.clock.now).into())),
+            true => Err(Stop::Held(slot, Cause::Late)),
+            false => Ok(()),
+        }
+    }
+
+    /// The same for a flush that is to begin, which writes every key.
+    pub fn admit_flush(&mut self) -> Outcome {
+        self.await_turn(None)?;
+        let until = self.standing.stamp.until;
+        match self.shared.written.has_any_since(until) || until < self.host.inherited_until() {
+            true => Err(Stop::Held(Slot::default(), Cause::Late)),
+            false => Ok(()),
+        }
+    }
+
+    #[inline]
+    fn await_turn(&mut self, slot: Option<Slot>) -> Outcome {
+        (self.standing.refusals).map_or(Ok(()), Refusals::admit_write)?;
+        let (departed, number) = (&mut self.shared.departed, self.standing.number);
+        let cause = match departed.ahead_of(number, slot) {
+            None => return Ok(()),
+            Some(Ahead::Running) => Cause::Departed,
+            Some(Ahead::Held) => Cause::NotReady,
+        };
+        departed.add_waiter(number, self.session.origin.client);
+        Err(Stop::Held(slot.unwrap_or_default(), cause))
     }
 
     fn append(
@@ -446,19 +499,8 @@ impl<'a> Request<'a> {
         match self.host.writes() {
             Writes::OnlyRemovals(why) if !effects.only_removes => return Err(try_again(why)),
             Writes::Refused(why) => return Err(try_again(why)),
-            Writes::Open | Writes::OnlyRemovals(_) if !self.session.is_late => {}
-            _ => return Err(Stop::Held(slot, Cause::Backlog)),
-        }
-        match self.writing {
-            Writing::Allowed => {}
-            Writing::Held => return Err(Stop::Held(slot, Cause::Reset)),
-            Writing::Refused => return Err(refused("TRYAGAIN writes were backed up")),
-        }
-        let rank = self.await_older_writes(slot)?;
-        if (self.shared.precedence).is_overtaken(self.session.origin.client, writes) {
-            return Err(try_again(
-                "a write that came after this connection's close has gone first",
-            ));
+            Writes::Open | Writes::OnlyRemovals(_) => {}
+            Writes::Backlogged => return Err(Stop::Held(slot, Cause::Backlog)),
         }
         let log = self.host.log();
         let unsaved_before = log.unsaved_bytes();
@@ -483,9 +525,6 @@ impl<'a> Request<'a> {
             }
         })?;
         self.tally.appended_bytes += self.host.log().unsaved_bytes() - unsaved_before;
-        if effects.only_expiries.is_none() {
-            self.shared.precedence.note_writes(writes, rank);
-        }
         self.session.freshness.note_write();
         self.shared.watches.note(writes);
         self.shared.waiters.note(writes);
@@ -498,38 +537,74 @@ impl<'a> Request<'a> {
 impl<'a> Call<'a, '_> {
     /// Runs one command, whose own error is a reply like any other. So a command must not write
     /// before it has checked all that can fail.
-    pub fn run(&mut self, command: fn(&mut Call) -> Outcome, args: Args<'a>) -> Outcome {
+    pub fn run(&mut self, command: &Command, args: Args<'a>) -> Outcome {
+        let Run::Keys(run) = command.run else {
+            unreachable!("only a command on keys is given a view")
+        };
         self.keys.charge(STEP_WORK)?;
         self.args = args;
-        if self.may_overtake {
-            self.note_meant_keys();
+        let is_write = command.writes && self.role != Role::ReadOnly;
+        let stride = is_write
+            .then(|| written::overwrites(command, args))
+            .flatten();
+        if let Some(stride) = stride.filter(|_| self.stamp.finishes && !self.is_scripted) {
+            self.skip_overwritten(stride)?;
+            match (self.args, stride) {
+                ([_], 1) => self.reply.integer(0),
+                ([_], _) => self.reply.ok(),
+                _ => return self.run_named(run, command, Some(true)),
+            }
+            return Ok(());
         }
-        let before = self.reply.written().len();
-        match command(self) {
+        self.run_named(run, command, is_write.then_some(stride.is_some()))
+    }
+
+    /// `overwrites` is None for a command that only reads.
+    #[inline]
+    fn run_named(
+        &mut self,
+        run: fn(&mut Call) -> Outcome,
+        command: &Command,
+        mut overwrites: Option<bool>,
+    ) -> Outcome {
+        let (before, args) = (self.reply.written().len(), self.args);
+        match run(self) {
             Err(Stop::Error(text)) => {
                 self.reply.rewind(before);
                 self.reply.error(&text);
+                overwrites = overwrites.and(Some(false));
             }
             outcome => outcome?,
+        }
+        if let Some(overwrites) = overwrites {
+            let written = &mut self.shared.written;
+            (command.keys_in(args)).for_each(|key| written.name(key, overwrites));
         }
         let replied = self.reply.written().len() - before;
         self.keys.charge(replied * FRESH_BYTE_WORK)
     }
 
-    /// A script may only read the keys that it declares, and its own commands come here too. A pop
-    /// that has timed out meant no change.
+    /// Drops the keys that others have overwritten since the stamp, each with its `stride` of arguments.
+    /// It is as if they had been written just before that.
     #[cold]
-    fn note_meant_keys(&mut self) {
-        let writer = Command::find(self.args).ok().filter(|it| it.writes);
-        if let Some(command) = writer.filter(|it| !it.may_block(self.args))
-            && self.role != Role::ReadOnly
-        {
-            let keys = self.meant_keys.get_or_insert_default();
-            if !command.flags.contains(&"noscript") {
-                keys.extend(command.keys_in(self.args));
-            }
-        }
+    fn skip_overwritten(&mut self, stride: usize) -> Outcome {
+        let (written, stamp) = (&mut self.shared.written, self.stamp);
+        let kept =
+            (self.args[1..].chunks(stride)).filter(|it| !written.is_overwritten(it[0], stamp));
+        let args: Vec<_> = self.args[..1]
+            .iter()
+            .chain(kept.flatten())
+            .copied()
+            .collect();
+        self.args = self.keys.keep_all(&args)?;
+        Ok(())
     }
+}
+
+/// The error for a late write. It has a reading of the clock that stamps go by.
+pub fn late(now: Time) -> String {
+    let why = "another client has written this key since this one gave up waiting";
+    format!("{} {} {why}", late::LATE, now.0)
 }
 
 fn try_again(why: &str) -> Stop {

@@ -1,13 +1,13 @@
 //! The port's configuration, and the state that commands share among connections.
 
 use crate::blocking::Waiters;
+use crate::departed::Departed;
 use crate::families::cluster::MapReplies;
 use crate::families::slowlog::Slowlog;
 use crate::latency::Latencies;
 use crate::new_keys::NewKeys;
 use crate::next_map::EncodedMap;
 use crate::parser::Parser;
-use crate::precedence::Precedence;
 use crate::pubsub::{PubSub, Subscribed};
 use crate::receipts::Withdrawn;
 use crate::script_cache::ScriptCache;
@@ -16,6 +16,7 @@ use crate::timer::{TimeLimit, Timer};
 use crate::users::User;
 use crate::walks::Walks;
 use crate::watches::Watches;
+use crate::written::Written;
 use scatterback_keyspace::read_ahead::Hint;
 use scatterback_lua::Sandbox;
 use scatterback_protocol::machine::ClientId;
@@ -75,7 +76,8 @@ pub struct Shared {
     /// Likewise, how many requests within `ONCE` found no receipts of their client in their slot.
     pub receipts_begun: usize,
     pub withdrawn: Withdrawn,
-    pub precedence: Precedence,
+    pub written: Written,
+    pub departed: Departed,
     pub walks: Walks,
     pub new_keys: NewKeys,
     /// When a write was last refused for lack of memory.

@@ -6,8 +6,7 @@ use crate::host::{Access, Writes};
 use crate::outcome::Outcome;
 use crate::receipts;
 use crate::reply::Reply;
-use crate::request::{Call, Request, Tally};
-use crate::stall::Writing;
+use crate::request::{Call, Request, Standing, Tally};
 use crate::view::LOOKUP_WORK;
 use scatterback_log::{Kind, Log, OrphanCandidate, ReceiptCursor};
 use scatterback_probes::Mutant;
@@ -204,9 +203,7 @@ fn run<T>(
         reply: &mut Reply::default(),
         arena: context.arena,
         is_first_in_line: true,
-        writing: Writing::Allowed,
-        rank: Some(0),
-        has_input_ended: false,
+        standing: Standing::default(),
         scope: None,
         tally: Tally::default(),
     };

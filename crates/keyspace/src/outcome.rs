@@ -45,10 +45,10 @@ pub enum Cause {
     Backlog,
     /// The cleaner has yet to make room.
     Cleaner,
-    /// The client may have closed the connection, which a reset would soon show.
-    Reset,
-    /// The writes of a client that may have gone are to run first.
-    Precedence,
+    /// Another has written one of its keys since its client was last known to want it.
+    Late,
+    /// The requests of a client that has hung up are to run first.
+    Departed,
     /// A scan or flush is to begin, and the map may lack slots that this node has got.
     OldMap,
     /// `CLUSTER NEXTMAP` waits for the map to change.

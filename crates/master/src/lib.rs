@@ -49,6 +49,7 @@ pub struct Master {
     migrating: migrating::MigrationsOut,
     takeovers: takeover::Takeovers,
     early_manifests: BTreeMap<LogId, EarlyManifest>,
+    inherited_until: Time,
     overload: overload::Overload,
     /// Beyond this, writes are held until the backups catch up.
     unsaved_bytes_max: usize,
@@ -101,6 +102,7 @@ impl Master {
             migrating: Default::default(),
             overload: Default::default(),
             early_manifests: BTreeMap::new(),
+            inherited_until: now,
             takeovers: takeover::Takeovers::new(
                 me.log,
                 memory_bytes,
@@ -122,6 +124,11 @@ impl Master {
 
     pub fn log(&mut self) -> &mut Log {
         &mut self.log
+    }
+
+    /// The earlier owners of the slots that it serves wrote nothing after this (rule: no-late-writes).
+    pub fn inherited_until(&self) -> Time {
+        self.inherited_until
     }
 
     /// Ends the master. The caller frees its log's memory a little in each turn.
@@ -338,6 +345,7 @@ impl Master {
                     sizes,
                     counter,
                 };
+                self.inherited_until = turn.now;
                 self.early_manifests.insert(source, manifest);
                 self.take_manifests(turn);
             }
@@ -363,6 +371,10 @@ impl Master {
             }
             ToMaster::Unreadable(read) => self.takeovers.note_unreadable(from, &read, turn.now),
             ToMaster::MigrationChunk(chunk) => {
+                // Only the first chunk has that, and its master had stopped writing before it.
+                if chunk.total_bytes.is_some() {
+                    self.inherited_until = turn.now;
+                }
                 (self.takeovers).take_migrated(from, chunk, &mut self.log, turn.now)
             }
             ToMaster::Pull(pull) if is_mine(pull.source) => {

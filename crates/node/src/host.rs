@@ -119,6 +119,10 @@ impl Host for NodeHost<'_> {
         }
     }
 
+    fn inherited_until(&self) -> Time {
+        (self.master.as_deref()).map_or(self.now, Master::inherited_until)
+    }
+
     fn writes(&self) -> Writes {
         match self.master.as_deref() {
             Some(master) if master.takes_writes() => match master.has_disk_room() {

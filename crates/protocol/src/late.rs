@@ -1,5 +1,5 @@
 //! What a sender and a master agree on, so that the write of a client that has given up does not
-//! replace a newer one.
+//! replace a newer one (rule: no-late-writes).
 //!
 //! Every write has a time until which its sender vouches for the client. A master refuses it only if
 //! someone else has written one of its keys since. The sender then looks at the client's connection, and
@@ -230,8 +230,10 @@ impl Presence {
         } else {
             ago(sighting.since_packet)
         };
-        if self.is_open() && (self.seen_at < data_at || self.seen_at > closed_at) {
-            self.seen_at = data_at;
+        if self.is_open() {
+            // It dates packets by ticks of some milliseconds.
+            let before_close = ago(sighting.since_packet + GRACE / 2);
+            self.seen_at = self.seen_at.min(closed_at).max(data_at).max(before_close);
         }
         let mut since = self.waiting_since.min(data_at);
         if self.is_deep && !is_reset {

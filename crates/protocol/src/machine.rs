@@ -2,6 +2,7 @@
 
 use crate::disk::{DiskDone, DiskJob};
 use crate::halves::{BackupOrder, BackupStatus};
+use crate::late::Sighting;
 use crate::message::Message;
 use crate::pages::{PageOrder, Pages};
 use crate::segment::NoteChange;
@@ -89,20 +90,12 @@ pub trait ClientPort {
 
     fn receive(&mut self, client: ClientId, bytes: &[u8]);
 
-    /// The last so many `bytes` that were received may have come after a close that the port has not been
-    /// told of. Their writes wait. What is received after them must be deferred too.
-    fn defer(&mut self, client: ClientId, bytes: usize);
+    /// Whether the driver is to [observe](Self::observe) the socket before it next sends on it.
+    fn wants_look(&self, client: ClientId) -> bool;
 
-    /// The first so many of the deferred `bytes` need wait no longer.
-    fn end_deferral(&mut self, client: ClientId, bytes: usize);
-
-    /// The client has shut down its sending side, but some of what it sent may be unread. Before that, it
-    /// had `waited` at least so long without a reply.
-    fn hang_up(&mut self, client: ClientId, waited: std::time::Duration);
-
-    /// What was just received may have filled the socket for so long that the client has given up, and
-    /// its close may be stuck behind more.
-    fn note_neglect(&mut self, client: ClientId);
+    /// What the driver has just seen of the socket. It must tell of each hang-up unasked, before the node is
+    /// polled with any input that came after it, although some of that client's own may be unread.
+    fn observe(&mut self, client: ClientId, now: Time, sighting: Sighting);
 
     /// The client sends nothing more. It may have gone, or may still read its replies.
     fn end_input(&mut self, client: ClientId);
@@ -113,7 +106,7 @@ pub trait ClientPort {
     /// While this is false, the driver leaves the client's bytes in the socket.
     fn wants_input(&self, client: ClientId) -> bool;
 
-    /// A client that has new output, wants input again, or is finished.
+    /// A client that has new output, wants input again or a look, or is finished.
     fn next_ready(&mut self) -> Option<ClientId>;
 
     fn output(&self, client: ClientId) -> &[u8];
@@ -121,10 +114,6 @@ pub trait ClientPort {
     /// Drops the first `sent` bytes of the output. The node must be polled again if it was waiting
     /// for room, which the result says.
     fn advance(&mut self, client: ClientId, sent: usize) -> bool;
-
-    /// The socket takes no more, because the client has not read its replies. That holds until more
-    /// is sent.
-    fn note_socket_full(&mut self, client: ClientId);
 
     /// The driver is to send what output it can, and close the connection.
     fn is_finished(&self, client: ClientId) -> bool;

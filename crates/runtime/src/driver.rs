@@ -15,6 +15,7 @@ use crate::tls::{Acceptor, PeerTls};
 use crate::worker::{Results, Worker};
 use crate::{Error, clock, sys};
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
+use scatterback_protocol::late::GRACE;
 use scatterback_protocol::machine::{ClientPort, Input, Machine, Outbox};
 use scatterback_protocol::message::Lane;
 use scatterback_protocol::pages::PageOrder;
@@ -163,7 +164,7 @@ impl<M: Machine> Driver<M> {
     pub fn with_clients(mut self, listen: Addr, port: PortOf<M>) -> Result<Self, Error> {
         let listener = Listener::bind(listen, self.poll.registry(), Source::ClientListener.into())?;
         self.clients = Some((
-            Clients::new(listener, self.send_thread.clone(), sys::raise_file_limit())?,
+            Clients::new(listener, self.send_thread.clone(), sys::raise_file_limit()),
             port,
         ));
         Ok(self)
@@ -275,8 +276,12 @@ impl<M: Machine> Driver<M> {
         self.network
             .receive(Lane::Bulk, now, &mut self.scratch, &mut self.inputs);
         self.hand_over();
-        if let Some((clients, port)) = &mut self.clients {
-            clients.receive(now, looked, &mut self.scratch, port(&mut self.machine));
+        self.receive_from_clients(now);
+        // The port takes a client for present unless it has been told otherwise (rule: no-late-writes).
+        let was_paused = self.clients.is_some() && clock::now() >= now + GRACE;
+        if was_paused {
+            self.collect_events(Duration::ZERO)?;
+            self.receive_from_clients(clock::now());
         }
 
         let mut due = self.poll_machine()?;
@@ -290,11 +295,17 @@ impl<M: Machine> Driver<M> {
         if let Some(peers) = self.network.peers() {
             peers.flush(Lane::Bulk, &mut self.inputs);
         }
-        Ok(if self.inputs.is_empty() {
+        Ok(if self.inputs.is_empty() && !was_paused {
             due.min(self.network.due())
         } else {
             Time(0)
         })
+    }
+
+    fn receive_from_clients(&mut self, now: Time) {
+        if let Some((clients, port)) = &mut self.clients {
+            clients.receive(now, &mut self.scratch, port(&mut self.machine));
+        }
     }
 
     fn poll_machine(&mut self) -> io::Result<Time> {

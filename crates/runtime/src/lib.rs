@@ -18,8 +18,6 @@ mod live;
 mod mailbox;
 mod network;
 mod notes;
-mod order;
-mod patience;
 mod peers;
 mod readiness;
 mod send_thread;

@@ -114,89 +114,6 @@ pub fn bind_address_only(socket: &Socket) -> io::Result<()> {
     }
 }
 
-/// When data reached this machine, by its calendar clock. It is zero if the kernel does not tell.
-pub type Arrival = std::time::Duration;
-
-#[cfg(test)]
-thread_local! {
-    /// A test may not set the machine's clock, so it has the times from this one on put back.
-    pub static STEPPED_BACK_AT: std::cell::Cell<Arrival> = const { std::cell::Cell::new(Arrival::MAX) };
-}
-
-/// Has the kernel note when the data of a listener's connections arrives, also before they are accepted.
-#[expect(unsafe_code)]
-pub fn note_arrivals(listener: std::os::fd::RawFd) {
-    let on: libc::c_int = 1;
-    let (value, length) = ((&raw const on).cast(), size_of_val(&on) as libc::socklen_t);
-    // SAFETY: `value` points to `length` bytes that outlive the call.
-    unsafe {
-        libc::setsockopt(
-            listener,
-            libc::SOL_SOCKET,
-            libc::SO_TIMESTAMPNS,
-            value,
-            length,
-        )
-    };
-}
-
-/// Reads from a TCP socket, and sets `arrival` to that of the last byte. See [`note_arrivals`].
-pub fn read_with_arrival(
-    socket: std::os::fd::RawFd,
-    buffer: &mut [u8],
-    arrival: &mut Arrival,
-) -> io::Result<usize> {
-    receive(socket, Target::Buffer(buffer), arrival)
-}
-
-/// Goes through a TCP socket's unread bytes, up to so many, and sets `arrival` to that of the last. Like a
-/// read, this takes the error of a socket that has failed, and no later call will return that.
-pub fn peek_at_arrival(
-    socket: std::os::fd::RawFd,
-    bytes: usize,
-    arrival: &mut Arrival,
-) -> io::Result<usize> {
-    receive(socket, Target::Peek(bytes.min(1 << 30)), arrival)
-}
-
-enum Target<'a> {
-    Buffer(&'a mut [u8]),
-    Peek(usize),
-}
-
-#[expect(unsafe_code)]
-fn receive(socket: std::os::fd::RawFd, target: Target, arrival: &mut Arrival) -> io::Result<usize> {
-    #[repr(C)]
-    struct Control(libc::cmsghdr, libc::timespec);
-    let (iov_base, iov_len, flags) = match target {
-        Target::Buffer(buffer) => (buffer.as_mut_ptr().cast(), buffer.len(), 0),
-        // With the second flag, TCP copies nothing.
-        Target::Peek(bytes) => (
-            std::ptr::null_mut(),
-            bytes,
-            libc::MSG_PEEK | libc::MSG_TRUNC,
-        ),
-    };
-    let mut part = libc::iovec { iov_base, iov_len };
-    // SAFETY: all zeros is valid for both structures. The call writes only to them and to the buffer,
-    // which outlive it and whose sizes it is told.
-    let (length, Control(header, time)) = unsafe {
-        let (mut message, mut control): (libc::msghdr, Control) = std::mem::zeroed();
-        (message.msg_iov, message.msg_iovlen) = (&raw mut part, 1);
-        message.msg_control = (&raw mut control).cast();
-        message.msg_controllen = size_of::<Control>() as _;
-        (libc::recvmsg(socket, &raw mut message, flags), control)
-    };
-    if (header.cmsg_level, header.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) {
-        *arrival = Arrival::new(time.tv_sec as u64, time.tv_nsec as u32);
-        #[cfg(test)]
-        if *arrival >= STEPPED_BACK_AT.get() {
-            *arrival -= Arrival::from_secs(1000);
-        }
-    }
-    usize::try_from(length).map_err(|_| io::Error::last_os_error())
-}
-
 /// Starts writing the file's dirty pages, without waiting. The sync that follows reports any error.
 #[expect(unsafe_code)]
 pub fn start_writeback(file: &File) {
@@ -327,39 +244,24 @@ pub struct TcpInfo {
     pub since_sent: std::time::Duration,
     pub since_data: std::time::Duration,
     pub since_packet: std::time::Duration,
-    /// The shortest that was measured.
-    pub round_trip: std::time::Duration,
-    pub has_unacknowledged: bool,
     pub packets_under_way: u64,
-    /// Of a listener, how many connections wait to be accepted.
-    pub unaccepted: u64,
-    pub acknowledged_bytes: u64,
-    /// How much the other side has room for, beyond what it has acknowledged.
-    pub peer_window: u64,
 }
 
 #[expect(unsafe_code)]
 pub fn tcp_info(socket: std::os::fd::RawFd) -> TcpInfo {
     use std::time::Duration;
-    // The start of `struct tcp_info`, up to `tcpi_snd_wnd`.
-    let mut info = [0u8; 232];
+    // The start of `struct tcp_info`, up to `tcpi_last_ack_recv`.
+    let mut info = [0u8; 60];
     let mut length = size_of_val(&info) as libc::socklen_t;
     let (level, value) = (libc::IPPROTO_TCP, info.as_mut_ptr().cast());
     // SAFETY: the call writes at most `length` bytes, or nothing if it fails.
     unsafe { libc::getsockopt(socket, level, libc::TCP_INFO, value, &raw mut length) };
     let word = |at: usize| u64::from(u32::from_ne_bytes(std::array::from_fn(|it| info[at + it])));
-    let (unacked, notsent_bytes, min_rtt) = (word(24), word(144), word(148));
-    let is_measured = min_rtt != u64::from(u32::MAX);
     TcpInfo {
         since_sent: Duration::from_millis(word(44)),
         since_data: Duration::from_millis(word(52)),
         since_packet: Duration::from_millis(word(56)),
-        round_trip: Duration::from_micros(if is_measured { min_rtt } else { 0 }),
-        has_unacknowledged: unacked + notsent_bytes > 0,
-        packets_under_way: unacked,
-        unaccepted: unacked,
-        acknowledged_bytes: u64::from_ne_bytes(std::array::from_fn(|it| info[120 + it])),
-        peer_window: word(228),
+        packets_under_way: word(24),
     }
 }
 

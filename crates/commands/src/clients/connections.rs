@@ -61,7 +61,7 @@ impl Connections {
         }
         assert!(self.entries[client.0].is_none());
         let entry = self.entries[client.0].insert(Box::default());
-        entry.connection.session = session;
+        entry.connection = Connection::new(session);
     }
 
     pub fn close(&mut self, client: ClientId) -> Option<Connection> {
@@ -146,7 +146,7 @@ impl Connections {
         let Some(Some(entry)) = self.entries.get_mut(client.0) else {
             return false;
         };
-        if Visible::of(&entry.connection).is_news(before) {
+        if Visible::of(&entry.connection).is_news(before) || entry.connection.awaits_look() {
             self.ready.push(client);
         }
 

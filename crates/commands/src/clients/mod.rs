@@ -11,8 +11,8 @@ use crate::families::client::{self, Action, Inquiry};
 use crate::host::{Access, Conditions, Host};
 use crate::latency::Latencies;
 use crate::next_map::MapWaiters;
+use crate::outcome::Cause;
 use crate::output::Output;
-use crate::precedence::Claim;
 use crate::pubsub::{Peers, Scope, Subscribed};
 use crate::shared::{Config, Shared};
 use crate::sweeper::Sweeper;
@@ -23,6 +23,7 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use connections::{Connections, Visible};
 use scatterback_probes::Mark;
+use scatterback_protocol::late::Sighting;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::message::Heirs;
 use scatterback_protocol::pubsub::PubSubMessage;
@@ -129,7 +130,6 @@ impl Clients {
         if self.unauthenticated_due <= clock.now {
             self.close_unauthenticated(clock.now);
         }
-        self.free_writes(clock.now);
         let conditions_of = |slot| Conditions::of(slot, host);
         let on_due = |client| self.shared.waiters.offer_reserved(client);
         let mut wake = self.scheduler.retry_held(clock.now, conditions_of, on_due);
@@ -151,7 +151,7 @@ impl Clients {
         };
         self.sweeper.sweep(&mut context);
         wake = wake.min(self.take_turns(clock, host));
-        wake = wake.min(self.free_writes(clock.now));
+        wake = wake.min(self.wake_behind_departed(clock.now));
         wake = wake.min(self.map_waiters.wake_at());
         wake = wake.min(self.shared.waiters.next_due());
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
@@ -260,12 +260,15 @@ impl Clients {
         self.shared.latencies.abandon_unsaved();
     }
 
-    /// Ends the holds of the writes that no claim is ahead of. Returns when to be called again.
-    fn free_writes(&mut self, now: Time) -> Time {
-        let mut wake = self.shared.precedence.advance(now);
-        for client in self.shared.precedence.take_freed() {
-            self.scheduler.make_due(client);
-            wake = now;
+    /// Ends the holds of the writes that waited for departed clients, once those have moved on. Returns when
+    /// to be called again.
+    fn wake_behind_departed(&mut self, now: Time) -> Time {
+        let mut wake = Time::NEVER;
+        for client in self.shared.departed.take_waiters() {
+            if self.scheduler.held_until(client).is_some() {
+                self.scheduler.schedule(client);
+                wake = now;
+            }
         }
         wake
     }
@@ -458,7 +461,7 @@ impl Clients {
     /// Nobody hears an answer until this returns, so a flood gets only one turn while there are
     /// others. Returns when the first request that was held is to be run again.
     fn take_turns(&mut self, clock: Clock, host: &mut dyn Host) -> Time {
-        let (mut waiting, mut work, mut wake) = (self.scheduler.runnable().len(), 0, Time::NEVER);
+        let (waiting, mut work, mut wake) = (self.scheduler.runnable().len(), 0, Time::NEVER);
         for turn in 0.. {
             wake = wake.min(self.resume_blocked(clock, host, &mut work));
             let is_round_over = turn >= waiting && !self.scheduler.has_lone_client(clock.now);
@@ -475,20 +478,6 @@ impl Clients {
                 work += self.run_requests(client, TURN_WORK, clock, host);
             }
             wake = wake.min(self.scheduler.held_until(client).unwrap_or(Time::NEVER));
-            // At one in each turn, a long line of claims would lapse.
-            for freed in self.shared.precedence.take_freed() {
-                if self.shared.waiters.has(freed) {
-                    self.scheduler.make_due(freed);
-                    wake = clock.now;
-                } else if self.scheduler.held_until(freed).is_some() {
-                    // With a turn of the loader after each, a line of urged clients would lapse too.
-                    match self.shared.precedence.is_urged(freed) {
-                        true => self.scheduler.schedule_first(freed),
-                        false => self.scheduler.schedule(freed),
-                    }
-                    waiting += 1;
-                }
-            }
         }
         self.work += work as u64;
         // So that requests cannot add to the tables faster than they are emptied.
@@ -547,7 +536,7 @@ impl Clients {
             shared: &mut self.shared,
             arena: &mut self.arena,
         };
-        let mut work = 0;
+        let (mut work, mut held) = (0, None);
         loop {
             let was_blocked = connection.session.wait.is_some();
             let step = connection.step(&mut context);
@@ -568,7 +557,6 @@ impl Clients {
                 Step::Worked(more) if work + more < work_max && may_go_on => work += more,
                 Step::Worked(more) => {
                     work += more;
-                    connection.note_turn_ended(clock.now);
                     self.schedule(client);
                     break;
                 }
@@ -578,16 +566,18 @@ impl Clients {
                     break;
                 }
                 Step::AwaitsMap => {
+                    self.shared.departed.leave(client);
                     self.map_waiters.add(client);
                     break;
                 }
                 Step::Held(hold) => {
-                    work += hold.work;
+                    (work, held) = (work + hold.work, Some((hold.slot, hold.cause)));
                     self.scheduler.hold(client, hold);
                     break;
                 }
             }
         }
+        self.note_departed_turn(client, work, held);
         self.note_change(client, before);
         let inquiry = self
             .connections
@@ -600,6 +590,41 @@ impl Clients {
         work
     }
 
+    /// Others wait for a departed client only while it can go on, or waits as they would.
+    #[inline]
+    fn note_departed_turn(&mut self, client: ClientId, work: usize, held: Option<(Slot, Cause)>) {
+        let Some(connection) = (self.connections.get(client)).filter(|it| it.session.has_hung_up)
+        else {
+            return;
+        };
+        let departed = &mut self.shared.departed;
+        match held {
+            _ if connection.session.quitting || !connection.has_room() => departed.leave(client),
+            None | Some((_, Cause::Backlog | Cause::Unconfirmed | Cause::Departed)) => {
+                departed.note_turn(client, work)
+            }
+            // Its replies may never be acknowledged, so each look counts as a whole turn.
+            Some((_, Cause::Late)) => departed.note_turn(client, TURN_WORK),
+            Some((slot, Cause::NotReady | Cause::Cleaner)) => {
+                departed.note_hold(client, slot, || connection.input.slots())
+            }
+            Some(_) => departed.leave(client),
+        }
+    }
+
+    /// Changes a connection in a way that may show that its client has hung up.
+    fn update_presence(&mut self, client: ClientId, change: impl FnOnce(&mut Connection)) {
+        let has_hung_up = |it: &Self| it.connections.get(client).map(|it| it.session.has_hung_up);
+        let before = has_hung_up(self);
+        self.update(client, change);
+        if has_hung_up(self) != before {
+            self.has_news = true;
+            self.shared.waiters.remove(client);
+            self.shared.departed.join(client);
+            self.schedule(client);
+        }
+    }
+
     #[inline]
     fn schedule(&mut self, client: ClientId) {
         if self.connections.get(client).is_some() {
@@ -610,7 +635,7 @@ impl Clients {
     fn abort(&mut self, client: ClientId) {
         self.scheduler.end_hold(client);
         self.shared.waiters.remove(client);
-        self.shared.precedence.release(client);
+        self.shared.departed.leave(client);
         self.update(client, Connection::abort);
     }
 
@@ -692,7 +717,8 @@ impl ClientPort for Clients {
             .get(client)
             .is_some_and(|connection| !connection.session.quitting)
         {
-            self.update(client, |connection| connection.input.push(bytes));
+            let polled_at = self.now;
+            self.update(client, |connection| connection.receive(bytes, polled_at));
             // A blocked request that ran now could pass those that are ahead of it in line.
             if !self.shared.waiters.has(client) || self.scheduler.held_until(client).is_some() {
                 self.schedule(client);
@@ -700,44 +726,20 @@ impl ClientPort for Clients {
         }
     }
 
-    fn defer(&mut self, client: ClientId, bytes: usize) {
-        if let Some(connection) = self.connections.get_mut(client) {
-            connection.input.defer(bytes);
-        }
+    fn wants_look(&self, client: ClientId) -> bool {
+        (self.connections.get(client)).is_some_and(|it| it.wants_look(self.now))
     }
 
-    fn end_deferral(&mut self, client: ClientId, bytes: usize) {
-        if (self.connections.get_mut(client)).is_some_and(|it| it.end_deferral(bytes))
-            && self.scheduler.held_until(client).is_some()
-        {
-            self.has_news = true;
-            self.schedule(client);
-        }
-    }
-
-    fn hang_up(&mut self, client: ClientId, waited: Duration) {
-        self.has_news = true;
-        self.shared.waiters.remove(client);
-        if (self.connections.get(client)).is_some_and(|it| !it.session.has_hung_up) {
-            self.shared.precedence.claim(client, Claim::HungUp);
-        }
-        self.update(client, |connection| connection.hang_up(waited));
-        self.schedule(client);
-    }
-
-    fn note_neglect(&mut self, client: ClientId) {
-        if (self.connections.get_mut(client)).is_some_and(Connection::note_neglect) {
-            self.shared.precedence.claim(client, Claim::Neglected);
-            self.schedule(client);
-        }
+    fn observe(&mut self, client: ClientId, now: Time, sighting: Sighting) {
+        let times = (self.now, now);
+        self.update_presence(client, |it| it.observe(times, sighting));
     }
 
     fn end_input(&mut self, client: ClientId) {
-        self.hang_up(client, Duration::ZERO);
-        self.update(client, Connection::end_input);
-        if (self.connections.get(client)).is_some_and(|it| it.input.is_empty()) {
-            self.shared.precedence.release(client);
-        }
+        let now = self.now;
+        self.update_presence(client, |it| it.end_input(now));
+        self.has_news = true;
+        self.schedule(client);
     }
 
     fn close(&mut self, client: ClientId) {
@@ -747,7 +749,7 @@ impl ClientPort for Clients {
         };
         connection.session.unregister(&mut self.shared);
         self.scheduler.forget(client);
-        self.shared.precedence.release(client);
+        self.shared.departed.leave(client);
         self.shared.waiters.remove(client);
         self.shared.connections -= 1;
         self.shared.buffer_bytes = self.connections.buffer_bytes();
@@ -775,11 +777,6 @@ impl ClientPort for Clients {
         let has_work = self.update(client, |connection| connection.advance(sent, now));
         self.has_news |= has_work;
         has_work
-    }
-
-    fn note_socket_full(&mut self, client: ClientId) {
-        self.has_news = true;
-        self.update(client, Connection::note_socket_full);
     }
 
     fn is_finished(&self, client: ClientId) -> bool {

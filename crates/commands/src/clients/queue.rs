@@ -28,12 +28,6 @@ impl ClientQueue {
         }
     }
 
-    /// Puts the client first, whether or not it is queued already.
-    pub fn push_front(&mut self, client: ClientId) {
-        self.push(client);
-        self.items.push_front(client);
-    }
-
     /// Takes the first item, and says whether it counts.
     #[inline]
     pub fn pop(&mut self) -> Option<(ClientId, bool)> {

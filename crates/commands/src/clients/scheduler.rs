@@ -48,21 +48,8 @@ impl Scheduler {
         self.runnable.push(client);
     }
 
-    /// The same, ahead of all others.
-    pub fn schedule_first(&mut self, client: ClientId) {
-        self.end_hold(client);
-        self.runnable.push_front(client);
-    }
-
     pub fn hold(&mut self, client: ClientId, hold: Hold) {
         self.held.insert(client, hold);
-    }
-
-    /// Has the next [`Self::retry_held`] schedule the client's request, if it is held.
-    pub fn make_due(&mut self, client: ClientId) {
-        if let Some(hold) = self.held.get_mut(&client) {
-            hold.until = Time(0);
-        }
     }
 
     #[inline]

@@ -65,6 +65,7 @@ pub fn client(request: &mut Request) -> Outcome {
     let (session, reply) = (&mut *request.session, &mut *request.reply);
     match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
         ("id", []) => reply.integer(session.id),
+        ("clock", []) => reply.integer(request.clock.now.0),
         // Addresses are reused, so proxies and our client ask this first on each connection.
         ("cluster", []) => {
             let cluster = request.shared.pubsub.cluster.ok_or(NO_MAP)?;
@@ -164,8 +165,8 @@ fn is_on(switch: &[u8]) -> Outcome<bool> {
 fn set_info(session: &mut Session, attribute: &[u8], value: &[u8]) -> Outcome {
     let shown = excerpt(attribute);
     let place = match Keyword::new(attribute).as_str() {
-        "lib-name" => &mut session.library[0],
-        "lib-ver" => &mut session.library[1],
+        "lib-name" => &mut session.library.get_or_insert_default()[0],
+        "lib-ver" => &mut session.library.get_or_insert_default()[1],
         _ => return Err(error_from(format!("ERR Unrecognized option '{shown}'"))),
     };
     *place = checked_name(value).map(Box::from).map_err(|_| {
@@ -311,7 +312,11 @@ pub fn describe(
     let last = last.map(Command::name);
     let cmd = last.as_ref().map_or("NULL", Keyword::as_str);
     let (fd, resp) = (session.origin.client.0, 2 + u8::from(output.reply.resp3));
-    let [library, version] = session.library.each_ref().map(|it| text(it));
+    let [library, version] = session
+        .library
+        .clone()
+        .unwrap_or_default()
+        .map(|it| text(&it).into_owned());
     format!(
         "id={id} addr={addr} laddr={laddr} fd={fd} name={name} age={age} idle={idle} flags={flags} \
          db=0 sub={sub} psub={psub} ssub={ssub} multi={multi} qbuf={qbuf} qbuf-free=0 argv-mem=0 \

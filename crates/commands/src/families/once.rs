@@ -6,11 +6,13 @@ use crate::blocking;
 use crate::outcome::{Outcome, Stop, refused};
 use crate::receipts::{self, RequestId};
 use crate::request::Request;
-use crate::table::{Command, Run};
+use crate::table::Command;
+use scatterback_protocol::late::Stamp;
 
 /// How many arguments come before the wrapped command.
 pub const PREFIX_ARGS: usize = scatterback_resp::shape::ONCE_PREFIX_ARGS;
 pub const CLIENT_BYTES_MAX: usize = 64;
+const NOT_NUMBERS: Stop = refused("ERR seq, acked and sent-ms must be whole numbers");
 const NOT_WRAPPABLE: Stop = refused("ERR ONCE wraps only EXEC, or a command with keys");
 
 pub fn once(request: &mut Request) -> Outcome {
@@ -25,24 +27,29 @@ pub fn once(request: &mut Request) -> Outcome {
     // A script may name no key, and a command whose number of keys is malformed reports that
     // itself.
     let may_lack_keys = command.writes || command.keys.are_movable();
-    let (Run::Keys(run), true) = (command.run, slot.is_some() || may_lack_keys) else {
+    if !command.fits_transaction() || slot.is_none() && !may_lack_keys {
         return Err(NOT_WRAPPABLE);
-    };
+    }
     let id = Some(id);
     request.tally.command = Some(command);
     if command.may_block(args) {
-        return blocking::run(request, run, args, slot, id);
+        return blocking::run(request, command, args, slot, id);
     }
     request.on_slot(slot, |call| {
-        receipts::run_once(call, id, |call| call.run(run, args))
+        receipts::run_once(call, id, |call| call.run(command, args))
     })
 }
 
-fn parse_id<'a>(request: &Request<'a>) -> Outcome<RequestId<'a>> {
+/// A stamp that comes with the id takes the place of the node's own.
+fn parse_id<'a>(request: &mut Request<'a>) -> Outcome<RequestId<'a>> {
     let number = |digits: &[u8]| {
         let number = parse_integer(digits).and_then(|number| u64::try_from(number).ok());
-        number.ok_or(refused("ERR seq, acked and sent-ms must be whole numbers"))
+        number.ok_or(NOT_NUMBERS)
     };
+    let (sent_ms, stamp) = Stamp::split(request.args[4]).ok_or(NOT_NUMBERS)?;
+    if let Some(stamp) = stamp {
+        (request.standing.stamp, request.standing.is_forwarded) = (stamp, true);
+    }
     let (seq, acked) = (number(request.args[2])?, request.args[3]);
     let is_settling = acked.eq_ignore_ascii_case(b"settle");
     let id = RequestId {
@@ -55,7 +62,7 @@ fn parse_id<'a>(request: &Request<'a>) -> Outcome<RequestId<'a>> {
             _ => number(acked)?,
         },
         is_settling,
-        sent_ms: number(request.args[4])?,
+        sent_ms: number(sent_ms)?,
     };
     if !(1..=CLIENT_BYTES_MAX).contains(&id.client.len()) {
         return Err(refused("ERR a client's id must have 1 to 64 bytes"));

@@ -268,13 +268,10 @@ pub fn flushall(request: &mut Request) -> Outcome {
             "ERR flushing is disabled: start the node with --allow-flush",
         ));
     }
-    // It would not find the keys that a departed client's writes are about to make.
     if request.session.flush_cursor.is_none() {
-        let precedence = &request.shared.precedence;
-        let slot = request.rank.and_then(|it| precedence.claimed_slot(it));
-        let rank = request.await_older_writes(slot.unwrap_or_default())?;
-        request.shared.precedence.note_flush(rank);
+        request.admit_flush()?;
     }
+    request.shared.written.note_flush(request.clock.now);
     let cursor = begin_step(request, request.session.flush_cursor.unwrap_or(0))?;
     let cursor = match request.session.flush_cursor {
         // It would delete what the client goes on to write over another connection.

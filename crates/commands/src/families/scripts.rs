@@ -8,7 +8,7 @@ use crate::arguments::{Args, Keyword, integer, unknown_subcommand};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error, refused, wrong_arity};
 use crate::request::Call;
 use crate::script_cache::{Compiled, Origin, ScriptCache};
-use crate::table::{Command, Run};
+use crate::table::Command;
 use crate::users::Role;
 use crate::view::STEP_WORK;
 use scatterback_lua::{Answer, Halt, Invocation, Server};
@@ -23,11 +23,12 @@ pub const UNREPEATABLE: &str = "ERR within ONCE, a script must declare a key if 
 
 /// The codes by which a node or a proxy tells clients whether a request has had an effect, or makes
 /// them send it again. A script has run when it returns, so it may not use them.
-const RESERVED_CODES: [&str; 14] = [
+const RESERVED_CODES: [&str; 15] = [
     "ASK",
     "CLUSTERDOWN",
     "FORGOTTEN",
     "INDOUBT",
+    "LATE",
     "LOADING",
     "MASTERDOWN",
     "MOVED",
@@ -232,9 +233,9 @@ impl Gateway<'_, '_, '_> {
                 "ERR Wrong number of args calling command from script",
             ));
         }
-        let (Run::Keys(run), false) = (command.run, command.flags.contains(&"noscript")) else {
+        if !command.fits_transaction() || command.flags.contains(&"noscript") {
             return Err(error("ERR This Valkey command is not allowed from script"));
-        };
+        }
         if command.writes && !self.may_write {
             return Err(error(
                 "ERR Write commands are not allowed from read-only scripts.",
@@ -266,7 +267,7 @@ impl Gateway<'_, '_, '_> {
         }
         let args = self.call.keys.keep_all(args)?;
         let published = self.call.publications.len();
-        self.call.run(run, args)?;
+        self.call.run(command, args)?;
         // This run only finds the slot, which must not depend on the number of subscribers.
         if seeks_slot && self.call.publications.len() > published {
             self.call.reply.rewind(self.replied);

@@ -90,7 +90,6 @@ pub fn reset(request: &mut Request) -> Outcome {
         .unsubscribe_all(&mut session.subscribed, session.origin.client);
     *session = Session {
         has_hung_up: session.has_hung_up,
-        is_late: session.is_late,
         ..Session::new(session.id, session.origin, &shared.config)
     };
     request.reply.resp3 = false;

@@ -7,9 +7,9 @@ use crate::lookahead::{self, DRY_RUN_WORK};
 use crate::outcome::{Outcome, Stop, error, error_from};
 use crate::parser::REQUEST_BYTES_MAX;
 use crate::receipts::{self, RequestId};
-use crate::request::{Call, Request};
+use crate::request::Request;
 use crate::shared::Shared;
-use crate::table::{Command, Run, common_slot};
+use crate::table::{Command, common_slot};
 use bumpalo::Bump;
 use scatterback_probes::Mark;
 use scatterback_protocol::Slot;
@@ -34,7 +34,7 @@ pub struct Transaction {
 }
 
 struct Queued {
-    run: fn(&mut Call) -> Outcome,
+    command: &'static Command,
     slot: Option<Slot>,
     /// Which of the transaction's arguments are its own.
     args: Range<usize>,
@@ -89,8 +89,8 @@ pub fn watch(request: &mut Request) -> Outcome {
 
 pub fn unwatch(request: &mut Request) -> Outcome {
     if request.session.transaction.is_some() {
-        // By the time it runs, the watches are checked and gone.
-        return push(request, super::session::accept, None);
+        // By the time it runs, the watches are checked and gone, so a command that does nothing stands in.
+        return push(request, Command::find(&[b"readwrite"])?, None);
     }
     request.session.watched.clear(&mut request.shared.watches);
     request.reply.ok();
@@ -99,16 +99,16 @@ pub fn unwatch(request: &mut Request) -> Outcome {
 
 /// A slot that is elsewhere is refused at once, as in Redis. One that is merely not ready waits at
 /// `EXEC`.
-pub fn queue(request: &mut Request, command: &Command) -> Outcome {
-    let Run::Keys(run) = command.run else {
+pub fn queue(request: &mut Request, command: &'static Command) -> Outcome {
+    if !command.fits_transaction() {
         return forbid_in_transaction(request);
-    };
+    }
     let queued =
         command
             .slot(request.args)
             .and_then(|slot| match slot.map(|slot| request.admit(slot)) {
                 Some(Err(refusal @ Stop::Refused(_))) => Err(refusal),
-                _ => push(request, run, slot),
+                _ => push(request, command, slot),
             });
     queued.inspect_err(|_| spoil(request.session))
 }
@@ -244,14 +244,14 @@ impl Transaction {
                 self.queued.iter().try_for_each(|queued| {
                     call.keys.check_deadline()?;
                     call.keys.begin_command();
-                    call.run(queued.run, self.args(queued, arena))
+                    call.run(queued.command, self.args(queued, arena))
                 })
             })
         })
     }
 }
 
-fn push(request: &mut Request, run: fn(&mut Call) -> Outcome, slot: Option<Slot>) -> Outcome {
+fn push(request: &mut Request, command: &'static Command, slot: Option<Slot>) -> Outcome {
     let transaction = request.session.transaction.get_or_insert_default();
     if !transaction.spoiled {
         transaction.bytes += request
@@ -270,7 +270,11 @@ fn push(request: &mut Request, run: fn(&mut Call) -> Outcome, slot: Option<Slot>
             transaction.arguments.push(start..transaction.text.len());
         }
         let args = first..transaction.arguments.len();
-        transaction.queued.push(Queued { run, slot, args });
+        transaction.queued.push(Queued {
+            command,
+            slot,
+            args,
+        });
     }
     request.reply.status("QUEUED");
     Ok(())

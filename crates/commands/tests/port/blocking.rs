@@ -3,7 +3,6 @@
 use crate::rig::{Rig, START_MS, addr, encode};
 use scatterback_commands::{Access, Writes};
 use scatterback_protocol::machine::{ClientId, ClientPort};
-use std::time::Duration;
 
 #[test]
 fn waiting_clients_are_served_in_order_and_before_later_requests() {
@@ -135,160 +134,16 @@ fn a_client_that_has_hung_up_is_answered_up_to_the_first_request_that_would_bloc
 }
 
 #[test]
-fn a_client_that_has_hung_up_waits_neither_for_a_slot_nor_to_pop() {
+fn nothing_is_popped_later_for_a_blocking_request_that_was_held_when_its_client_hung_up() {
     let mut rig = Rig::new();
     rig.ask("RPUSH q a");
     rig.host.writes = Writes::Backlogged;
     rig.send(1, "BLPOP q 0");
     rig.clients.end_input(ClientId(1));
     rig.serve();
-    (rig.host.writes, rig.host.access) = (Writes::Open, Access::Wait);
-    rig.send(2, "LPOP q");
-    rig.clients.end_input(ClientId(2));
-    rig.serve();
-    rig.host.access = Access::Open;
+    rig.host.writes = Writes::Open;
     assert_eq!(rig.ask("LLEN q"), ":1");
-    assert!(rig.is_closed(1) && rig.read(2).starts_with("-TRYAGAIN"));
-}
-
-#[test]
-fn a_write_that_was_held_when_its_client_left_does_not_replace_a_later_one() {
-    let mut rig = Rig::new();
-    rig.host.writes = Writes::Backlogged;
-    rig.send(1, "SET k old");
-    rig.wait_ms(1000);
-    rig.clients.end_input(ClientId(1));
-    rig.send(0, "SET k new");
-    rig.host.writes = Writes::Open;
-    assert_eq!(rig.ask("PING"), "+OK +PONG");
-    assert_eq!(rig.ask("GET k"), "$3 new");
-    assert!(rig.read(1).starts_with("-TRYAGAIN") && rig.is_closed(1));
-}
-
-#[test]
-fn nor_does_a_write_that_waited_for_its_clients_earlier_ones_to_be_saved() {
-    let large = encode(&["SET", "large", &"v".repeat(1_000_000)]);
-    for earlier in [large.repeat(2), b"INCR n\r\n".repeat(5000)] {
-        let mut rig = Rig::new();
-        rig.send_bytes(1, &earlier);
-        rig.send(1, "SET k old");
-        rig.send(0, "EXISTS k");
-        assert_eq!(rig.read(0), ":0");
-        rig.clients.end_input(ClientId(1));
-        rig.serve();
-        assert_eq!(rig.ask("SET k new"), "+OK");
-        assert_eq!(rig.ask("GET k"), "$3 new");
-    }
-}
-
-#[test]
-fn no_write_runs_late_if_the_close_is_behind_many_waiting_requests() {
-    close_behind_waiting_requests(1000);
-}
-
-#[test]
-fn nor_if_the_close_stays_on_the_clients_machine_for_under_a_second() {
-    close_behind_waiting_requests(900);
-}
-
-/// The close does not reach the kernel. As the driver does, it reads only while the port wants input,
-/// and finds the close after the rest.
-fn close_behind_waiting_requests(backlog_ms: u64) {
-    let (mut rig, closed) = (Rig::new(), ClientId(1));
-    let sent = [&b"SET k old\r\n"[..], &b"PING\r\n".repeat(15_000)].concat();
-    let mut unread = sent.chunks(4096);
-    let mut read_on = |rig: &mut Rig| {
-        while rig.clients.wants_input(closed) {
-            match unread.next() {
-                Some(bytes) => rig.send_bytes(1, bytes),
-                None => rig.clients.end_input(closed),
-            }
-        }
-    };
-    rig.host.writes = Writes::Backlogged;
-    read_on(&mut rig);
-    rig.wait_ms(backlog_ms);
-    rig.send(0, "SET k new");
-    rig.host.writes = Writes::Open;
-    assert_eq!(rig.ask("PING"), "+OK +PONG");
-    read_on(&mut rig);
-    let is_kept = rig.ask("GET k") == "$3 new";
-    assert!(is_kept, "a closed client's write has replaced a later one");
-}
-
-#[test]
-fn a_wait_counts_although_a_busy_node_was_still_running_the_pipeline() {
-    assert!(is_refused_after_closing_at_a_busy_node(0, 100));
-    // One that has not waited may only have ended its input.
-    assert!(!is_refused_after_closing_at_a_busy_node(0, 99));
-}
-
-#[test]
-fn a_wait_counts_although_a_node_has_not_begun_the_pipeline() {
-    assert!(is_refused_after_closing_at_a_busy_node(200, 0));
-    assert!(is_refused_after_closing_at_a_busy_node(100, 0));
-    assert!(!is_refused_after_closing_at_a_busy_node(99, 0));
-}
-
-/// The node gets to a pipeline after `before_ms`, and has one turn. After `after_ms` more, the client
-/// has closed and writes anew. The driver tells only of the first wait, so that the port must count the second.
-/// The newer value must stay, whether the rest of the pipeline is refused or runs.
-fn is_refused_after_closing_at_a_busy_node(before_ms: u64, after_ms: u64) -> bool {
-    let mut rig = Rig::new();
-    (rig.clients).receive(ClientId(1), &b"SET k old\r\n".repeat(4000));
-    rig.clock.now = rig.clock.now + Duration::from_millis(before_ms);
-    rig.clients.serve(rig.clock, &mut rig.host);
-    rig.clock.now = rig.clock.now + Duration::from_millis(after_ms);
-    rig.clients
-        .hang_up(ClientId(1), Duration::from_millis(before_ms));
-    rig.clients.end_input(ClientId(1));
-    assert_eq!(rig.ask("SET k new"), "+OK");
-    assert_eq!(rig.ask("GET k"), "$3 new");
-    rig.read(1).contains("-TRYAGAIN")
-}
-
-/// Client 1 sends more writes than the port reads ahead, and they wait for so long.
-fn stall_deep_pipeline(rig: &mut Rig, ms: u64) {
-    rig.host.writes = Writes::Backlogged;
-    rig.send_bytes(1, &b"INCR n\r\n".repeat(10_000));
-    assert!(!rig.clients.wants_input(ClientId(1)));
-    rig.wait_ms(ms);
-}
-
-#[test]
-fn no_write_runs_once_the_kernel_has_told_of_a_close_that_came_during_a_wait() {
-    let mut rig = Rig::new();
-    stall_deep_pipeline(&mut rig, 200);
-    rig.clients.hang_up(ClientId(1), Duration::ZERO);
-    rig.host.writes = Writes::Open;
-    assert_eq!(rig.ask("EXISTS n"), ":0");
-    assert!(rig.clients.wants_input(ClientId(1)) && !rig.is_closed(1));
-    rig.send(1, "INCR n");
-    rig.clients.end_input(ClientId(1));
-    rig.serve();
-    assert_eq!(rig.read(1).matches("-TRYAGAIN").count(), 10_001);
     assert!(rig.is_closed(1));
-}
-
-#[test]
-fn after_a_long_silence_a_deep_pipeline_writes_only_when_a_reply_has_brought_no_reset() {
-    for has_earlier_write in [false, true] {
-        let mut rig = Rig::new();
-        if has_earlier_write {
-            rig.send(1, "SET k 1");
-        }
-        stall_deep_pipeline(&mut rig, 1000);
-        rig.host.writes = Writes::Open;
-        rig.wait_ms(500);
-        assert_eq!(rig.ask("EXISTS n"), ":0");
-        let reply = ["-TRYAGAIN writes were backed up", "+OK"][usize::from(has_earlier_write)];
-        assert_eq!(rig.read(1), reply);
-        rig.wait_ms(99);
-        assert_eq!(rig.ask("EXISTS n"), ":0");
-        rig.wait_ms(1);
-        rig.save();
-        assert!(rig.read(1).starts_with(":1 :2 :3"));
-    }
 }
 
 #[test]
@@ -308,39 +163,6 @@ fn a_held_write_that_is_withdrawn_does_not_run() {
     rig.host.writes = Writes::Open;
     assert_eq!(rig.ask("GET n"), "$1 1");
     assert!(rig.read(1).starts_with("-TRYAGAIN"));
-}
-
-/// Many clients write a whole pipeline before they read anything.
-#[test]
-fn a_client_that_has_left_its_replies_unread_is_not_waited_for() {
-    for hangs_up in [false, true] {
-        let mut rig = Rig::new();
-        rig.send(1, "PING");
-        rig.clients.note_socket_full(ClientId(1));
-        stall_deep_pipeline(&mut rig, 1000);
-        rig.host.writes = Writes::Open;
-        if hangs_up {
-            rig.clients.hang_up(ClientId(1), Duration::ZERO);
-        }
-        (0..4).for_each(|_| _ = rig.ask("PING"));
-        assert_eq!(rig.ask("GET n"), "$5 10000");
-    }
-}
-
-#[test]
-fn a_silence_counts_from_the_last_reply() {
-    for (silent_ms, first) in [(999, ":1"), (1000, "-TRYAGAIN")] {
-        let mut rig = Rig::new();
-        rig.send(1, "SET k 1");
-        stall_deep_pipeline(&mut rig, 500);
-        rig.save();
-        assert_eq!(rig.read(1), "+OK");
-        rig.wait_ms(silent_ms);
-        rig.host.writes = Writes::Open;
-        rig.serve();
-        rig.save();
-        assert!(rig.read(1).starts_with(first));
-    }
 }
 
 #[test]
@@ -422,43 +244,6 @@ fn another_client_can_end_the_wait() {
     let unblocked = rig.ask("CLIENT UNBLOCK 2; CLIENT UNBLOCK 3 ERROR; CLIENT UNBLOCK 4");
     assert_eq!([unblocked, rig.read(1)], [":1 :1 :0", "*-1"]);
     assert!(rig.read(2).starts_with("-UNBLOCKED"));
-}
-
-/// No reply could be sent since the close, so no reset has told the node that the client is gone.
-#[test]
-fn no_write_runs_late_behind_large_replies_that_waited_to_be_saved() {
-    let mut rig = Rig::new();
-    rig.send_bytes(1, &encode(&["SET", "large", &"v".repeat(500_000)]));
-    rig.send(1, &format!("{}RESET;SET k old", "GET large;".repeat(17)));
-    rig.clients.end_input(ClientId(1));
-    rig.serve();
-    assert_eq!(rig.read(1), "");
-    assert_eq!(rig.ask("SET k new"), "+OK");
-    rig.discard_output(1);
-    rig.serve();
-    assert_eq!(rig.ask("GET k"), "$3 new");
-    assert_eq!(rig.read(1), "+RESET -TRYAGAIN writes are backed up");
-    assert!(rig.is_closed(1));
-}
-
-#[test]
-fn nor_behind_large_replies_that_waited_for_a_message_to_be_delivered() {
-    let mut rig = Rig::new();
-    rig.send_bytes(0, &encode(&["SET", "large", &"v".repeat(500_000)]));
-    rig.save();
-    rig.discard_output(0);
-    let reads = "GET large;".repeat(17);
-    let requests = format!("CLIENT ORDERED ON;PUBLISH a b;{reads}SET k old");
-    let requests = requests.replace(';', "\r\n") + "\r\n";
-    rig.clients.receive(ClientId(1), requests.as_bytes());
-    rig.clients.end_input(ClientId(1));
-    while rig.clients.serve(rig.clock, &mut rig.host) <= rig.clock.now {}
-    assert_eq!(rig.clients.output(ClientId(1)), b"+OK\r\n");
-    assert_eq!(rig.ask("SET k new"), "+OK");
-    rig.discard_output(1);
-    rig.serve();
-    assert_eq!(rig.ask("GET k"), "$3 new");
-    assert_eq!(rig.read(1), "-TRYAGAIN writes are backed up");
 }
 
 /// Each is longer than what is parsed at a time, so a parser that made no progress would spin.

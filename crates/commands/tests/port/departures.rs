@@ -1,5 +1,5 @@
-//! Random clients write and hang up behind slow loaders. No write may run after one to the same key
-//! that was sent after its connection had hung up.
+//! Random clients write and hang up. No write may run after one to the same key that was sent after its
+//! connection had hung up.
 
 use crate::rig::{Rig, START_MS};
 use fastrand::Rng;
@@ -30,8 +30,8 @@ struct Request {
     began: Time,
     /// The turn in which it was answered, and the reply's last line.
     reply: Option<(usize, String)>,
-    /// Its client hung up right behind it, and had no other request left.
-    is_alone: bool,
+    /// Its client had had all its replies just before it hung up, so it has not waited.
+    is_prompt: bool,
 }
 
 #[derive(Default)]
@@ -40,12 +40,14 @@ struct Client {
     /// What the driver has yet to read, once it has told of the hang-up.
     unread: VecDeque<(Time, usize, String)>,
     has_hung_up: bool,
+    /// Its closed socket has been sent a reply, so a reset is on its way.
+    will_reset: bool,
 }
 
 struct Trial {
     rig: Rig,
     rng: Rng,
-    /// It has no flushes and no slow requests, and its loaders end in time.
+    /// It has no flushes and no slow requests, and its clients close at once. The others' have given up.
     is_gentle: bool,
     clients: [Client; CLIENTS],
     requests: Vec<Request>,
@@ -88,7 +90,7 @@ impl Trial {
             hang_ups: (self.hang_ups, None),
             began: self.rig.clock.now,
             reply: None,
-            is_alone: false,
+            is_prompt: false,
         });
         (number, text)
     }
@@ -112,6 +114,7 @@ impl Trial {
         if self.clients[client].has_hung_up {
             return;
         }
+        let is_prompt = self.clients[client].unanswered.is_empty();
         for _ in 0..[1, 1, 1, 2, 4][self.rng.usize(..5)] {
             let action = self.choose();
             let request = self.compose(action);
@@ -130,8 +133,7 @@ impl Trial {
         };
         let mut at = self.rig.clock.now;
         for _ in 0..4 * usize::from(is_loader) {
-            at = at
-                + Duration::from_millis(self.rng.u64(..if self.is_gentle { 1200 } else { 5000 }));
+            at = at + Duration::from_millis(self.rng.u64(..if self.is_gentle { 50 } else { 500 }));
             let action = self.choose();
             let (number, text) = self.compose(action);
             self.clients[client].unread.push_back((at, number, text));
@@ -141,12 +143,13 @@ impl Trial {
         let unread = state.unread.iter().map(|it| &it.1);
         for &number in state.unanswered.iter().chain(unread) {
             self.requests[number].hang_ups.1 = Some(self.hang_ups);
-            self.requests[number].is_alone = !is_loader && state.unanswered.len() == 1;
+            self.requests[number].is_prompt = is_prompt;
         }
         self.hang_ups += 1;
-        match is_loader {
-            true => self.rig.clients.hang_up(ClientId(client), Duration::ZERO),
-            false => self.rig.clients.end_input(ClientId(client)),
+        let waited_ms = if self.is_gentle { 0 } else { 20 };
+        self.rig.hang_up(client, waited_ms, self.is_gentle);
+        if !is_loader {
+            self.rig.clients.end_input(ClientId(client));
         }
     }
 
@@ -168,6 +171,7 @@ impl Trial {
                 self.wake = now;
             }
         }
+        self.rig.look();
         (0..CLIENTS).for_each(|client| self.collect(client));
         self.turns += 1;
         let is_busy = self.wake <= now;
@@ -203,11 +207,15 @@ impl Trial {
             let is_in_time = now < request.began + Duration::from_millis(limit_ms);
             assert!(is_in_time, "it waits for too long: {request:?}");
         }
+        let was_sent_a_reply = !self.rig.clients.output(ClientId(client)).is_empty();
         self.rig.discard_output(client);
-        if self.rig.is_closed(client) {
+        state.will_reset |= !self.is_gentle && state.has_hung_up && was_sent_a_reply;
+        let is_reset = state.will_reset && self.rng.u8(..4) == 0;
+        if self.rig.is_closed(client) || is_reset {
             let is_served = state.unanswered.is_empty() && state.unread.is_empty();
             assert!(is_served || !self.is_gentle, "requests were dropped");
             *state = Client::default();
+            self.rig.sockets.remove(&client);
             self.rig.clients.open(ClientId(client));
         }
     }
@@ -222,7 +230,7 @@ impl Trial {
         let replaced = |it: &Request| it.success()?.1.parse::<usize>().ok();
         for write in writes().filter(|it| it.action != Action::Flush) {
             let Some((turn, reply)) = write.success() else {
-                assert!(!(self.is_gentle && write.is_alone), "refused: {write:?}");
+                assert!(!(self.is_gentle && write.is_prompt), "refused: {write:?}");
                 continue;
             };
             if write.action == Action::Delete(key) && reply == "$-1" {
@@ -265,6 +273,7 @@ fn run(seed: u64) {
         wake: Time(0),
     };
     (0..CLIENTS).for_each(|it| trial.rig.clients.open(ClientId(it)));
+    trial.rig.wait_ms(1000);
     trial.rig.ask("SETRANGE large 270000 v");
     let rarity = trial.rng.u8(1..8);
     for _ in 0..80 {

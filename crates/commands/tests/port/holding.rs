@@ -1,8 +1,9 @@
 //! Requests that cannot be answered yet.
 
-use crate::rig::{Rig, catching};
+use crate::rig::{Rig, addr, catching};
 use scatterback_commands::{Access, Writes};
 use scatterback_probes::Mutant;
+use scatterback_protocol::late::{Sighting, Socket};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 
 const TRY_AGAIN: &str = "-TRYAGAIN slot 15495 is not ready yet";
@@ -95,25 +96,87 @@ fn a_request_alone_is_held_for_two_seconds() {
 }
 
 #[test]
-fn a_held_request_keeps_no_other_waiting_for_more_than_100_ms() {
+fn the_requests_behind_a_held_one_wait_with_it_and_run_in_order() {
     let mut rig = Rig::new();
-    rig.host.access = Access::Wait;
-    rig.send(0, "GET a");
-    rig.wait_ms(500);
-    rig.send(0, "GET a; PING; GET a");
-    rig.wait_ms(60);
-    rig.send(0, "GET a");
-    rig.wait_ms(39);
-    assert_eq!(rig.read(0), "");
-    rig.wait_ms(1);
-    assert_eq!(
-        rig.read(0),
-        format!("{TRY_AGAIN} {TRY_AGAIN} +PONG {TRY_AGAIN}")
-    );
-    rig.wait_ms(1000);
+    restore(&mut rig, None);
+    rig.send(0, "DEL a; SET a new; PING");
+    rig.wait_ms(1999);
+    assert_eq!((rig.save(), rig.read(0)), (0, String::new()));
     rig.host.access = Access::Open;
-    rig.serve();
-    assert_eq!(rig.read(0), "$-1");
+    assert_eq!(rig.ask("GET a"), ":0 +OK +PONG $3 new");
+}
+
+/// Some libraries send again only what was refused, and others the whole batch.
+#[test]
+fn after_tryagain_no_write_runs_that_was_sent_before_the_client_could_know() {
+    let mut rig = Rig::new();
+    restore(&mut rig, None);
+    rig.ask("SET b 1");
+    rig.send(0, "GET a; SET a new; SET b 2; GET b; MULTI; SET c 1; EXEC");
+    rig.wait_ms(2000);
+    rig.host.access = Access::Open;
+    rig.send(0, "GET a");
+    let replies = rig.read(0).replace(TRY_AGAIN, "-");
+    assert_eq!(replies, "- - - - +OK +QUEUED - -");
+    assert_eq!(rig.ask("GET a; GET b; GET c; SET a 1"), "$-1 $1 1 $-1 +OK");
+}
+
+#[test]
+fn no_refusal_is_overtaken_in_its_slot_although_its_cause_has_passed() {
+    type Cause = fn(&mut Rig);
+    let causes: [(Cause, &str); 4] = [
+        (
+            |it| it.host.access = Access::Moved(addr(2)),
+            "-MOVED 15495 127.0.0.1:7002",
+        ),
+        (
+            |it| it.host.access = Access::Unavailable("lost"),
+            "-UNAVAILABLE lost",
+        ),
+        (
+            |it| it.host.writes = Writes::Refused("few"),
+            "-TRYAGAIN few",
+        ),
+        (
+            |it| it.host.writes = Writes::OnlyRemovals("full"),
+            "-TRYAGAIN full",
+        ),
+    ];
+    for (cause, error) in causes {
+        let mut rig = Rig::new();
+        rig.ask("SET a old; SET b healthy");
+        cause(&mut rig);
+        rig.send(0, "SET a new");
+        (rig.host.access, rig.host.writes) = (Access::Open, Writes::Open);
+        let expected = format!("{error} {error} {error} $7 healthy");
+        assert_eq!(rig.ask("DEL a; GET a; GET b"), expected);
+        assert_eq!(rig.ask("GET a; DEL a"), "$3 old :1");
+    }
+}
+
+#[test]
+fn nor_by_the_part_of_a_long_pipeline_that_is_still_in_the_socket() {
+    let (mut rig, batch) = (
+        Rig::new(),
+        b"INCR a
+"
+        .repeat(5000),
+    );
+    let full = Sighting {
+        socket: Socket::Full,
+        ..Sighting::default()
+    };
+    rig.sockets.insert(0, full);
+    rig.host.writes = Writes::Refused("few");
+    rig.send_bytes(0, &batch);
+    rig.discard_output(0);
+    rig.host.writes = Writes::Open;
+    rig.sockets.clear();
+    rig.send_bytes(0, &batch);
+    assert_eq!(rig.read(0).matches("-TRYAGAIN").count(), 5000);
+    // The socket is empty now, so what comes next was sent after the refusals.
+    rig.send_bytes(0, &batch);
+    assert!(rig.ask("PING").ends_with(":5000 +PONG"));
 }
 
 #[test]

@@ -346,9 +346,6 @@ fn a_costly_request_that_is_held_does_not_hide_the_requests_behind_it() {
             assert_eq!(ask(&mut rig, &pipeline), "");
             rig
         };
-        let mut rig = held("PING");
-        rig.wait_ms(100);
-        assert!(rig.read(0).ends_with("+PONG"), "case {case}");
         let fetches = held("GET {a}next").host.fetches;
         let is_fetched = |key: &str| fetches.contains(key.as_bytes());
         assert!(is_fetched("{a}2") && is_fetched("{a}next"), "case {case}");

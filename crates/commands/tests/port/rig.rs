@@ -3,6 +3,7 @@
 use scatterback_commands::{Access, Clients, Config, Host, Peers, Writes};
 use scatterback_log::{Kind, Log, SlotState};
 use scatterback_probes::Mutant;
+use scatterback_protocol::late::{Sighting, Socket};
 use scatterback_protocol::machine::{ClientId, ClientPort, Outbox};
 use scatterback_protocol::map::{Assignment, ClusterMap, Duty, MapChange, Member, Profile};
 use scatterback_protocol::{
@@ -21,6 +22,8 @@ pub struct Rig {
     pub cluster: ClusterId,
     /// The records that the backups hold.
     pub saved: Vec<u8>,
+    /// What a look shows of each socket. The others are open.
+    pub sockets: std::collections::BTreeMap<usize, Sighting>,
 }
 
 pub struct Scripted {
@@ -32,6 +35,7 @@ pub struct Scripted {
     pub writes: Writes,
     /// Writes are backlogged once the log has gone beyond this.
     pub backlogged_after: Option<Seq>,
+    pub inherited_until: Time,
     pub requests: u64,
     /// How often it has been asked about a slot.
     pub accesses: std::cell::Cell<usize>,
@@ -65,6 +69,7 @@ impl Rig {
             fetches: Default::default(),
             writes: Writes::Open,
             backlogged_after: None,
+            inherited_until: Time(0),
             requests: 0,
             accesses: Default::default(),
             disk_rate: 0,
@@ -80,6 +85,7 @@ impl Rig {
             },
             cluster: ClusterId(1),
             saved: Vec::new(),
+            sockets: Default::default(),
         }
     }
 
@@ -132,10 +138,34 @@ impl Rig {
                     out: &mut Outbox::default(),
                 }));
             }
-            if wake > self.clock.now {
+            self.look();
+            if wake > self.clock.now && !self.clients.has_news() {
                 return wake;
             }
         }
+    }
+
+    /// As a driver does, looks at the sockets that the port asks about.
+    pub fn look(&mut self) {
+        while let Some(client) = self.clients.next_ready() {
+            if self.clients.wants_look(client) {
+                let sighting = self.sockets.get(&client.0).copied().unwrap_or_default();
+                self.clients.observe(client, self.clock.now, sighting);
+            }
+        }
+    }
+
+    /// The close has just come, so long after the client's last data. Some of that may be unread. Unless the
+    /// client `still_reads`, it acknowledges no reply.
+    pub fn hang_up(&mut self, client: usize, waited_ms: u64, still_reads: bool) {
+        let sighting = Sighting {
+            socket: Socket::HungUp,
+            since_data: Duration::from_millis(waited_ms),
+            since_packet: Duration::ZERO,
+            has_unacknowledged: !still_reads,
+        };
+        self.sockets.insert(client, sighting);
+        (self.clients).observe(ClientId(client), self.clock.now, sighting);
     }
 
     /// Returns how many bytes that took.
@@ -314,6 +344,10 @@ impl Host for Scripted {
             Some(seq) if self.log.last_seq() > seq => Writes::Backlogged,
             _ => self.writes,
         }
+    }
+
+    fn inherited_until(&self) -> Time {
+        self.inherited_until
     }
 
     fn info(&self) -> Vec<(&'static str, String)> {

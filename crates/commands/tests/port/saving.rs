@@ -180,10 +180,8 @@ fn a_refused_write_leaves_nothing_and_reads_go_on() {
     let mut rig = Rig::new();
     rig.ask("SET {a}1 old");
     rig.host.writes = Writes::Refused("too few machines");
-    assert_eq!(
-        rig.ask("GETSET {a}1 new; GET {a}1"),
-        "-TRYAGAIN too few machines $3 old"
-    );
+    assert_eq!(rig.ask("GETSET {a}1 new"), "-TRYAGAIN too few machines");
+    assert_eq!(rig.ask("GET {a}1"), "$3 old");
     rig.host.writes = Writes::Open;
     rig.host.log.set_growth_limit(Some(0));
     assert!(rig.ask("MSET {a}1 new {a}2 new").starts_with("-OOM "));

@@ -107,11 +107,8 @@ fn a_transaction_does_not_run_unguarded_because_its_watch_was_refused() {
     rig.send(0, "WATCH k");
     rig.wait_ms(2000);
     rig.host.access = Access::Open;
-    let reply = rig.ask(GUARDED);
-    assert!(
-        reply.starts_with("-TRYAGAIN") && reply.ends_with(FAILED),
-        "{reply}"
-    );
+    assert!(rig.read(0).starts_with("-TRYAGAIN"));
+    assert_eq!(rig.ask(GUARDED), FAILED);
 }
 
 #[test]

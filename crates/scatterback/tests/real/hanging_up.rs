@@ -67,12 +67,11 @@ fn nothing_is_popped_for_a_client_that_left_with_a_long_pipeline_behind_its_pop(
 /// A node runs 4,096 writes of a connection before it waits for their backups. The others are more
 /// than it reads ahead.
 #[test]
-fn no_write_runs_after_a_close_that_is_behind_unread_requests() {
+fn a_client_whose_close_is_behind_unread_requests_loses_no_write_to_a_key_of_its_own() {
     let (fixture, owner, mut socket) = start();
     let nodes = fixture.cluster.nodes().iter().map(|it| it.name.as_str());
     let others: Vec<_> = nodes.filter(|&it| it != owner).collect();
     (others.iter()).for_each(|it| fixture.cluster.pause(it).unwrap());
-    // After a long wait for a core, a node would run only one write of a larger part.
     for calls in ["incr:calls=2048,", "incr:calls=4096,"] {
         socket.write_all(&b"INCR {x}n\r\n".repeat(2048)).unwrap();
         eventually("the node waits for its backups", || {
@@ -85,7 +84,7 @@ fn no_write_runs_after_a_close_that_is_behind_unread_requests() {
     socket.shutdown(Shutdown::Write).unwrap();
     (others.iter()).for_each(|it| fixture.cluster.resume(it).unwrap());
     let replies = io::read_to_string(socket).unwrap();
-    assert_eq!(replies.matches("-TRYAGAIN").count(), 10_500 - 4096);
+    assert!(replies == String::from_iter((1..=10_500).map(|it| format!(":{it}\r\n"))));
 }
 
 /// Its replies are more than the sockets take, but fewer than the node keeps for it.
@@ -240,7 +239,6 @@ fn a_loader_that_has_filled_a_paused_nodes_socket_loses_no_write() {
         .set_send_buffer_size(200_000)
         .unwrap();
     while_paused(&fixture.cluster, &owner, || {
-        // Many more writes could back up the log, and a client that has hung up is then refused.
         let request = format!("INCR {{x}}n{:154}\r\n", "");
         socket.write_all(request.repeat(1000).as_bytes()).unwrap();
         socket.shutdown(Shutdown::Write).unwrap();

@@ -7,6 +7,8 @@ use super::place::Place;
 use super::thread::Thread;
 use super::{Id, Incarnation};
 use crate::dice::Dice;
+use scatterback_protocol::Time;
+use scatterback_protocol::late::{self, Sighting};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use std::time::Duration;
 
@@ -25,7 +27,13 @@ struct Socket {
     unread: Vec<u8>,
     /// The input ends after what is unread, and the node has yet to see that.
     is_input_ended: bool,
+    is_hang_up_told: bool,
     is_closed_by_client: bool,
+    /// When the last data arrived, and the last of anything.
+    data_at: Time,
+    packet_at: Time,
+    /// When all that was sent to the client will have been acknowledged.
+    acknowledged_at: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -52,6 +60,20 @@ pub(crate) enum Arrival {
 }
 
 impl Socket {
+    fn sight(&self, now: Time) -> Sighting {
+        Sighting {
+            socket: match self.unread.len() {
+                _ if self.is_closed_by_client => late::Socket::Reset,
+                _ if self.is_hang_up_told => late::Socket::HungUp,
+                late::FULL_BYTES.. => late::Socket::Full,
+                _ => late::Socket::Open,
+            },
+            since_data: now - self.data_at,
+            since_packet: now - self.packet_at,
+            has_unacknowledged: now < self.acknowledged_at,
+        }
+    }
+
     fn has_input(&self) -> bool {
         !self.unread.is_empty() || self.is_input_ended
     }
@@ -75,7 +97,11 @@ impl Sockets {
             is_accepted: false,
             unread: Vec::new(),
             is_input_ended: false,
+            is_hang_up_told: false,
             is_closed_by_client: false,
+            data_at: cx.now,
+            packet_at: cx.now,
+            acknowledged_at: cx.now,
         });
         if place.is_running() {
             let open = &mut self.open[node.id];
@@ -110,18 +136,23 @@ impl Sockets {
                 return None;
             }
             _ if !is_open => return None,
-            SocketEvent::ToNode(bytes) => self.all[index].unread.extend(bytes),
+            SocketEvent::ToNode(bytes) => {
+                self.all[index].unread.extend(bytes);
+                self.all[index].data_at = cx.now;
+            }
             SocketEvent::InputEnds => self.all[index].is_input_ended = true,
             SocketEvent::ClientCloses => self.all[index].is_closed_by_client = true,
         }
+        self.all[index].packet_at = cx.now;
         Some(Arrival::AtNode(node.id))
     }
 
     /// Gives a node what has arrived, at times only a part of it, and wakes its thread for the rest.
+    /// Its clock shows that `reading`.
     pub fn read(
         &mut self,
         cx: &mut Context,
-        node: Id,
+        (node, reading): (Id, Time),
         port: &mut impl ClientPort,
         thread: &mut Thread,
     ) {
@@ -133,6 +164,9 @@ impl Sockets {
             let client = ClientId(number);
             if !std::mem::replace(&mut socket.is_accepted, true) {
                 port.open(client);
+            }
+            if socket.is_input_ended && !std::mem::replace(&mut socket.is_hang_up_told, true) {
+                port.observe(client, reading, socket.sight(cx.now));
             }
             if !socket.unread.is_empty() && port.wants_input(client) {
                 let length = match cx.rng.one_in(16) {
@@ -158,12 +192,15 @@ impl Sockets {
     pub fn write(
         &mut self,
         cx: &mut Context,
-        node: Id,
+        (node, reading): (Id, Time),
         port: &mut impl ClientPort,
         thread: &mut Thread,
     ) {
         while let Some(client) = port.next_ready() {
             let socket = self.open[node][client.0].expect("only an open connection can be ready");
+            if port.wants_look(client) {
+                port.observe(client, reading, self.all[socket].sight(cx.now));
+            }
             let bytes = port.output(client).to_vec();
             let wants_poll = port.advance(client, bytes.len());
             let is_finished = port.is_finished(client);
@@ -175,6 +212,7 @@ impl Sockets {
                 thread.wake(cx, cx.now);
             }
             if !bytes.is_empty() {
+                self.all[socket].acknowledged_at = cx.now + 2 * self.all[socket].latency;
                 self.send(cx, socket, SocketEvent::ToClient(bytes));
             }
             if is_finished {

@@ -1,0 +1,51 @@
+//! Keeps the requests behind a refused one from overtaking it (rule: refusals-are-not-overtaken).
+//!
+//! Client libraries send a refused request again by themselves, and some send its whole batch. So what a
+//! client has sent before it can have seen the refusal is refused too, if it is for the same slot. After
+//! `-TRYAGAIN`, so is any write. A client that has sent `CLIENT NO-HOLD ON` keeps its own order.
+
+use crate::outcome::{Outcome, Stop};
+use scatterback_protocol::Slot;
+use std::collections::BTreeMap;
+
+/// The errors that say that the same request may succeed later.
+const CODES: [&str; 5] = ["LATE ", "MOVED ", "OOM ", TRY_AGAIN, "UNAVAILABLE "];
+const TRY_AGAIN: &str = "TRYAGAIN ";
+
+#[derive(Default)]
+pub struct Refusals {
+    by_slot: BTreeMap<Slot, Box<str>>,
+    /// The first `-TRYAGAIN`.
+    of_writes: Option<Box<str>>,
+    /// They stand for the requests that begin before this offset of the input.
+    pub input_end: usize,
+    /// The client has seen them all once its replies are sent up to this offset.
+    pub output_end: usize,
+}
+
+impl Refusals {
+    pub fn are_needed_after(error: &str) -> bool {
+        CODES.iter().any(|code| error.starts_with(code))
+    }
+
+    pub fn add(&mut self, slot: Option<Slot>, error: &str) {
+        if let Some(slot) = slot {
+            self.by_slot.entry(slot).or_insert_with(|| error.into());
+        }
+        if error.starts_with(TRY_AGAIN) {
+            self.of_writes.get_or_insert_with(|| error.into());
+        }
+    }
+
+    pub fn admit(&self, slot: Slot) -> Outcome {
+        repeat(self.by_slot.get(&slot).map(|it| &**it))
+    }
+
+    pub fn admit_write(&self) -> Outcome {
+        repeat(self.of_writes.as_deref())
+    }
+}
+
+fn repeat(error: Option<&str>) -> Outcome {
+    error.map_or(Ok(()), |it| Err(Stop::Refused(it.to_owned().into())))
+}

@@ -1,0 +1,65 @@
+//! The node as the sender of a direct client's writes: until when it vouches for that client
+//! (rule: no-late-writes).
+
+use scatterback_protocol::Time;
+use scatterback_protocol::late::{GRACE, Presence, Sighting, Socket, Verdict};
+
+#[derive(Default)]
+pub struct Sender {
+    pub presence: Presence,
+    /// The client has had all its replies, and its next wait has yet to be dated.
+    is_idle: bool,
+    /// The front request is held until a look, or more input, has shown whether the client is there.
+    pub is_undecided: bool,
+    /// There has been a look since the front request last ran.
+    pub has_looked: bool,
+    /// By the last read or look, more has arrived than has been read.
+    pub is_backed_up: bool,
+}
+
+impl Sender {
+    pub fn new(now: Time) -> Sender {
+        let mut sender = Sender {
+            presence: Presence::new(now),
+            ..Sender::default()
+        };
+        sender.note_idle();
+        sender
+    }
+
+    /// Until the next request has run, only the kernel knows when it came.
+    #[inline]
+    pub fn note_idle(&mut self) {
+        self.presence.note_request(Time::NEVER);
+        self.is_idle = true;
+    }
+
+    /// The time until which the node vouches for a request that it runs now. The driver tells of every
+    /// hang-up before a turn, so a socket that cannot hide one needs no look.
+    #[inline]
+    pub fn vouch(&mut self, now: Time) -> Time {
+        if std::mem::take(&mut self.is_idle) {
+            self.presence.note_request(now);
+        }
+        (self.is_undecided, self.has_looked) = (false, false);
+        self.presence.note_poll(now);
+        self.presence.vouch(now)
+    }
+
+    pub fn has_given_up(&self, now: Time) -> bool {
+        self.presence.after_late(now, 0) == Verdict::GivenUp
+    }
+
+    /// A loader's socket is looked at often enough that its stamps seldom expire.
+    #[inline]
+    pub fn wants_look(&self, is_urgent: bool, now: Time) -> bool {
+        self.presence.is_in_doubt()
+            && (is_urgent || self.is_undecided || self.presence.vouch(now) < now + GRACE / 2)
+    }
+
+    pub fn observe(&mut self, now: Time, sighting: Sighting) {
+        self.has_looked = true;
+        self.is_backed_up = sighting.socket == Socket::Full;
+        self.presence.observe(now, sighting);
+    }
+}

@@ -1,0 +1,460 @@
+//! The write of a client that has given up replaces no newer one, and other clients lose none
+//! (rule: no-late-writes).
+
+use crate::rig::{Rig, START_MS, encode};
+use scatterback_commands::{Access, Writes};
+use scatterback_protocol::Time;
+use scatterback_protocol::late::{NodeClock, READ_ON_BYTES, Sighting, Socket, Stamp};
+use scatterback_protocol::machine::{ClientId, ClientPort};
+use std::time::Duration;
+
+/// Whether the second of each changes anything depends on the first, and it leaves `k` absent.
+const UNDOINGS: [(&str, &str); 8] = [
+    ("SET k old", "DEL k"),
+    ("SET k old", "MULTI;DEL k;EXEC"),
+    ("SET k old", "DEL {k}other k"),
+    ("SET k old", "EVAL \"return redis.call('del', 'k')\" 0"),
+    (
+        "SET k old",
+        "EVAL \"if redis.call('get', 'k') then redis.call('del', 'k') end\" 1 k",
+    ),
+    ("SET k old", "FLUSHALL"),
+    ("SADD k m", "SREM k m"),
+    ("HSET k f v", "HDEL k f"),
+];
+
+/// A newer write, and an older one that would undo it.
+const CHANGES: [(&str, &str); 8] = [
+    ("DEL k", "SET k old"),
+    ("PEXPIRE k 100000", "PERSIST k"),
+    ("HSET h f newer", "HSET h f older"),
+    ("HSET h f newer", "DEL h"),
+    ("SET k new", "EVAL \"redis.call('set', 'k', 'old')\" 0"),
+    ("SET k new", "MSET {k}2 old k old"),
+    ("SET k new", "MULTI;SET {k}2 old;SET k old;EXEC"),
+    ("SET k new", "FLUSHALL"),
+];
+
+fn rig() -> Rig {
+    let mut rig = Rig::new();
+    rig.wait_ms(1000);
+    rig
+}
+
+/// The kernel has the close, and the driver has read these requests but not yet the end of the input.
+fn close_at_once(rig: &mut Rig, client: usize, requests: &str) {
+    rig.clients.receive(ClientId(client), requests.as_bytes());
+    rig.hang_up(client, 0, true);
+}
+
+/// Client 1 has given up, and has so much to do that the others have stopped waiting for it.
+fn give_up_and_fall_behind(rig: &mut Rig, still_reads: bool) {
+    rig.ask("SETRANGE large 1000000 v");
+    rig.wait_ms(100);
+    rig.hang_up(1, 100, still_reads);
+    for _ in 0..100 {
+        rig.send(1, "GET large");
+        rig.discard_output(1);
+    }
+}
+
+/// Client 1 sends these commands as a proxy would, the last of them in `ONCE`.
+fn forward(rig: &mut Rig, seq: u64, stamp: Stamp, commands: &str) -> String {
+    let (earlier, last) = commands.rsplit_once(';').unwrap_or(("", commands));
+    let sent_ms = [START_MS.to_string().as_bytes(), &stamp.encode()].concat();
+    let prefix = format!("ONCE proxy {seq} 0");
+    let words = |text: &str| text.split(' ').map(Vec::from).collect::<Vec<_>>();
+    rig.send(1, earlier);
+    rig.send_bytes(
+        1,
+        &encode(&[words(&prefix), vec![sent_ms], words(last)].concat()),
+    );
+    rig.save();
+    rig.read(1)
+}
+
+/// Returns a stamp that expires now, and lets some time pass.
+fn expiring_stamp(rig: &mut Rig) -> Stamp {
+    rig.send(1, "CLIENT NO-HOLD ON");
+    rig.discard_output(1);
+    rig.wait_ms(1);
+    let until = Time(rig.ask("CLIENT CLOCK")[1..].parse().unwrap());
+    rig.wait_ms(1);
+    Stamp {
+        until,
+        writer: 77,
+        finishes: false,
+    }
+}
+
+#[test]
+fn an_expired_stamp_is_refused_only_if_another_has_written_its_key() {
+    let mut rig = rig();
+    rig.ask("SET k before");
+    let stamp = expiring_stamp(&mut rig);
+    rig.ask("GET k;SET {k}other new");
+    assert_eq!(forward(&mut rig, 1, stamp, "APPEND k 1"), ":7");
+    assert_eq!(forward(&mut rig, 2, stamp, "APPEND k 2"), ":8");
+    rig.ask("SET k new");
+    assert_eq!(
+        forward(&mut rig, 2, stamp, "APPEND k 2"),
+        ":8",
+        "it has a receipt"
+    );
+    let refusal = forward(&mut rig, 3, stamp, "APPEND k 3");
+    assert_eq!(NodeClock::reading_in(&refusal[1..]), Some(rig.clock.now));
+    assert_eq!(forward(&mut rig, 4, stamp, "GET k"), "$3 new");
+    let until = rig.clock.now + Duration::from_millis(20);
+    assert_eq!(
+        forward(&mut rig, 3, Stamp { until, ..stamp }, "APPEND k 3"),
+        ":4"
+    );
+}
+
+#[test]
+fn or_if_the_slots_earlier_owner_may_have() {
+    let mut rig = rig();
+    let stamp = expiring_stamp(&mut rig);
+    rig.host.inherited_until = stamp.until;
+    assert_eq!(forward(&mut rig, 1, stamp, "INCR a"), ":1");
+    rig.host.inherited_until = Time(stamp.until.0 + 1);
+    assert!(forward(&mut rig, 2, stamp, "INCR b").starts_with("-LATE"));
+}
+
+#[test]
+fn a_blocked_pop_is_not_late_for_the_push_that_it_has_waited_for() {
+    let mut rig = rig();
+    let stamp = expiring_stamp(&mut rig);
+    assert_eq!(forward(&mut rig, 1, stamp, "BLPOP q 0"), "");
+    rig.ask("RPUSH q a");
+    assert_eq!(rig.read(1), "*2 $1 q $1 a");
+}
+
+#[test]
+fn the_rest_of_a_transaction_skips_only_its_overwrites_of_overwritten_keys() {
+    let mut rig = rig();
+    let stamp = Stamp {
+        finishes: true,
+        ..expiring_stamp(&mut rig)
+    };
+    rig.ask("MSET {t}a new {t}b new {t}c new;DEL {t}d;INCR {t}n;APPEND {t}e x");
+    let part = "MULTI;MSET {t}a old {t}e old {t}f old;SET {t}d old EX 9;DEL {t}b;INCR {t}n;EXEC";
+    assert!(forward(&mut rig, 1, stamp, part).ends_with("*4 +OK +OK :0 :2"));
+    assert_eq!(forward(&mut rig, 2, stamp, "DEL {t}c {t}f"), ":1");
+    assert_eq!(
+        rig.ask("MGET {t}a {t}b {t}c {t}d {t}e {t}f"),
+        "*6 $3 new $3 new $3 new $-1 $3 old $-1"
+    );
+}
+
+#[test]
+fn a_client_that_has_given_up_undoes_no_later_change_and_its_other_writes_run() {
+    for (newer, older) in CHANGES {
+        let mut rig = rig();
+        rig.ask("SET k first;HSET h f first");
+        give_up_and_fall_behind(&mut rig, false);
+        assert!(!rig.ask(newer).is_empty());
+        rig.send(1, older);
+        rig.wait_ms(100);
+        assert_eq!(rig.save(), 0, "{newer}, {older}");
+
+        let mut rig = self::rig();
+        give_up_and_fall_behind(&mut rig, false);
+        rig.ask(newer);
+        rig.send(1, "INCR {k}n;INCR {k}n");
+        rig.save();
+        assert_eq!(rig.read(1), ":1 :2");
+    }
+}
+
+#[test]
+fn nor_a_write_that_has_changed_nothing() {
+    for (older, newer) in UNDOINGS {
+        let mut rig = rig();
+        give_up_and_fall_behind(&mut rig, false);
+        assert!(!rig.ask(newer).is_empty());
+        rig.send(1, older);
+        assert_eq!(rig.ask("EXISTS k"), ":0", "{older}, then {newer}");
+    }
+}
+
+#[test]
+fn a_client_that_gave_up_on_its_only_request_is_told_so() {
+    let mut rig = rig();
+    rig.host.access = Access::Wait;
+    rig.send(1, "SET k old;GET k;SET other v");
+    rig.wait_ms(100);
+    rig.hang_up(1, 100, false);
+    rig.wait_ms(100);
+    (rig.host.access, rig.host.inherited_until) = (Access::Open, rig.clock.now);
+    rig.serve();
+    assert!(rig.read(1).starts_with("-LATE"));
+    assert_eq!(rig.ask("EXISTS k"), ":0");
+}
+
+#[test]
+fn a_slow_loader_that_acknowledges_its_replies_loses_no_write_to_a_key_that_others_change() {
+    let mut rig = rig();
+    give_up_and_fall_behind(&mut rig, true);
+    assert_eq!(rig.ask("INCR n"), ":1");
+    rig.wait_ms(1000);
+    rig.send(1, "INCR n");
+    rig.wait_ms(1);
+    rig.save();
+    assert_eq!(rig.ask("GET n"), "$1 2");
+}
+
+/// The close comes just after the node's first turn, and the kernel says so. Then the node is paused.
+#[test]
+fn nor_does_one_whose_node_is_paused_just_before_it_sees_the_close() {
+    let mut rig = rig();
+    (rig.clients).receive(ClientId(1), &b"INCR n\r\n".repeat(1000));
+    rig.clients.serve(rig.clock, &mut rig.host);
+    rig.clock.now = rig.clock.now + Duration::from_millis(100);
+    let sighting = Sighting {
+        socket: Socket::HungUp,
+        since_data: Duration::from_millis(100),
+        since_packet: Duration::from_millis(100),
+        has_unacknowledged: false,
+    };
+    rig.clients.observe(ClientId(1), rig.clock.now, sighting);
+    rig.clients.end_input(ClientId(1));
+    assert_eq!(rig.ask("INCR n"), ":1001");
+}
+
+/// Client 1 has filled its socket during a backlog, and client 0 then writes first.
+fn stall_deep_pipeline(backlog_ms: u64) -> Rig {
+    let mut rig = rig();
+    let full = Sighting {
+        socket: Socket::Full,
+        ..Sighting::default()
+    };
+    rig.sockets.insert(1, full);
+    rig.host.writes = Writes::Backlogged;
+    rig.send_bytes(1, &b"APPEND k old\r\n".repeat(7000));
+    assert!(!rig.clients.wants_input(ClientId(1)));
+    rig.wait_ms(backlog_ms);
+    rig.send(0, "SET k new");
+    rig.host.writes = Writes::Open;
+    assert_eq!(rig.ask("GET k"), "+OK $3 new");
+    rig
+}
+
+#[test]
+fn a_close_that_is_stuck_on_the_clients_machine_is_found_by_reading_on() {
+    for backlog_ms in [21, 99, 900, 5000] {
+        let mut rig = stall_deep_pipeline(backlog_ms);
+        for _ in 0..50 {
+            assert!(rig.clients.wants_input(ClientId(1)));
+            rig.send_bytes(1, &b"APPEND k old\r\n".repeat(4000));
+        }
+        rig.hang_up(1, 0, false);
+        rig.clients.end_input(ClientId(1));
+        assert_eq!(rig.ask("GET k"), "$3 new");
+        assert!(rig.read(1).starts_with("-LATE"));
+    }
+}
+
+#[test]
+fn if_there_is_none_the_loader_loses_no_write() {
+    let mut rig = stall_deep_pipeline(1000);
+    rig.sockets.clear();
+    rig.wait_ms(5);
+    rig.save();
+    assert_eq!(rig.ask("STRLEN k"), ":21003");
+}
+
+#[test]
+fn nor_is_it_read_on_without_end() {
+    let mut rig = stall_deep_pipeline(1000);
+    let mut read_bytes = 0;
+    while rig.save() == 0 {
+        assert!(rig.clients.wants_input(ClientId(1)) && read_bytes < READ_ON_BYTES);
+        rig.send_bytes(1, &b"PING\r\n".repeat(10_000));
+        read_bytes += 60_000;
+    }
+    assert!(read_bytes > READ_ON_BYTES / 2 && rig.read(1).starts_with(":6"));
+}
+
+#[test]
+fn a_write_waits_for_all_the_input_of_a_client_that_hung_up_before_it() {
+    let mut rig = rig();
+    close_at_once(&mut rig, 1, &"SET k old\r\n".repeat(2000));
+    assert_eq!(rig.ask("SET k new"), "");
+    rig.send(2, "GET k");
+    assert_eq!(rig.read(2), "$3 old");
+    rig.send(1, "SET k last");
+    rig.clients.end_input(ClientId(1));
+    assert_eq!(rig.ask("GET k"), "+OK $3 new");
+    assert_eq!(rig.read(1).matches("+OK").count(), 2001);
+}
+
+#[test]
+fn so_does_a_write_that_would_change_nothing_if_it_ran_first() {
+    for (older, newer) in UNDOINGS {
+        let mut rig = rig();
+        close_at_once(&mut rig, 1, "PING\r\n");
+        rig.send(0, newer);
+        rig.send(1, older);
+        rig.clients.end_input(ClientId(1));
+        rig.serve();
+        rig.save();
+        assert!(!(rig.read(0) + &rig.read(1)).contains("-T"), "{newer}");
+        assert_eq!(rig.ask("EXISTS k"), ":0", "{older}, then {newer}");
+    }
+}
+
+#[test]
+fn held_writes_run_in_the_order_of_their_arrival_whatever_they_were_held_for() {
+    type Cause = fn(&mut Rig);
+    let causes: [Cause; 4] = [
+        |it| it.host.writes = Writes::Backlogged,
+        |it| it.host.access = Access::Wait,
+        // Only the older write needs the key's value, and so has to be held.
+        |it| {
+            it.host.access = Access::Restoring {
+                final_above: it.host.log.last_seq(),
+                blocked: None,
+                progress: 0,
+            }
+        },
+        // The older write waits for its connection's earlier ones to be saved.
+        |it| it.send_bytes(1, &b"INCR n\r\n".repeat(5000)),
+    ];
+    for (cause, waited_ms) in causes.into_iter().flat_map(|it| [(it, 0), (it, 1000)]) {
+        let mut rig = rig();
+        cause(&mut rig);
+        rig.send(1, "GETSET k old");
+        rig.wait_ms(waited_ms);
+        rig.hang_up(1, waited_ms, false);
+        rig.clients.end_input(ClientId(1));
+        rig.send(0, "SET k new");
+        (rig.host.access, rig.host.writes) = (Access::Open, Writes::Open);
+        assert_eq!(rig.ask("GET k"), "+OK $3 new");
+        assert!(rig.read(1).ends_with("$-1") && rig.is_closed(1));
+    }
+}
+
+#[test]
+fn a_departed_client_that_is_held_for_a_key_delays_only_the_writes_to_its_own_slots() {
+    let mut rig = rig();
+    rig.host.access = Access::Restoring {
+        final_above: rig.host.log.last_seq(),
+        blocked: None,
+        progress: 0,
+    };
+    close_at_once(&mut rig, 1, "INCR k\r\nSET behind old\r\n");
+    rig.clients.end_input(ClientId(1));
+    assert_eq!(rig.ask("SET other v;SET behind new"), "+OK");
+    rig.host.access = Access::Open;
+    assert_eq!(rig.ask("GET behind"), "+OK $3 new");
+}
+
+/// No reply could be sent since the close, so no reset has told the node that the client is gone.
+#[test]
+fn no_write_runs_late_behind_large_replies_that_waited_to_be_saved() {
+    let mut rig = rig();
+    rig.send_bytes(1, &encode(&["SET", "large", &"v".repeat(500_000)]));
+    rig.send(1, &format!("{}RESET;SET k old", "GET large;".repeat(17)));
+    rig.wait_ms(100);
+    rig.hang_up(1, 100, false);
+    rig.clients.end_input(ClientId(1));
+    assert_eq!(rig.ask("SET k new"), "+OK");
+    rig.discard_output(1);
+    rig.wait_ms(100);
+    assert_eq!(rig.ask("GET k"), "$3 new");
+}
+
+#[test]
+fn a_line_of_clients_that_have_hung_up_writes_in_order_and_does_not_take_a_turn_each() {
+    let mut rig = rig();
+    (1..=100).for_each(|it| rig.clients.open(ClientId(it)));
+    (1..=100).for_each(|it| rig.clients.receive(ClientId(it), b"INCR n\r\n"));
+    (1..=100)
+        .rev()
+        .for_each(|it| rig.clients.end_input(ClientId(it)));
+    for _ in 0..10 {
+        rig.clients.serve(rig.clock, &mut rig.host);
+    }
+    rig.host.writes = Writes::Backlogged;
+    rig.save();
+    assert_eq!([rig.read(100), rig.read(1)], [":1", ":100"]);
+}
+
+/// A proxy's connection gets more input all the time. Client 3 hangs up between its two last writes.
+#[test]
+fn a_write_does_not_wait_for_a_client_that_hung_up_after_it() {
+    let mut rig = rig();
+    close_at_once(&mut rig, 1, "PING\r\n");
+    assert_eq!(rig.ask("INCR n;INCR n"), "");
+    close_at_once(&mut rig, 3, "PING\r\n");
+    assert_eq!(rig.ask("INCR n"), "");
+    rig.clients.close(ClientId(1));
+    rig.serve();
+    rig.save();
+    assert_eq!(rig.read(0), ":1 :2");
+    rig.clients.close(ClientId(3));
+    assert_eq!(rig.ask("GET n"), ":3 $1 3");
+}
+
+#[test]
+fn nor_for_one_that_cannot_go_on() {
+    let large = format!("SET large {}", "v".repeat(60_000));
+    for requests in ["GET large\r\n".repeat(200), "BLPOP q 0\r\n".into()] {
+        let mut rig = rig();
+        rig.ask(&large);
+        close_at_once(&mut rig, 1, &requests);
+        assert_eq!(rig.ask("INCR n"), ":1");
+    }
+}
+
+/// Each of the short clients has over a second of reads left, and each has a live writer of its key.
+#[test]
+fn the_waits_for_several_slow_clients_that_have_hung_up_do_not_add_up() {
+    let mut rig = rig();
+    rig.ask("SETRANGE large 270000 v");
+    close_at_once(&mut rig, 1, "PING\r\n");
+    let (short, live) = (|it: usize| ClientId(10 + it), |it: usize| ClientId(30 + it));
+    for it in 0..14 {
+        rig.clients.open(short(it));
+        let requests = format!("INCR n{it}\r\n") + &"GET large\r\n".repeat(30);
+        close_at_once(&mut rig, short(it).0, &requests);
+        rig.clients.end_input(short(it));
+    }
+    rig.wait_ms(1001);
+    for it in 0..14 {
+        rig.clients.open(live(it));
+        (rig.clients).receive(live(it), format!("INCR n{it}\r\n").as_bytes());
+    }
+    rig.clients.end_input(ClientId(1));
+    // Each read takes a turn, and each turn takes 100 ms.
+    let mut turns = 0;
+    while (0..14).any(|it| rig.clients.output(live(it)).is_empty()) {
+        rig.clients.serve(rig.clock, &mut rig.host);
+        while let Some(appended) = rig.host.log.take_appended(1) {
+            rig.host.log.mark_saved(appended.last_seq);
+        }
+        (0..14).for_each(|it| rig.discard_output(short(it).0));
+        rig.clock.now = rig.clock.now + Duration::from_millis(100);
+        turns += 1;
+        assert!(turns <= 50, "the waits for slow clients add up");
+    }
+}
+
+/// The network has delayed all the first connection's packets. Without `ONCE`, they are those of a stranger
+/// who writes last, so that write must run.
+#[test]
+fn once_keeps_a_write_that_reaches_a_node_late_from_replacing_a_newer_one() {
+    let mut rig = rig();
+    rig.ask(&format!("ONCE me 2 1 {START_MS} SET k new"));
+    close_at_once(
+        &mut rig,
+        1,
+        &format!("ONCE me 1 0 {START_MS} SET k old\r\n"),
+    );
+    assert_eq!(rig.ask("GET k"), "$3 new");
+    assert!(rig.read(1).starts_with("-FORGOTTEN"));
+    rig.send(1, "SET k stranger");
+    rig.save();
+    assert_eq!(rig.ask("GET k"), "$8 stranger");
+}
