@@ -11,7 +11,7 @@ fn main() {
     let is_checkout = Path::new(ROOT).join(".git").exists();
     let commit = is_checkout.then(checked_out).flatten();
     let commit = commit.as_deref().unwrap_or(include_str!("commit"));
-    println!("cargo::rustc-env=SCATTERBACK_COMMIT={}", commit.trim());
+    println!("cargo::rustc-env=BUILT_FROM_COMMIT={}", commit.trim());
 }
 
 fn checked_out() -> Option<String> {

@@ -89,7 +89,7 @@ enum Command {
 }
 
 pub fn main() -> ExitCode {
-    Build::set_own_commit(env!("SCATTERBACK_COMMIT"));
+    Build::set_own_commit(env!("BUILT_FROM_COMMIT"));
     let program = config::extend(Cli::command());
     let argv = match config::with_file(&program, std::env::args_os().collect()) {
         Ok(argv) => argv,
