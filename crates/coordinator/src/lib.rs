@@ -39,9 +39,10 @@ use scatterback_protocol::admin::{AdminReply, AdminRequest, Status, StoreMember,
 use scatterback_protocol::fence::InquiryId;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
+use scatterback_protocol::store::RESTART_MIN;
 use scatterback_protocol::store::StoreReply;
 use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevel, FeatureLevels, Time, Timing};
-use standby::{RESTART_MIN, Standby};
+use standby::Standby;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;

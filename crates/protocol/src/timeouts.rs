@@ -284,3 +284,63 @@ impl Timing {
         traffic_window = 40;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// All scale alike, so what holds for the default holds for every failure timeout.
+    #[test]
+    fn each_timeout_outlasts_those_that_it_depends_on() {
+        let it = Timing::default();
+        let relations = [
+            (
+                "lease",
+                it.lease(),
+                it.renewal() + it.stall() + it.head_change().first,
+            ),
+            ("failure_timeout", it.failure_timeout, it.lease()),
+            (
+                "coordinator_silence",
+                it.coordinator_silence(),
+                it.heartbeat(),
+            ),
+            (
+                "subscription",
+                it.subscription(),
+                it.subscription_renewal() * 2,
+            ),
+            ("copy_unanswered", it.copy_unanswered(), it.copy_order() * 2),
+            (
+                "copy_order_kept",
+                it.copy_order_kept(),
+                it.copy_unanswered(),
+            ),
+            (
+                "returned_inventory",
+                it.returned_inventory(),
+                it.first_inventory() + it.inventory(),
+            ),
+            ("postponement", it.postponement(), it.heartbeat() * 2),
+            (
+                "migration_unanswered",
+                it.migration_unanswered(),
+                it.doubt() + it.failure_timeout,
+            ),
+            (
+                "join_refusal",
+                it.join_refusal(),
+                it.doubt() + it.heartbeat(),
+            ),
+            ("overload", it.overload(), it.heartbeat()),
+        ];
+        for (name, longer, shorter) in relations {
+            assert!(longer > shorter, "{name}");
+        }
+        assert_eq!(it.silence() + it.probe(), it.failure_timeout);
+        assert_eq!(
+            it.rates_after_move(),
+            it.traffic_window() * 2 + it.heartbeat()
+        );
+    }
+}

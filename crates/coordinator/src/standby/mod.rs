@@ -13,14 +13,12 @@ use scatterback_protocol::admin::{AdminReply, AdminRequest, StoreBehind, StoreSt
 use scatterback_protocol::fence::{Fence, InquiryId};
 use scatterback_protocol::map::{Leader, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
-use scatterback_protocol::store::{StoreReply, StoreRequest};
+use scatterback_protocol::store::{RESTART_MIN, StoreReply, StoreRequest};
 use scatterback_protocol::{
     Addr, AssignmentId, Build, ClusterId, FeatureLevel, LogId, Time, Timing,
 };
 use std::ops::Range;
 use store_check::{Lacking, StoreCheck};
-
-pub use store_check::RESTART_MIN;
 
 /// A standby that wants to take over pings so many nodes at each tick.
 const NODES_SAMPLED: usize = 8;

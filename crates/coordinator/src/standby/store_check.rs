@@ -15,10 +15,6 @@ use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{CounterDoubt, ToCoordinator};
 use scatterback_protocol::{Addr, LogId, Timing};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
-
-/// A member of the store that may lack a commit waits for longer than this before it votes again.
-pub const RESTART_MIN: Duration = Duration::from_millis(4500);
 
 /// The nodes that have answered a standby.
 #[derive(Default)]

@@ -21,6 +21,7 @@ use crate::gateway::{self, Gateway};
 use crate::tls::StoreTls;
 use rule::{Decision, Delay, Log, Seen};
 use scatterback_protocol::Addr;
+use scatterback_protocol::store::WAIT_IF_BEHIND;
 use scatterback_runtime::tls::Realm;
 use scatterback_runtime::{DataDir, Error};
 use serde_json::{Value, json};
@@ -41,9 +42,6 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 /// A member that has been heard and is silent again may be starting etcd. It gets so many times
 /// `wait_for_members` for that.
 const WAITS_PER_START: u32 = 4;
-/// A member that may be behind votes no sooner than this after its start, or `wait_for_members` if
-/// that is less. Coordinators believe a store that was out of sight for a shorter time.
-const WAIT_IF_BEHIND: Duration = Duration::from_secs(5);
 /// etcd keeps all that it has in this part of the data folder.
 const LOG_FOLDER: &str = "member";
 /// An operator creates this file in the data folder to let a member without a log vote, once.
@@ -133,7 +131,7 @@ impl Launcher {
         // Since when the rule has let this member start, without a break.
         let mut chosen_since = None;
         let (mut last_decision, mut seen) = (None, Vec::new());
-        let behind_until = Instant::now() + self.wait_for_members.min(WAIT_IF_BEHIND);
+        let behind_until = Instant::now() + WAIT_IF_BEHIND;
         loop {
             // The attempt to join may take long, so the decision rests on a fresh look.
             if let Some(via) = self.find_quorum(gateway, &seen)

@@ -313,13 +313,22 @@ fn show_logs_and_fail(members: &mut Members, others: &[usize]) {
 /// the store for under 4.5 s believes it, so member 2 must not vote sooner than that.
 #[test]
 fn an_old_member_to_which_nobody_is_silent_does_not_vote_at_once() {
+    vote_with_an_old_disk("5s");
+}
+
+#[test]
+fn nor_does_one_that_is_set_to_wait_less_for_silent_members() {
+    vote_with_an_old_disk("1s");
+}
+
+fn vote_with_an_old_disk(wait_for_members: &'static str) {
     let (mut members, _) = commit_without_the_last_two();
     members.kill(&ALL);
     members.roll_back(2);
     members.apart = [&[0, 1], &[3, 4]];
     members.wait_for_members = "10m";
     members.spawn_and_let_look(&[0, 1, 3, 4]);
-    members.wait_for_members = "5s";
+    members.wait_for_members = wait_for_members;
     let began = Instant::now();
     members.spawn(&[2]);
     members.await_becoming_etcd(&[2]);
