@@ -189,8 +189,7 @@ impl Journal {
     pub fn appended(&mut self, succeeded: bool) {
         self.records += 1;
         if !succeeded {
-            // If the broken record is the first, it does not give the pass's number. And releases
-            // up to `8b5a952` read nothing after a broken record.
+            // If the broken record is the first, it does not give the pass's number.
             self.offset = self.half_bytes;
         }
     }

@@ -6,7 +6,7 @@
 //! after an accepted loss looks at the partners.
 //!
 //! A deleted key cannot be withheld, so its tombstone's list serves to withhold the partners that have
-//! gone back. That list is the tombstone's value, which older releases ignore.
+//! gone back. That list is the tombstone's value.
 //!
 //! A list is a run of ties. A partner's key is given by how it differs from the entry's own:
 //!

@@ -75,7 +75,7 @@ fn open(path: &Path) -> Result<Connection, Box<dyn Error>> {
 /// Each record is filed under the counter that it brought about, so the last one gives the counter.
 ///
 /// SQLite does not notice damage within a row, so each record has a checksum. Those are in a table
-/// of their own, which releases up to `be3a1d5` neither read nor write.
+/// of their own, which a store from before release 0.1.0 lacks.
 fn load(connection: &Connection) -> Result<StoreReply, Box<dyn Error>> {
     // This is read first, since another coordinator may append meanwhile.
     let last_summed = "SELECT ifnull(max(counter), 0) FROM checksums";

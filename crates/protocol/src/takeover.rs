@@ -25,7 +25,8 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// The highest number of any entry that counts. Release `8b5a952` records no `seq_max`.
+    /// The highest number of any entry that counts. An end that was recorded before feature level 4
+    /// may have no `seq_max`.
     pub fn highest_seq(&self) -> Seq {
         let listed = || self.segments.iter().map(|it| it.info.highest_seq).max();
         self.seq_max.or_else(listed).unwrap_or_default()
@@ -171,7 +172,7 @@ pub struct MigrationChunk {
     pub next: Option<Cursor>,
     #[cbor(n(5), with = "blob")]
     pub entries: Bytes,
-    /// In the first chunk, the memory that all of the slots need. Release `8b5a952` leaves it out.
+    /// In the first chunk, the memory that all of the slots need.
     #[n(6)]
     pub total_bytes: Option<u64>,
 }
@@ -194,8 +195,7 @@ pub struct TakeoverReport {
     /// The first few large collections that it has removed, because an accepted loss tore them.
     #[cbor(n(5), default)]
     pub removed: Vec<String>,
-    /// Whether it has heard that this source has a gap, or is about to. Release `8b5a952` does not
-    /// say.
+    /// Whether it has heard that this source has a gap, or is about to.
     #[n(6)]
     pub knows_gap: Option<bool>,
     /// The first few keys that it withholds, because they may hold half of a transaction.

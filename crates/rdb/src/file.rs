@@ -4,7 +4,7 @@
 //! "REDIS" and 4 digits, or "VALKEY" and 3 | keys and opcodes | 0xff | CRC-64 (8 bytes)
 //! ```
 
-use crate::{Blob, Dialect, Error, Reader, Value, Writer, checksum, is_known_version, tag};
+use crate::{Blob, Error, Reader, Value, Writer, checksum, is_known_version, tag};
 use crc_fast::{CrcAlgorithm, Digest};
 use std::io::{self, Write};
 
@@ -230,7 +230,7 @@ pub fn write_key(out: &mut Vec<u8>, key: &[u8], expires_at_ms: Option<u64>, valu
     out.push(value.tag());
     let mut writer = Writer(out);
     writer.string(key);
-    writer.value(value, Dialect::Valkey9);
+    writer.value(value);
 }
 
 impl<W: Write> FileWriter<W> {

@@ -36,16 +36,6 @@ pub enum Value<'v> {
     Stream(Stream<'v>),
 }
 
-/// Servers disagree on how to store a stream's name or value of exactly 16,378 bytes, and none
-/// reads both forms. [`Reader`] does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Dialect {
-    /// Valkey from 9.1 on.
-    Valkey9,
-    /// Also earlier Valkeys, and builds of Scatterback that lack feature level 4.
-    Redis7,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     #[error("the payload's version or checksum is wrong")]
@@ -124,13 +114,8 @@ pub fn checksum(bytes: &[u8]) -> u64 {
 
 /// What `DUMP` answers.
 pub fn dump(value: &Value) -> Vec<u8> {
-    dump_in(Dialect::Valkey9, value)
-}
-
-/// As [`dump`], for a reader that may need another dialect.
-pub fn dump_in(dialect: Dialect, value: &Value) -> Vec<u8> {
     let mut payload = vec![value.tag()];
-    Writer(&mut payload).value(value, dialect);
+    Writer(&mut payload).value(value);
     payload.extend(value.version().to_le_bytes());
     payload.extend(checksum(&payload).to_le_bytes());
     payload

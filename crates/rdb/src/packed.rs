@@ -1,6 +1,6 @@
 //! The formats that Redis packs into one string: lists of small elements, and LZF compression.
 
-use crate::{Blob, Dialect, Error, Reader};
+use crate::{Blob, Error, Reader};
 
 pub type Format = for<'v> fn(&mut Reader<'v, '_>) -> Elements<'v>;
 type Elements<'v> = Result<Vec<Blob<'v>>, Error>;
@@ -116,21 +116,13 @@ pub fn decompress(mut input: &[u8], length: usize) -> Option<Vec<u8>> {
 }
 
 /// Makes a listpack.
+#[derive(Default)]
 pub struct ListpackBuilder {
-    dialect: Dialect,
     elements: Vec<u8>,
     count: usize,
 }
 
 impl ListpackBuilder {
-    pub fn new(dialect: Dialect) -> ListpackBuilder {
-        ListpackBuilder {
-            dialect,
-            elements: Vec::new(),
-            count: 0,
-        }
-    }
-
     pub fn string(&mut self, bytes: &[u8]) {
         match bytes.len() {
             length @ ..64 => self.add(&[0x80 + length as u8], bytes),
@@ -160,14 +152,14 @@ impl ListpackBuilder {
         let size = head.len() + body.len();
         self.elements.extend_from_slice(head);
         self.elements.extend_from_slice(body);
-        self.elements
-            .extend(back_length(size, self.dialect == Dialect::Redis7));
+        self.elements.extend(back_length(size, false));
         self.count += 1;
     }
 }
 
 /// What follows a listpack's element of this size: seven bits to a byte, the highest first. The top
-/// bit is set in all bytes but the first. [`Dialect::Redis7`] pads three sizes with a zero.
+/// bit is set in all bytes but the first. Redis, and Valkey before 9.1, pad three sizes with a zero.
+/// Both forms are read, and the later one is written.
 fn back_length(size: usize, may_pad: bool) -> impl ExactSizeIterator<Item = u8> {
     let is_padded = may_pad && matches!(size, 16_383 | 2_097_151 | 268_435_455);
     let last = (size | 1).ilog2() as usize / 7 + usize::from(is_padded);

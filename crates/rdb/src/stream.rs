@@ -6,7 +6,7 @@
 //! ```
 
 use crate::packed::{self, ListpackBuilder};
-use crate::{Blob, Dialect, Error, Reader, Writer, tag};
+use crate::{Blob, Error, Reader, Writer, tag};
 
 const IS_DELETED: i64 = 1;
 const HAS_USUAL_FIELDS: i64 = 2;
@@ -123,12 +123,12 @@ fn read_node<'v>(reader: &mut Reader<'v, '_>) -> Result<Vec<StreamEntry<'v>>, Er
         .map_or(Ok(entries), |_| Err(Error::Malformed))
 }
 
-pub fn write(writer: &mut Writer, stream: &Stream, dialect: Dialect) {
+pub fn write(writer: &mut Writer, stream: &Stream) {
     writer.length(stream.entries.len().div_ceil(ENTRIES_PER_NODE) as u64);
     for node in stream.entries.chunks(ENTRIES_PER_NODE) {
         let (ms, seq) = node[0].id;
         writer.string([ms.to_be_bytes(), seq.to_be_bytes()].as_flattened());
-        writer.string(&pack_node(node, dialect));
+        writer.string(&pack_node(node));
     }
     writer.length(stream.entries.len() as u64);
     let first_id = stream.entries.first().map_or((0, 0), |entry| entry.id);
@@ -141,8 +141,8 @@ pub fn write(writer: &mut Writer, stream: &Stream, dialect: Dialect) {
     writer.length(0);
 }
 
-fn pack_node(entries: &[StreamEntry], dialect: Dialect) -> Vec<u8> {
-    let (mut pack, first) = (ListpackBuilder::new(dialect), &entries[0]);
+fn pack_node(entries: &[StreamEntry]) -> Vec<u8> {
+    let (mut pack, first) = (ListpackBuilder::default(), &entries[0]);
     for number in [entries.len(), 0, first.fields.len()] {
         pack.integer(number as i64);
     }

@@ -1,6 +1,6 @@
 //! Writes lengths, strings and values.
 
-use crate::{Dialect, Value, stream};
+use crate::{Value, stream};
 
 /// Appends to a buffer.
 pub struct Writer<'o>(pub &'o mut Vec<u8>);
@@ -28,7 +28,7 @@ impl Writer<'_> {
 
     /// Writes a value without its [`Value::tag`]. A collection is its length and then its items,
     /// so one that is too large to hold can be written with the methods above.
-    pub fn value(&mut self, value: &Value, dialect: Dialect) {
+    pub fn value(&mut self, value: &Value) {
         match value {
             Value::String(bytes) => self.string(bytes),
             Value::List(elements) | Value::Set(elements) => {
@@ -49,7 +49,7 @@ impl Writer<'_> {
                     self.string(value);
                 }
             }
-            Value::Stream(stream) => stream::write(self, stream, dialect),
+            Value::Stream(stream) => stream::write(self, stream),
         }
     }
 }

@@ -1,9 +1,7 @@
 //! `payloads.txt` has what Valkey 9.1 dumps, in hexadecimal. That Valkey reads what we dump is
 //! shown by the differential test.
 
-use scatterback_rdb::{
-    Blob, Dialect, Error, Stream, StreamEntry, Value, checksum, dump, dump_in, restore,
-};
+use scatterback_rdb::{Blob, Error, Stream, StreamEntry, Value, checksum, dump, restore};
 
 /// Encodings that no current server writes, put together by hand and without their footers.
 const OLD_ENCODINGS: &[(&str, &str)] = &[
@@ -42,6 +40,25 @@ fn every_encoding_is_read() {
     }
 }
 
+/// The payload of that test as Redis writes it, where the listpack is a byte longer.
+fn padded(payload: &[u8]) -> Vec<u8> {
+    let find = |part: &[u8]| {
+        payload
+            .windows(part.len())
+            .position(|it| it == part)
+            .unwrap()
+    };
+    // The listpack follows the stream's id and its own length, and begins with that length again.
+    let (pack, size) = (1 + 1 + 17 + 5, find(b"vv\x7f\xff") + 2);
+    let length = u32::from_le_bytes(payload[pack..pack + 4].try_into().unwrap()) + 1;
+    let lengths = [length.to_be_bytes(), length.to_le_bytes()].concat();
+    let (before, after) = (
+        &payload[pack + 4..size],
+        &payload[size + 2..payload.len() - 10],
+    );
+    with_footer([&payload[..pack - 4], &lengths, before, b"\0\xff\xff", after].concat())
+}
+
 #[test]
 fn a_stream_value_of_16378_bytes_is_read_in_both_forms_and_written_as_valkey_does() {
     let fields = vec![
@@ -56,7 +73,7 @@ fn a_stream_value_of_16378_bytes_is_read_in_both_forms_and_written_as_valkey_doe
     });
     let forms: [(_, &[u8]); 2] = [
         (dump(&value), b"vv\x7f\xff\x81b"),
-        (dump_in(Dialect::Redis7, &value), b"vv\0\xff\xff\x81b"),
+        (padded(&dump(&value)), b"vv\0\xff\xff\x81b"),
     ];
     for (payload, end) in forms {
         let at = payload.windows(end.len()).position(|it| it == end).unwrap();

@@ -46,7 +46,8 @@ impl IdentityFile {
     pub fn loaded(&mut self, identity: Identity) {
         (self.current, self.saved) = (identity, Some(identity));
         if identity.cluster == ClusterId::UNKNOWN {
-            // A file from before feature level 4 may have the counter of any cluster that the node had asked.
+            // A file from before feature level 4 may have the counter of any cluster that the
+            // node had asked.
             self.current.counter = 0;
         }
         self.set_cluster(identity.cluster);

@@ -258,7 +258,7 @@ mod tests {
         assert_eq!(state(ClusterId(99), b"ab"), Some((0, false)));
     }
 
-    /// As when a cluster is killed, started with release `8b5a952`, and upgraded again.
+    /// As when a cluster is killed, started with a build that keeps no notes, and upgraded again.
     #[test]
     fn a_note_takes_back_nothing_that_a_later_process_has_offered() {
         let watermark = Watermark {

@@ -9,8 +9,7 @@ use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::Collection;
 use scatterback_keyspace::contents::{self, Contents};
 use scatterback_keyspace::stream::{History, StreamEntry, StreamId};
-use scatterback_protocol::FeatureLevel;
-use scatterback_rdb::{self as rdb, Blob, DECODING_WORK, Dialect, Value};
+use scatterback_rdb::{self as rdb, Blob, DECODING_WORK, Value};
 
 /// What an entry takes beyond its key and value, with its place in the index.
 const ENTRY_OVERHEAD_BYTES: u64 = 32;
@@ -29,21 +28,13 @@ pub fn dump(call: &mut Call) -> Outcome {
             return Err(TOO_MUCH);
         }
         Some(contents) => {
-            let payload = rdb::dump_in(dialect(call), &to_rdb(contents));
+            let payload = rdb::dump(&to_rdb(contents));
             call.keys.charge(payload.len() * DECODING_WORK)?;
             call.reply.bulk(payload);
         }
         None => call.reply.null(),
     }
     Ok(())
-}
-
-/// A proxy gives the payload to another node, and an earlier build would misread Valkey's dialect.
-fn dialect(call: &Call) -> Dialect {
-    match call.shared.feature_level >= Some(FeatureLevel::SAFEGUARDS) {
-        true => Dialect::Valkey9,
-        false => Dialect::Redis7,
-    }
 }
 
 pub fn restore(call: &mut Call) -> Outcome {

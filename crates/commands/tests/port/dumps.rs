@@ -1,7 +1,6 @@
 //! `RESTORE` with payloads that are damaged, or too large.
 
 use crate::rig::{Rig, encode};
-use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_rdb::{Value, checksum, dump};
 
@@ -96,16 +95,10 @@ fn a_value_is_restored_whole_or_not_at_all() {
 }
 
 #[test]
-fn a_dump_is_in_valkeys_dialect_only_once_every_node_can_read_that() {
+fn a_dump_is_in_valkeys_dialect() {
     let mut rig = Rig::new();
     rig.ask(&format!("XADD k 1-1 f {}", "v".repeat(16_378)));
-    for (level, end) in [
-        (FeatureLevel::RACKS, b"v\0\xff"),
-        (FeatureLevel::SAFEGUARDS, b"v\x7f\xff"),
-    ] {
-        rig.host.map.as_mut().unwrap().feature_level = level;
-        assert!(dumped(&mut rig).windows(3).any(|it| it == end));
-    }
+    assert!(dumped(&mut rig).windows(3).any(|it| it == b"v\x7f\xff"));
 }
 
 #[test]

@@ -208,25 +208,6 @@ fn a_scripts_own_error_never_passes_for_a_refusal() {
 }
 
 #[test]
-fn a_script_without_declared_keys_does_not_run_twice_before_the_level_is_raised() {
-    let mut rig = Rig::new();
-    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RACKS;
-    let script = "return redis.call('INCR', 'k' .. redis.call('TIME')[1])";
-    for _ in 0..2 {
-        send(
-            &mut rig,
-            &format!("ONCE c 1 0 {START_MS} EVAL"),
-            script,
-            "0",
-        );
-        rig.save();
-        rig.read(0);
-        rig.wait_ms(1500);
-    }
-    assert!(rig.ask("DBSIZE") != ":2", "the script has run twice");
-}
-
-#[test]
 fn a_word_can_acknowledge_all_earlier_requests() {
     let mut rig = Rig::new();
     let mut increment = |seq| rig.ask(&format!("ONCE c {seq} EARLIER {START_MS} INCR k"));

@@ -13,7 +13,7 @@ use scatterback_client::{Client, Command, Error, Reply, Slot};
 use scatterback_keyspace::collection::whole_bytes_max;
 use scatterback_keyspace::sorted_set::Score;
 use scatterback_rdb::file::KeyRecord;
-use scatterback_rdb::{self as rdb, Dialect, StreamEntry, StreamId, Value};
+use scatterback_rdb::{self as rdb, StreamEntry, StreamId, Value};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -85,10 +85,9 @@ impl Loader {
         if batch_from(value, 0, BATCH_ELEMENTS_MAX).end < length(value) {
             return Ok(None);
         }
-        // Nodes of every release read this dialect.
         let restore = Command::write("RESTORE", key)
             .number(expires_at_ms.unwrap_or(0) as i64)
-            .arg(rdb::dump_in(Dialect::Redis7, value))
+            .arg(rdb::dump(value))
             .arg("ABSTTL");
         let restore = if self.replaces {
             restore.arg("REPLACE")

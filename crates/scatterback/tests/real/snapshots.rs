@@ -165,7 +165,7 @@ fn a_partial_cut_or_damaged_snapshot_is_refused_before_anything_is_changed() {
         (take("whole", "0-16383").0, take("partial", "0-99").0),
         (0, 0)
     );
-    // An interrupted run of release `8b5a952` has left a file that anyone may read.
+    // An interrupted run of an early build has left a file that anyone may read.
     let left = folder.path().join("partial/slots-00200-00299.unfinished");
     let readable = fs::Permissions::from_mode(0o644);
     (fs::File::create(&left).and_then(|it| it.set_permissions(readable))).unwrap();
