@@ -41,7 +41,7 @@ wrong program would stop every coordinator. So only the one that is about to joi
 a standby whose active coordinator is old. Everyone else logs the step, and treats the peer as silent.
 
 One case is not noticed early. If the active coordinator is of 0.1.0 and some nodes of 0.0.3, a new standby starts without
-complaint. Once it is needed, it cannot hear those nodes. It declares up to two dead, and with more it waits and logs the step.
+complaint. Once it is needed, it cannot hear those nodes. By the rules for silent nodes it then declares up to two dead, and with more it waits and logs the step. That was not tried.
 
 ## Old data
 
@@ -58,3 +58,20 @@ is that decision, and the way back to 0.1.0 stays open.
 Only the program's crate has a build script that finds the commit, and `main` hands it down. In a crate at the bottom, each
 commit would recompile the workspace. Git is asked only if the source's own root has `.git`, since an archive may be unpacked
 within another repository, as `scripts/release` does. An archive has its commit in a file that `git archive` fills in.
+
+## What was left in
+
+Two comparisons with level 4 remain in the code that writes: whether keys get ties and collections sums, and whether the
+check after a loss withholds a collection without a sum. No cluster takes their other branch. But old disks hold such entries
+for good, and a dozen tests make them by running the client port at a lower level. A mutant in their place would be as long.
+
+A ping's `can_tell_time` is still sent, since a node of 0.1.0 acts on it.
+
+## Results
+
+| check | result |
+|---|---|
+| A real cluster of 0.1.0 rolled forward, back and forward, with crashes and a proxy of each build | The history is linearizable. |
+| The same roll at 15,000 requests a second, on eight nodes and a busy machine | No error and no wrong answer in 1,638,304 operations. The longest wait during the roll was 52 ms, and outside it 55 ms. |
+| 1,385 keys of every type, stored by 0.1.0 and by a build at level 3, with both stores, after a clean stop and after a kill | None differed in any of the eight runs. The data of level 3 needed `confirm-disks`. |
+| 600 random seeds, whose mixed builds now also get stray clocks and dead disks | All passed. |

@@ -257,6 +257,7 @@ impl<'a> Request<'a> {
         self.shared.written.begin_request();
         let (log, in_slot) = (self.host.log(), slot.unwrap_or_default());
         let mut keys = View::new(log, in_slot, final_above, wall_ms, seed, self.arena);
+        // No cluster runs below that level. Tests do, to make the entries that old disks still hold.
         keys.may_tie = self.shared.feature_level >= Some(FeatureLevel::SAFEGUARDS);
         keys.deadline = self.shared.timer.deadline();
         if !self.shared.hints.is_empty() {

@@ -340,8 +340,9 @@ impl Walk {
         self.is_torn || self.trees.is_empty()
     }
 
-    /// The sum of its items, if they may not be those that it had when its key was written. Below
-    /// feature level 4, no collection has a sum and none can be withheld.
+    /// The sum of its items, if they may not be those that it had when its key was written. One
+    /// from before feature level 4 has no sum, and so is in doubt. Only tests run below that level,
+    /// to check the shapes of such collections without withholding them.
     fn other_sum(&self, level: FeatureLevel) -> Option<u64> {
         let found = self.first_sums?.hashes;
         let is_in_doubt = match self.paged.pages.sum {
