@@ -5,7 +5,10 @@
 //! coordinators settle on one of those ends. [`quorum`] shows that the store keeps what they
 //! record. Each has a list of flaws that break one rule apiece, and the tests demand a
 //! counterexample for them.
+//!
+//! [`leases`] shows in the same way that no read is stale although a master's clock stands still.
 
 pub mod fencing;
+pub mod leases;
 pub mod quorum;
 pub mod recording;
