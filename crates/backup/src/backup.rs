@@ -23,6 +23,7 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, Durability, FileName};
 use scatterback_protocol::fence::FencedLogs;
 use scatterback_protocol::halves::{BackupOrder, BackupStatus, DiskStats};
+use scatterback_protocol::lease::Confirm;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Append, CopyOrder, CopyOutcome, CopyReport, Open};
@@ -167,6 +168,7 @@ impl Backup {
             // A fence may be lifted, so its master is not told (rule: store-never-goes-back).
             ToBackup::Open(Open { log, .. })
             | ToBackup::Append(Append { log, .. })
+            | ToBackup::Confirm(Confirm { log, .. })
             | ToBackup::Close { log, .. }
             | ToBackup::Free { log, .. }
                 if self.fenced.contains(log) && !self.seals.is_sealed(log) => {}
@@ -178,6 +180,7 @@ impl Backup {
                 let (heads, mut cx) = self.heads(now);
                 heads.append(from, append, &mut cx, out);
             }
+            ToBackup::Confirm(it) => self.seals.confirm((from, it), me, now, out),
             ToBackup::Close { log, segment } => {
                 let (heads, mut cx) = self.heads(now);
                 heads.close(from, log, segment, &mut cx, out)

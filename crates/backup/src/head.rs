@@ -9,7 +9,7 @@ use scatterback_protocol::disk::{DiskOp, FileName};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Append, ToMaster};
 use scatterback_protocol::segment::{Custody, OpenHead, SegmentInfo};
-use scatterback_protocol::{Addr, checksum};
+use scatterback_protocol::{Addr, Time, checksum};
 use std::collections::VecDeque;
 
 pub struct Head {
@@ -205,7 +205,7 @@ impl Head {
         self.held = Some(bytes);
     }
 
-    pub fn acknowledge(&self, disk: DiskState, out: &mut Outbox) {
+    pub fn acknowledge(&self, disk: DiskState, now: Time, out: &mut Outbox) {
         let ack = ToMaster::Ack {
             log: self.key.log,
             segment: self.key.segment,
@@ -217,6 +217,7 @@ impl Head {
             counter: Some(disk.counter),
             is_unsynced: self.is_unsynced,
             heard: Some(disk.heard).filter(|&heard| heard > disk.counter),
+            clock: Some(now.0),
         };
         out.send(self.master, ack);
     }

@@ -124,7 +124,7 @@ impl Heads {
     ) {
         let key = Key::head(open.log, open.segment);
         if let Some(Watched { head, .. }) = self.open.get(&key) {
-            return head.acknowledge(cx.disk, out);
+            return head.acknowledge(cx.disk, cx.now, out);
         }
         let highest = self.highest.entry(key.log).or_default();
         let standing = Standing {
@@ -147,7 +147,8 @@ impl Heads {
         let spare = cx.spares.take().map(spares::file_name);
         self.watch(key, Head::create(master, &header, open.digest, spare));
         cx.catalog.begin(key, header);
-        self.grant(key, open.ticket, cx).acknowledge(cx.disk, out);
+        self.grant(key, open.ticket, cx)
+            .acknowledge(cx.disk, cx.now, out);
     }
 
     pub fn append(&mut self, master: Addr, append: Append, cx: &mut Context, out: &mut Outbox) {
@@ -170,7 +171,9 @@ impl Heads {
                 self.grant(key, append.ticket, cx);
             }
             // A renewal must not wait for the disk.
-            Fit::Renewal => self.grant(key, append.ticket, cx).acknowledge(cx.disk, out),
+            Fit::Renewal => self
+                .grant(key, append.ticket, cx)
+                .acknowledge(cx.disk, cx.now, out),
             Fit::Gap => {
                 Mark::AppendOutOfOrder.hit();
                 self.refuse(master, key, cx.seals, out);
@@ -369,7 +372,7 @@ impl Heads {
             cx.disk.counter = cx.identity.held_counter();
             for watched in self.open.values_mut().filter(|it| it.awaits_counter) {
                 watched.awaits_counter = cx.identity.has_demand();
-                watched.head.acknowledge(cx.disk, out);
+                watched.head.acknowledge(cx.disk, cx.now, out);
             }
         }
         let mut damaged = Vec::new();
@@ -431,7 +434,7 @@ impl Heads {
                     log: key.log,
                     confirmed: segment,
                 })));
-                head.acknowledge(cx.disk, out);
+                head.acknowledge(cx.disk, cx.now, out);
             }
             Achievement::Closed(segment) => {
                 let records_start = cx.catalog.advance(key, segment, ReplicaState::Closed);

@@ -3,7 +3,12 @@
 //! Seals are kept only in memory. That is enough, because a later process refuses every head that
 //! an earlier one opened (rule: seal-survives-restart). There is no way to remove a seal.
 
-use scatterback_protocol::LogId;
+use crate::membership::Membership;
+use scatterback_probes::Mutant;
+use scatterback_protocol::lease::Confirm;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::message::ToMaster;
+use scatterback_protocol::{Addr, LogId, Time};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
@@ -17,5 +22,22 @@ impl Seals {
 
     pub fn is_sealed(&self, log: LogId) -> bool {
         self.0.contains(&log)
+    }
+
+    /// Tells a master whether its log is sealed (rule: wait-out-the-lease). Only the incarnation that
+    /// was asked may, since an earlier process's seals are forgotten.
+    pub fn confirm(
+        &self,
+        (master, question): (Addr, Confirm),
+        me: Membership,
+        now: Time,
+        out: &mut Outbox,
+    ) {
+        let (log, clock) = (question.log, now.0);
+        if self.is_sealed(log) && !Mutant::SealedBackupConfirms.is_on() {
+            out.send(master, ToMaster::Sealed { log });
+        } else if question.incarnation == me.incarnation() || Mutant::AnyProcessConfirms.is_on() {
+            out.send(master, ToMaster::Confirmed { question, clock });
+        }
     }
 }

@@ -38,6 +38,8 @@ pub struct Config {
     /// How long a segment that has two copies left waits for its third backup to return.
     pub repair_delay: Duration,
     pub seed: u64,
+    /// Reads may do without a late backup, while the clocks of others show that the lease runs.
+    pub trusts_clocks: bool,
 }
 
 pub struct Master {
@@ -180,10 +182,14 @@ impl Master {
         self.replication.lease_until()
     }
 
-    /// No other node had answered for this master's slots when its clock showed this, however the
-    /// clocks have run.
+    /// No other node had answered for this master's slots when its clock showed this, however that
+    /// clock has run.
     pub fn lease_confirmed_at(&self) -> Time {
         self.replication.lease_confirmed_at()
+    }
+
+    pub fn grant(&self) -> scatterback_protocol::lease::Grant {
+        self.replication.grant()
     }
 
     /// A time that [`Self::lease_confirmed_at`] will reach only by a request that has yet to be sent.

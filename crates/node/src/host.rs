@@ -100,16 +100,14 @@ impl Host for NodeHost<'_> {
 
     fn next_ticket(&self) -> Time {
         let master = self.master.as_deref();
-        let ticket = master.map_or(self.now, |master| master.next_ticket(self.now));
-        match self.config.clients.confirms_lease {
-            true => ticket,
-            false => Time(0),
-        }
+        master.map_or(self.now, |master| master.next_ticket(self.now))
     }
 
     fn confirmed_at(&self) -> Time {
+        if Mutant::ReadUnconfirmed.is_on() || Mutant::ReadWithoutLease.is_on() {
+            return Time::NEVER;
+        }
         let master = self.master.as_deref();
-        let master = master.filter(|_| self.config.clients.confirms_lease);
         master.map_or(Time(0), Master::lease_confirmed_at)
     }
 

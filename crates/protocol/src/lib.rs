@@ -19,6 +19,7 @@ pub mod history;
 pub mod ids;
 pub mod late;
 pub mod latency;
+pub mod lease;
 pub mod level;
 pub mod machine;
 pub mod map;

@@ -12,6 +12,7 @@ use crate::disk::DiskClass;
 use crate::exit::{ExitSecret, Watch};
 use crate::fence::{Fence, InquiryId};
 use crate::health::Health;
+use crate::lease::Confirm;
 use crate::map::Profile;
 use crate::pubsub::PubSubMessage;
 use crate::segment::{DurableMark, Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo, Size};
@@ -72,6 +73,15 @@ impl Message {
 pub enum Lane {
     Urgent,
     Bulk,
+}
+
+/// A message that uses no lane, but is sent as a datagram by the thread that made it. It may be
+/// overtaken, and a firewall may drop all such messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Datagram {
+    Question,
+    /// It goes straight to the thread that asked.
+    Answer,
 }
 
 /// Whether the new owners of dead masters' slots know that they have them. A master that has
@@ -230,6 +240,18 @@ pub enum ToMaster {
         /// A higher counter than its disk holds, which it has heard of.
         #[n(9)]
         heard: Option<u64>,
+        /// The backup's monotonic clock. Release 0.1 does not say.
+        #[n(10)]
+        clock: Option<u64>,
+    },
+    /// The backup had not sealed the log when it got this question, and its monotonic clock showed
+    /// `clock`. That renews no lease.
+    #[n(30)]
+    Confirmed {
+        #[n(0)]
+        question: Confirm,
+        #[n(1)]
+        clock: u64,
     },
     #[n(1)]
     Closed {
@@ -340,6 +362,8 @@ pub enum ToBackup {
     Open(#[n(0)] Open),
     #[n(1)]
     Append(#[n(0)] Append),
+    #[n(30)]
+    Confirm(#[n(0)] Confirm),
     /// The head ends with this part of it.
     #[n(2)]
     Close {
@@ -799,6 +823,16 @@ impl Fetch {
 }
 
 impl Message {
+    pub fn datagram(&self) -> Option<Datagram> {
+        match self {
+            Message::Backup(ToBackup::Confirm(it)) if it.is_datagram => Some(Datagram::Question),
+            Message::Master(ToMaster::Confirmed { question, .. }) if question.is_datagram => {
+                Some(Datagram::Answer)
+            }
+            _ => None,
+        }
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
             Message::Master(

@@ -63,6 +63,9 @@ impl Timing {
         /// How long a renewal lets a master answer. It outlasts a renewal, a stall and a change of
         /// head.
         lease = 5;
+        /// How long reads wait for a backup that is later than the others, and before the backups are
+        /// asked again.
+        confirmation = 1 / 25;
         /// How long a peer may be silent before it is reported.
         silence = 4;
         /// Between a backup's reports of one silent master.

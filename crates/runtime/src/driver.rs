@@ -8,6 +8,7 @@ use crate::listener::Listener;
 use crate::network::{Bridge, Network};
 use crate::notes::Notes;
 use crate::peers::Peers;
+use crate::peers::datagrams::Datagrams;
 use crate::send_thread::SendThread;
 use crate::spin::Spin;
 use crate::stalls::Stalls;
@@ -17,7 +18,7 @@ use crate::{Error, clock, sys};
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use scatterback_protocol::late::GRACE;
 use scatterback_protocol::machine::{ClientPort, Input, Machine, Outbox};
-use scatterback_protocol::message::Lane;
+use scatterback_protocol::message::{Lane, Message};
 use scatterback_protocol::pages::PageOrder;
 use scatterback_protocol::store::{Store, StoreRequest};
 use scatterback_protocol::{Addr, Time, Timing};
@@ -45,6 +46,7 @@ pub struct Driver<M> {
     send_thread: Rc<SendThread>,
     scratch: Box<[u8]>,
     network: Network,
+    datagrams: Option<Datagrams>,
     clients: Option<(Clients, PortOf<M>)>,
     disk: Option<Disk>,
     notes: Option<Notes>,
@@ -77,6 +79,7 @@ pub(crate) enum Source {
     Signal,
     PeerListener,
     ClientListener,
+    Datagram,
     Peer(usize),
     Client(usize),
 }
@@ -147,6 +150,7 @@ impl<M: Machine> Driver<M> {
             send_thread,
             scratch: vec![0; SCRATCH_BYTES].into(),
             network,
+            datagrams: None,
             clients: None,
             disk: None,
             notes: None,
@@ -178,6 +182,23 @@ impl<M: Machine> Driver<M> {
         if let Some((clients, _)) = &mut self.clients {
             clients.tls = for_clients;
         }
+        self
+    }
+
+    /// Gives this thread a socket for datagrams. Without one they are lost, which costs only time.
+    pub fn with_datagrams(mut self, listen: Addr, addr: Addr, tls: Option<&PeerTls>) -> Self {
+        // The replication thread has the peer port, and gets the questions.
+        let port = self.network.peers().map_or(0, |_| listen.port());
+        let (listen, keyring) = (
+            Addr::new(listen.ip(), port),
+            tls.map(|it| it.keyring().clone()),
+        );
+        let place = (self.poll.registry(), Source::Datagram.into());
+        self.datagrams = Datagrams::bind((listen, addr), keyring, place)
+            .inspect_err(
+                |error| tracing::warn!(%error, %listen, "cannot use UDP, so reads are slower"),
+            )
+            .ok();
         self
     }
 
@@ -263,6 +284,11 @@ impl<M: Machine> Driver<M> {
             self.hand_over();
             self.carry_out(now)?;
         }
+        if let Some(datagrams) = self.datagrams.as_mut().filter(|it| it.is_readable) {
+            datagrams.receive(&mut self.inputs);
+            self.hand_over();
+            self.carry_out(now)?;
+        }
         self.inputs.extend(self.finished.try_iter());
         if let Some(peers) = self.network.peers() {
             peers.maintain(now);
@@ -295,7 +321,8 @@ impl<M: Machine> Driver<M> {
         if let Some(peers) = self.network.peers() {
             peers.flush(Lane::Bulk, &mut self.inputs);
         }
-        Ok(if self.inputs.is_empty() && !was_paused {
+        let has_datagrams = self.datagrams.as_ref().is_some_and(|it| it.is_readable);
+        Ok(if self.inputs.is_empty() && !was_paused && !has_datagrams {
             due.min(self.network.due())
         } else {
             Time(0)
@@ -346,6 +373,12 @@ impl<M: Machine> Driver<M> {
                 .give(request);
         }
         let cluster = self.machine.cluster();
+        let is_datagram = |(_, it): &mut (Addr, Message)| it.datagram().is_some();
+        for (to, message) in self.outbox.messages.extract_if(.., is_datagram) {
+            if let Some(datagrams) = &mut self.datagrams {
+                datagrams.send(to, cluster, message);
+            }
+        }
         self.network
             .send(now, cluster, &mut self.outbox, &mut self.inputs);
         // A node that has too few cores for two threads has none for a worker that waits awake.
@@ -457,6 +490,9 @@ impl<M: Machine> Driver<M> {
                     .for_each(|peers| peers.notice(key, event)),
                 (Source::ClientListener, Some((clients, _))) => clients.listener.notice(),
                 (Source::Client(key), Some((clients, _))) => clients.notice(key, event),
+                (Source::Datagram, _) => {
+                    (self.datagrams.iter_mut()).for_each(|it| it.is_readable = true)
+                }
                 (Source::Worker, _) => {
                     let questions = self.questions.iter().flat_map(Receiver::try_recv);
                     questions.for_each(|question| question(&mut self.machine));
@@ -475,8 +511,9 @@ impl From<Source> for Token {
             Source::Signal => 1,
             Source::PeerListener => 2,
             Source::ClientListener => 3,
-            Source::Peer(key) => 4 + 2 * key,
-            Source::Client(key) => 5 + 2 * key,
+            Source::Datagram => 4,
+            Source::Peer(key) => 6 + 2 * key,
+            Source::Client(key) => 7 + 2 * key,
         })
     }
 }
@@ -488,8 +525,9 @@ impl From<Token> for Source {
             1 => Source::Signal,
             2 => Source::PeerListener,
             3 => Source::ClientListener,
-            _ if number.is_multiple_of(2) => Source::Peer((number - 4) / 2),
-            _ => Source::Client((number - 5) / 2),
+            4 => Source::Datagram,
+            _ if number.is_multiple_of(2) => Source::Peer((number - 6) / 2),
+            _ => Source::Client((number - 7) / 2),
         }
     }
 }

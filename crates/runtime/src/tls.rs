@@ -3,6 +3,7 @@
 //! A cluster has an authority for each [`Realm`], so a key for one kind of port opens no other.
 //! The settings follow the files, so each new connection uses the latest certificates.
 
+use crate::peers::datagrams::Keyring;
 use crate::{Error, Live};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
@@ -41,7 +42,7 @@ pub enum Realm {
 
 /// Both ends of mutual TLS between peers.
 #[derive(Clone)]
-pub struct PeerTls(Live<PeerSettings>);
+pub struct PeerTls(Live<PeerSettings>, Keyring);
 
 /// What the files said at one time.
 pub(crate) struct PeerSettings {
@@ -94,7 +95,8 @@ impl PeerTls {
     pub fn load(dir: &Path) -> Result<PeerTls, Error> {
         let (files, dir) = (Realm::Peer.files(dir), dir.to_owned());
         let load = move || PeerSettings::load(&dir);
-        Live::of_files("the certificates for peers", files, load).map(PeerTls)
+        let settings = Live::of_files("the certificates for peers", files, load)?;
+        Ok(PeerTls(settings, Keyring::default()))
     }
 
     /// Sessions are resumed by name, so each peer is called by a name of its own.
@@ -104,6 +106,10 @@ impl PeerTls {
 
     pub fn accept(&self) -> io::Result<ServerConnection> {
         self.settings().accept()
+    }
+
+    pub(crate) fn keyring(&self) -> &Keyring {
+        &self.1
     }
 
     pub(crate) fn settings(&self) -> Arc<PeerSettings> {

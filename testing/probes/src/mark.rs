@@ -31,6 +31,8 @@ listed_enum! {
         ReplayBorrowed,
         ReplayedEntryShed,
         HeadAbandoned,
+        /// Reads did without a late backup, on the word of other backups' clocks.
+        ConfirmedByClocks,
         SmallWritePassedLarge,
         JournalFull,
         JournalReplayed,

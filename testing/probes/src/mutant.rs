@@ -73,6 +73,16 @@ listed_enum! {
         OkAfterTwoBackups,
         /// A master answers reads although its lease has run out (rule: one-owner).
         ReadWithoutLease,
+        /// A master believes its own clock, and has no read confirmed (rule: wait-out-the-lease).
+        ReadUnconfirmed,
+        /// The first backup's answer confirms a read (rule: wait-out-the-lease).
+        ConfirmByOneBackup,
+        /// Reads do without a late backup, whatever the others' clocks show (rule: wait-out-the-lease).
+        IgnoreWitnessClocks,
+        /// A backup confirms reads of a log that it has sealed (rule: wait-out-the-lease).
+        SealedBackupConfirms,
+        /// A backup confirms reads in its predecessor's name (rule: seal-survives-restart).
+        AnyProcessConfirms,
         /// Half of the journal is overwritten before the files that it names are synced.
         ReuseDirtyJournal,
         /// A damaged record of the journal hides all those after it.

@@ -61,8 +61,10 @@ pub struct Setup {
     pub replication_threads: bool,
     /// Monotonic clocks differ in rate by up to 1/64, which is all that the design allows.
     pub drifting_clocks: bool,
-    /// Masters have their leases confirmed for each request.
+    /// No read rests on any clock.
     pub confirm_lease: bool,
+    /// A firewall passes only connections.
+    pub blocks_datagrams: bool,
     /// Clients also shut down their sending sides, and settle requests that got no answer. Nodes
     /// differ in their settings, and there are more kinds of fault.
     pub wide: bool,
@@ -209,6 +211,7 @@ impl Setup {
             replication_threads: seed % 5 < 2,
             drifting_clocks: seed % 7 < 4,
             confirm_lease: seed % 13 == 6,
+            blocks_datagrams: seed % 19 < 3,
             wide: false,
         }
     }
@@ -251,6 +254,7 @@ impl Setup {
             replication_threads: false,
             drifting_clocks: false,
             confirm_lease: false,
+            blocks_datagrams: false,
             wide: false,
         }
     }

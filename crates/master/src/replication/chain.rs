@@ -8,6 +8,7 @@
 //!                                                 -> append to N+1
 //! ```
 
+use super::confirmation::{Confirmations, Testimony};
 use super::fence::Fence;
 use super::head::{Answer, Head, Trouble};
 use super::hedging::Hedging;
@@ -43,11 +44,11 @@ pub struct Chain {
     stage: Stage,
     fence: Fence,
     lease: Lease,
+    confirmations: Confirmations,
     /// When requests may last have been sent to the backups.
     driven: Time,
-    /// A client waits for a renewal that is sent at this time or later.
+    /// A renewal is to be sent then, ahead of its time.
     renewal_wanted: Time,
-    renewal_asked: Time,
     hedging: Hedging,
     /// Records of which the present head does not have all yet.
     unsent: VecDeque<Appended>,
@@ -109,6 +110,7 @@ impl Chain {
         Config {
             segment_bytes,
             timing,
+            trusts_clocks,
             ..
         }: Config,
         now: Time,
@@ -123,9 +125,9 @@ impl Chain {
             },
             fence: Fence::default(),
             lease: Lease::new(timing, now),
+            confirmations: Confirmations::new(log, timing, trusts_clocks),
             driven: now,
             renewal_wanted: Time::NEVER,
-            renewal_asked: Time(0),
             hedging: Hedging::new(timing, now),
             unsent: VecDeque::new(),
             last_appended: Seq(0),
@@ -159,10 +161,16 @@ impl Chain {
         now.max(self.driven + Duration::from_nanos(1))
     }
 
+    pub fn confirmed_at(&self) -> Time {
+        self.confirmations.confirmed()
+    }
+
     pub fn ask_confirmation(&mut self, ticket: Time) {
-        if ticket > self.renewal_asked {
-            (self.renewal_asked, self.renewal_wanted) = (ticket, ticket);
-        }
+        self.confirmations.want(ticket);
+    }
+
+    pub fn hear(&mut self, testimony: Testimony, now: Time) {
+        self.confirmations.hear(testimony, self.lease.grant(), now);
     }
 
     pub fn last_appended(&self) -> Seq {
@@ -262,7 +270,7 @@ impl Chain {
         &mut self,
         from: Addr,
         id: SegmentId,
-        answer: Answer,
+        (answer, reading): (Answer, Option<Time>),
         placement: &mut Placement,
         turn: &Turn,
     ) {
@@ -271,6 +279,15 @@ impl Chain {
         let Some(head) = present.or_else(|| self.fence.ended(id)) else {
             return;
         };
+        if let Some(BackupId { incarnation, .. }) = head.backup_at(from) {
+            let testimony = Testimony {
+                incarnation,
+                ticket: Time(answer.ticket),
+                reading,
+                is_datagram: false,
+            };
+            (self.confirmations).hear(testimony, self.lease.grant(), turn.now);
+        }
         if let Some(took) = head.round_trip(from, answer, turn.now) {
             self.hedging.note_round_trip(from, took, turn.now);
         }
@@ -361,6 +378,7 @@ impl Chain {
             self.rely_on(counter);
             if let Some(head) = &mut self.head {
                 head.rely_wholly_on(self.counter, turn.now, turn.out);
+                self.driven = turn.now;
             }
         }
         self.fence.min_open_segment_raised(to);
@@ -400,6 +418,17 @@ impl Chain {
         }
     }
 
+    /// Reads need the word of the backups that the lease does (rule: wait-out-the-lease).
+    pub fn confirm_reads(&mut self, now: Time) {
+        let provers = self.head.as_ref().and_then(|head| {
+            let counts = self.stage == Stage::Counts;
+            let ended = self.fence.ended_heads().filter(move |_| !counts);
+            let are_all = counts || head.takes_writes() && self.fence.granted().is_some();
+            are_all.then(|| ended.chain([head]).flat_map(Head::open_backups))
+        });
+        self.confirmations.count(provers, self.lease.grant(), now);
+    }
+
     /// Takes the log's new records, and joins neighbours so that a backlog goes out in few
     /// messages.
     pub fn collect_appends(&mut self, log: &mut Log) {
@@ -437,7 +466,18 @@ impl Chain {
         }
         self.tell_durable_mark(turn);
         let min_open_segment = self.ask_for_min_open_segment(parts.segments, turn);
-        closes.min(min_open_segment).min(self.renew(turn))
+        let renewal = self.renew(turn).min(self.ask_backups(turn));
+        closes.min(min_open_segment).min(renewal)
+    }
+
+    fn ask_backups(&mut self, turn: &mut Turn) -> Time {
+        let (now, fence) = (turn.now, &self.fence);
+        self.confirmations.ask(now, turn.out, |backup, out| {
+            let ended = fence.ended_heads().filter(|_| fence.closes_may_do());
+            for head in ended.chain(&self.head) {
+                head.send_renewal_to(|it| it == backup, now, out);
+            }
+        })
     }
 
     fn renew(&mut self, turn: &mut Turn) -> Time {
@@ -634,6 +674,9 @@ impl Chain {
     ) {
         let may_publish = self.may_publish();
         self.end_head(parts, turn);
+        let ended = self.fence.ended_heads().flat_map(Head::backups);
+        let witnesses = Vec::from_iter(ended.chain(backups.iter().copied()));
+        self.confirmations.set_witnesses(&witnesses);
         self.seeks_room_for_removals = false;
         (self.stage, self.changed) = (Stage::Opening { after_trouble }, turn.now);
         if backups.is_empty() {
@@ -689,6 +732,9 @@ impl Chain {
     fn close_ended_heads(&mut self, segments: &mut Segments, turn: &mut Turn) -> Time {
         match (&self.head, self.stage) {
             (Some(head), Stage::Counts) => {
+                if self.fence.ended_heads().next().is_some() {
+                    (self.confirmations).set_witnesses(&Vec::from_iter(head.backups()));
+                }
                 for ended in self.fence.finish(turn.out) {
                     if ended.saved().length == 0 {
                         segments.retire(ended.id(), ended.backups().collect(), head.id());

@@ -94,6 +94,11 @@ impl Fence {
         granted.filter(|_| self.is_complete)
     }
 
+    /// Oldest first.
+    pub fn ended_heads(&self) -> impl Iterator<Item = &Head> {
+        self.ended.iter()
+    }
+
     /// A head that has ended, and is not closed yet.
     pub fn ended(&mut self, id: SegmentId) -> Option<&mut Head> {
         self.ended.iter_mut().find(|head| head.id() == id)

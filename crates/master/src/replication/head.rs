@@ -178,6 +178,12 @@ impl Head {
         self.links.iter().map(|link| link.backup)
     }
 
+    /// Those that have not closed it.
+    pub fn open_backups(&self) -> impl Iterator<Item = BackupId> {
+        let open = self.links.iter().filter(|link| !link.is_closed);
+        open.map(|link| link.backup)
+    }
+
     pub fn backup_at(&self, addr: Addr) -> Option<BackupId> {
         self.backups().find(|backup| backup.addr == addr)
     }
@@ -530,7 +536,15 @@ impl Head {
 
     pub fn send_renewal(&mut self, now: Time, out: &mut Outbox) {
         self.renewed = now;
-        for link in self.links.iter().filter(|link| !link.is_closed) {
+        self.send_renewal_to(|_| true, now, out);
+        for link in &mut self.links {
+            link.silent_since.get_or_insert(now);
+        }
+    }
+
+    pub fn send_renewal_to(&self, is_chosen: impl Fn(Addr) -> bool, now: Time, out: &mut Outbox) {
+        let open = self.links.iter().filter(|link| !link.is_closed);
+        for link in open.filter(|link| is_chosen(link.backup.addr)) {
             // A backup that has yet to answer may have missed the open, for not having joined yet.
             let message = if link.held.is_none() && link.granted == Time(0) {
                 ToBackup::Open(Open {
@@ -554,9 +568,6 @@ impl Head {
                 })
             };
             out.send(link.backup.addr, message);
-        }
-        for link in &mut self.links {
-            link.silent_since.get_or_insert(now);
         }
     }
 

@@ -1,5 +1,8 @@
-//! Until when the master may answer for its slots (rule: wait-out-the-lease).
+//! Until when the master may answer for its slots, by its own clock (rule: wait-out-the-lease).
+//!
+//! That clock may have stood still, so a read needs [`confirmation`](super::confirmation) too.
 
+use scatterback_protocol::lease::Grant;
 use scatterback_protocol::time::drift;
 use scatterback_protocol::{Time, Timing};
 
@@ -7,7 +10,7 @@ pub struct Lease {
     timing: Timing,
     began: Time,
     until: Time,
-    confirmed_at: Time,
+    from: Time,
     answered_in_full: Time,
 }
 
@@ -17,7 +20,7 @@ impl Lease {
             timing,
             began: now,
             until: now,
-            confirmed_at: Time(0),
+            from: Time(0),
             answered_in_full: Time(0),
         }
     }
@@ -31,15 +34,17 @@ impl Lease {
         self.until
     }
 
-    /// When the request was sent from which the lease runs.
-    pub fn confirmed_at(&self) -> Time {
-        self.confirmed_at
+    pub fn grant(&self) -> Grant {
+        Grant {
+            from: self.from,
+            length: self.timing.lease(),
+        }
     }
 
     /// Every backup that could prove the end of the log has answered a request sent at this time.
     pub fn extend_from(&mut self, sent_at: Time) {
         let lease = self.timing.lease();
-        self.confirmed_at = self.confirmed_at.max(sent_at);
+        self.from = self.from.max(sent_at);
         self.until = self.until.max(sent_at + (lease - drift(lease)));
     }
 

@@ -7,6 +7,7 @@
 //! | `hedging` | how long to wait for a backup that is later than the others |
 //! | `fence` | making sure that recovery cannot take an earlier head for the end |
 //! | `lease` | until when the master may answer |
+//! | `confirmation` | showing that it still could when a read arrived, whatever its clock says |
 //! | `isolation` | finding out whether three backups can be reached at all |
 //! | `placement` | choosing backups |
 //! | `racks`, `spreading` | keeping a segment's copies in different racks |
@@ -14,6 +15,7 @@
 //! | `copying`, `inventory` | keeping three copies of each segment, and checking that they are there |
 
 mod chain;
+mod confirmation;
 mod copying;
 mod fence;
 mod head;
@@ -29,12 +31,14 @@ mod spreading;
 
 use crate::{Config, Turn};
 use chain::{Chain, Parts};
+use confirmation::Testimony;
 use copying::Copying;
 use head::Head;
 use isolation::Isolation;
 use placement::Placement;
 use scatterback_log::{Log, RevisionId};
 use scatterback_protocol::admin::Figures;
+use scatterback_protocol::lease::Grant;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{CopyOutcome, Purpose, ToMaster};
 use scatterback_protocol::segment::DurableMark;
@@ -73,7 +77,11 @@ impl Replication {
     }
 
     pub fn lease_confirmed_at(&self) -> Time {
-        self.chain.lease().confirmed_at()
+        self.chain.confirmed_at()
+    }
+
+    pub fn grant(&self) -> Grant {
+        self.chain.lease().grant()
     }
 
     pub fn next_ticket(&self, now: Time) -> Time {
@@ -211,6 +219,7 @@ impl Replication {
                 is_unsynced,
                 takes_removals,
                 heard,
+                clock,
             } if log == mine => {
                 let answer = head::Answer {
                     ticket,
@@ -222,8 +231,18 @@ impl Replication {
                     heard,
                     is_unsynced,
                 };
+                let answer = (answer, clock.map(Time));
                 self.chain
                     .acked(from, segment, answer, &mut self.placement, turn);
+            }
+            ToMaster::Confirmed { question, clock } if question.log == mine => {
+                let testimony = Testimony {
+                    incarnation: question.incarnation,
+                    ticket: Time(question.ticket),
+                    reading: Some(Time(clock)),
+                    is_datagram: question.is_datagram,
+                };
+                self.chain.hear(testimony, turn.now)
             }
             ToMaster::Closed { log, segment } if log == mine => {
                 self.placement.note_caught_up(from, turn.now);
@@ -268,6 +287,7 @@ impl Replication {
     /// on disk.
     pub fn count_confirmations(&mut self, log: &mut Log, now: Time) -> Vec<RevisionId> {
         self.chain.count_confirmations(log, &self.placement, now);
+        self.chain.confirm_reads(now);
         if self.chain.has_saved_its_digest() {
             self.segments.take_published()
         } else {

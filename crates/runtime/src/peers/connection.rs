@@ -1,5 +1,6 @@
 //! One socket to a peer.
 
+use super::datagrams::Key;
 use super::queue::SendQueue;
 use super::wire::{Decoder, Item, WireError};
 use crate::readiness::Readiness;
@@ -31,6 +32,8 @@ pub struct Connection {
     pub request: OperatorRequest,
     /// The TLS settings under which the other end was last trusted.
     pub trusted_under: Option<Arc<PeerSettings>>,
+    /// Its session's key for datagrams, once a member has said hello.
+    pub datagram_key: Option<Key>,
     pub opened: Time,
     pub last_used: Time,
     pub said_goodbye: bool,
@@ -90,6 +93,7 @@ impl Connection {
             is_operator: false,
             request: OperatorRequest::default(),
             trusted_under: None,
+            datagram_key: None,
             opened: now,
             last_used: now,
             said_goodbye: false,

@@ -6,6 +6,7 @@
 //! partition: TCP's own retries would by then be seconds apart.
 
 mod connection;
+pub(crate) mod datagrams;
 mod outdated;
 mod queue;
 pub(crate) mod wire;
@@ -310,7 +311,9 @@ impl Peers {
                         addr
                     };
                     self.introduce(key, addr, lane)?;
+                    self.share_key(key, addr);
                 }
+                (Item::Hello { .. }, Some(called)) => self.share_key(key, called),
                 (Item::Message(cluster, message), Some(from)) => {
                     let connection = &mut self.connections[key];
                     if connection.is_operator {
@@ -345,12 +348,23 @@ impl Peers {
                 }
                 (Item::Unknown, peer) => tracing::debug!(?peer, "dropping a later build's message"),
                 (Item::Goodbye, _) => return Err(End::Dropped),
-                // We know whom we called, and nothing comes before a hello.
-                (Item::Hello { .. }, Some(_)) | (Item::Message(..), None) => {}
+                // Nothing comes before a hello.
+                (Item::Message(..), None) => {}
             }
         }
         self.items = items;
         Ok(())
+    }
+
+    /// Datagrams are signed with the key of an urgent connection, which is the one that stays open.
+    fn share_key(&mut self, key: usize, peer: Addr) {
+        let connection = &mut self.connections[key];
+        if let Some((tls, session)) = self.tls.as_ref().zip(connection.stream.session())
+            && connection.lane == Lane::Urgent
+            && !connection.is_operator
+        {
+            connection.datagram_key = tls.keyring().add(peer, session);
+        }
     }
 
     fn dial(&mut self, to: Addr, lane: Lane, now: Time) -> io::Result<usize> {

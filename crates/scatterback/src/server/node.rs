@@ -77,8 +77,8 @@ pub struct Flags {
     /// 0s is no limit [default: 150ms, or 3/7 of --failure-timeout if that is more]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     request_time_limit: Option<Duration>,
-    /// With on, each request for keys waits for a round trip to three backups. That is needed where
-    /// a machine's clocks can stand still while it is paused, as under some hypervisors
+    /// With on, no read rests on any clock: each waits for all three backups, even if it comes from
+    /// a proxy or one backup is late. That is for machines that a hypervisor pauses together
     #[arg(long, default_value = "off", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
     confirm_lease: bool,
     /// Start as a backup only. The node takes no slots until some master dies, or the last node
@@ -219,26 +219,25 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         Choice::Off => Spinning::Never,
     };
     let (listen, addr, timing) = (common.peer_addr, profile.peer_addr, common.timing());
-    let (driver, peer_tls) = if has_replication_thread {
-        let backup = node.divide();
+    let driver = if has_replication_thread {
+        let (backup, tls) = (node.divide(), peer_tls.clone());
         let thread = ReplicationThread::start(move || {
             let driver = Driver::new(backup, listen, addr, timing)?
                 .with_disk(folder)
-                .with_notes(notes);
-            Ok(driver.with_tls(peer_tls, None).with_spinning(spinning))
+                .with_notes(notes)
+                .with_datagrams(listen, addr, tls.as_ref());
+            Ok(driver.with_tls(tls, None).with_spinning(spinning))
         })?;
-        (Driver::beside(node, thread, timing)?, None)
+        Driver::beside(node, thread, timing)?
     } else {
-        (
-            Driver::new(node, listen, addr, timing)?
-                .with_disk(folder)
-                .with_notes(notes),
-            peer_tls,
-        )
+        Driver::new(node, listen, addr, timing)?
+            .with_disk(folder)
+            .with_notes(notes)
     };
     let mut driver = driver
         .with_clients(flags.client_addr, |node| node.clients())?
         .with_signals()?
+        .with_datagrams(listen, addr, peer_tls.as_ref())
         .with_tls(peer_tls, client_tls)
         .with_spinning(spinning)
         .with_page_worker(!flags.yield_cpu);

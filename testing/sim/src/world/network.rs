@@ -1,5 +1,5 @@
 //! The network between peers. It owns the obstacles, and delivers messages in order and soon unless
-//! one of those catches them.
+//! one of those catches them. Datagrams keep no order, and queue behind nothing.
 
 use super::agenda::Event;
 use super::context::Context;
@@ -166,7 +166,15 @@ impl Network {
         }
         let lane = packet.message.lane();
         let mut latency = cx.rng.up_to(cx.setup.network_latency);
-        if let Some(cost) = cx.costs.of_sending(&packet.message) {
+        let is_datagram = packet.message.datagram().is_some();
+        if is_datagram && cx.setup.blocks_datagrams {
+            return;
+        }
+        if let Some(cost) = cx
+            .costs
+            .of_sending(&packet.message)
+            .filter(|_| !is_datagram)
+        {
             let link = self.links.entry((packet.from, lane)).or_default();
             latency += link.add(cost, cx.now);
         }
@@ -182,6 +190,9 @@ impl Network {
                 cx.schedule(latency + delay, Event::Packet(packet.clone()));
             }
             None => {}
+        }
+        if is_datagram {
+            return cx.schedule(latency, Event::Packet(packet));
         }
         let arrival = &mut self.last_arrival[packet.from][packet.to][lane as usize];
         *arrival = (cx.now + latency).max(*arrival);

@@ -42,15 +42,19 @@ impl ReplicationThread {
         self.thread.wake(cx, cx.now);
     }
 
-    /// Takes the orders and messages of a turn of the serving half.
+    /// Takes the orders and messages of a turn of the serving half, which sends its datagrams itself.
     pub fn take_errands(&mut self, cx: &mut Context, cluster: ClusterId, outbox: &mut Outbox) {
-        if outbox.backup_orders.is_empty() && outbox.messages.is_empty() {
-            return;
+        let datagrams = outbox
+            .messages
+            .extract_if(.., |it| it.1.datagram().is_some());
+        let datagrams = datagrams.collect();
+        if !(outbox.backup_orders.is_empty() && outbox.messages.is_empty()) {
+            let orders = outbox.backup_orders.drain(..);
+            self.inbox.extend(orders.map(Input::BackupOrder));
+            self.queue(cluster, outbox);
+            self.thread.wake(cx, cx.now);
         }
-        let orders = outbox.backup_orders.drain(..);
-        self.inbox.extend(orders.map(Input::BackupOrder));
-        self.queue(cluster, outbox);
-        self.thread.wake(cx, cx.now);
+        outbox.messages = datagrams;
     }
 
     /// Returns what the backup half wants done, apart from its messages, which are queued.

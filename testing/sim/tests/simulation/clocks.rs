@@ -1,10 +1,9 @@
-//! Wall clocks that are hours from the rest (rule: clocks-are-outvoted), and monotonic ones that
-//! stand still.
+//! Wall clocks that are hours from the rest (rule: clocks-are-outvoted).
 
 use crate::races::{expiring_key_on_three_machines, set_all_clocks, setup};
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use scatterback_protocol::clocks::ClockStatus;
-use scatterback_protocol::message::Message::{Backup, Coordinator, Node};
+use scatterback_protocol::message::Message::{Coordinator, Node};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
@@ -524,49 +523,4 @@ pub fn watermark_runs_into_the_future(world: &mut World) {
     assert!(!exists(world, key), "it has come back");
     set_expiring(world, key, SECOND * 20);
     expect_its_whole_life_and_no_more(world, key);
-}
-
-#[test]
-fn a_master_that_confirms_its_lease_serves_no_stale_read_after_a_hidden_pause() {
-    for step in [Step::Receive, Step::ReadClock, Step::Poll, Step::Send] {
-        let confirming = |seed| Setup {
-            confirm_lease: true,
-            ..setup(seed)
-        };
-        play_with(confirming, |world| read_after_a_hidden_pause(world, step));
-    }
-}
-
-#[test]
-#[should_panic(expected = "no order explains")]
-fn known_bug_by_default_a_hidden_pause_lets_a_master_serve_a_stale_read() {
-    play_with(setup, |world| {
-        read_after_a_hidden_pause(world, Step::Receive)
-    });
-}
-
-/// The master is deposed while it is paused, and the news of that is slow to reach it. The answers
-/// to a renewal from before the pause are quicker.
-fn read_after_a_hidden_pause(world: &mut World, step: Step) {
-    let subject @ Subject { key, master, .. } = world.subject();
-    world.try_get_at(master, key);
-    world.await_sent(|packet| packet.from == master && matches!(packet.message, Backup(_)));
-    world.pause(master, step, FOREVER);
-    world.run_for(SECOND / 10);
-    let paused_at = world.now;
-    world.obstruct(Fate::Lost, SECOND * 10, move |packet| packet.to == master);
-    let new_owner = world.await_recovery_master(subject);
-    world.run_for(SECOND);
-    let write = world.new_value(key);
-    assert!(matches!(
-        world.try_at(new_owner, write),
-        Some(Reply::Status(_))
-    ));
-    let reader = world.begin_at(master, world.workload.read(key));
-    world.run_for(SECOND / 100);
-    world.resume_unaware(master, world.now - paused_at);
-    world.run_until(SECOND * 3, |world| world.is_done(reader));
-    let reply = world.last_reply(reader).cloned();
-    assert!(reply.is_some(), "the read has not been run");
-    world.check_history();
 }

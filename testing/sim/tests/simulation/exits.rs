@@ -145,6 +145,7 @@ pub fn report_comes_after_a_restart(world: &mut World) {
     // The successor is cut off just before the report about its predecessor arrives.
     let successor = world.subject_of(key);
     assert_eq!(successor.master, master);
+    races::watch_leases(world, successor);
     world.obstruct(Fate::Lost, FOREVER, move |packet| {
         (packet.from == master || packet.to == master) && !is_report(packet)
     });
@@ -159,6 +160,7 @@ pub fn report_comes_after_a_restart(world: &mut World) {
 pub fn recovery_master_of_a_zombie_exits(world: &mut World) {
     let subject = world.subject();
     world.isolate(&[subject.master], FOREVER);
+    races::watch_leases(world, subject);
     world.hint(world.active_coordinator(), subject.master, true);
     world.await_recovery_master(subject);
     let second = world.subject_of(subject.key);

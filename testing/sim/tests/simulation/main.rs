@@ -17,6 +17,7 @@ mod full_size;
 mod giving_way;
 mod halves;
 mod handovers;
+mod hidden_pauses;
 mod history;
 mod limits;
 mod losses;

@@ -3,8 +3,8 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
 use crate::{
-    clocks, ends, exits, handovers, limits, losses, messages, old_stores, on_demand, racks, room,
-    second_ends, stranded, torn,
+    clocks, ends, exits, handovers, hidden_pauses, limits, losses, messages, old_stores, on_demand,
+    racks, room, second_ends, stranded, torn,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -19,6 +19,21 @@ fn script(mutant: Mutant) -> Option<Script> {
     use Mutant::*;
     let script = match mutant {
         ReadWithoutLease | NoWaitForLease => races::master_wrongly_declared_dead_is_asked_at_once,
+        ReadUnconfirmed | SealedBackupConfirms => {
+            return Some((hidden_pauses::roomy, hidden_pauses::all_backups_are_sealed));
+        }
+        ConfirmByOneBackup | IgnoreWitnessClocks => {
+            return Some((
+                hidden_pauses::roomy,
+                hidden_pauses::only_one_backup_is_sealed,
+            ));
+        }
+        AnyProcessConfirms => {
+            return Some((
+                hidden_pauses::roomy,
+                hidden_pauses::backups_restart_during_a_hidden_pause,
+            ));
+        }
         RefusalProvesExit => return Some((exits::watched, exits::firewall_refuses_for_a_master)),
         ExitEndsSuccessor => return Some((exits::watched, exits::report_comes_after_a_restart)),
         ExitLiftsAllFences => {

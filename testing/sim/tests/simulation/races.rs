@@ -136,10 +136,16 @@ pub fn key_is_read_behind_an_unsaved_write_during_replay(world: &mut World) {
 pub fn master_wrongly_declared_dead_is_asked_at_once(world: &mut World) {
     let subject = world.subject();
     world.isolate(&[subject.master], FOREVER);
+    watch_leases(world, subject);
     have_wrongly_declared_dead(world, subject);
     world.await_recovery_master(subject);
     world.set(subject.key);
     world.try_get_at(subject.master, subject.key);
+}
+
+/// A read that waits for a confirmation would not show that two leases overlap.
+pub fn watch_leases(world: &mut World, subject: Subject) {
+    world.watched_slot = Some(world.workload.keys[subject.key].slot);
 }
 
 pub fn zombie_wakes_after_its_backups_restarted(world: &mut World) {

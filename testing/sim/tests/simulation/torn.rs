@@ -515,6 +515,8 @@ fn lose_segment_after_its_replay(world: &mut World) -> (Subject, Id) {
     let owner = world.await_recovery_master(subject);
     world.run_for(SECOND);
     destroy_segment(world, subject.log, lost);
+    // Nobody reads it again, so only a round of the scrubbers finds the loss.
+    world.run_for(world.timeout() * world.setup.scrub_timeouts);
     await_missing(world, lost);
     (subject, owner)
 }

@@ -1,0 +1,149 @@
+//! Short messages that wait behind nothing: no connection, no lost segment and no other thread.
+//!
+//! ```text
+//! datagram: hello | one frame | with TLS: HMAC-SHA256 of both
+//! ```
+//! Each thread that sends them has a socket of its own, on the process's peer IP. One of those has the
+//! number of the peer port, and gets the questions. An answer goes to the socket that asked.
+//!
+//! Where peers use TLS, the key comes from the session of an open connection between the two, so a
+//! datagram is believed exactly as long as its sender's certificate is. It is signed but not
+//! encrypted, and can be repeated by anyone. Datagrams may also be blocked for good, so whoever
+//! sends them needs another way.
+
+use super::wire::{self, Decoder, Item};
+use aws_lc_rs::hmac;
+use mio::net::UdpSocket;
+use mio::{Interest, Registry, Token};
+use scatterback_protocol::machine::Input;
+use scatterback_protocol::message::{Datagram, Lane, Message};
+use scatterback_protocol::{Addr, ClusterId};
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, RwLock, Weak};
+
+const BYTES_MAX: usize = 1200;
+const TAG_BYTES: usize = 32;
+/// So many are read in one turn, so that a flood cannot hold up everything else.
+const PER_TURN_MAX: usize = 256;
+
+pub struct Datagrams {
+    socket: UdpSocket,
+    addr: Addr,
+    keyring: Option<Keyring>,
+    pub is_readable: bool,
+    /// The peers whose questions the last turn read, and the sockets that those came from.
+    askers: Vec<(Addr, Addr)>,
+    bytes: Vec<u8>,
+    items: Vec<Item>,
+}
+
+/// The keys of the open connections to each peer, the newest last. All threads share it.
+#[derive(Clone, Default)]
+pub struct Keyring(Arc<RwLock<HashMap<Addr, Vec<Weak<hmac::Key>>>>>);
+
+/// It is in the keyring until this is dropped.
+pub type Key = Arc<hmac::Key>;
+
+impl Datagrams {
+    /// Peers know this process as `addr`.
+    pub fn bind(
+        (listen, addr): (Addr, Addr),
+        keyring: Option<Keyring>,
+        (registry, token): (&Registry, Token),
+    ) -> io::Result<Datagrams> {
+        let mut socket = UdpSocket::bind(listen)?;
+        registry.register(&mut socket, token, Interest::READABLE)?;
+        Ok(Datagrams {
+            socket,
+            addr,
+            keyring,
+            is_readable: false,
+            askers: Vec::new(),
+            bytes: Vec::new(),
+            items: Vec::new(),
+        })
+    }
+
+    /// Whatever is not a member's datagram is dropped without a word.
+    pub fn receive(&mut self, inputs: &mut Vec<Input>) {
+        self.askers.clear();
+        let mut buffer = [0; BYTES_MAX];
+        for _ in 0..PER_TURN_MAX {
+            let Ok((length, source)) = self.socket.recv_from(&mut buffer) else {
+                return self.is_readable = false;
+            };
+            let Some((from, cluster, message)) = self.open(&buffer[..length]) else {
+                continue;
+            };
+            if message.datagram() == Some(Datagram::Question) {
+                self.askers.push((from, source));
+            }
+            inputs.push(Input::Message {
+                from,
+                cluster,
+                message,
+            });
+        }
+    }
+
+    /// One that cannot be signed or sent at once is lost.
+    pub fn send(&mut self, to: Addr, cluster: ClusterId, message: Message) {
+        let is_answer = message.datagram() == Some(Datagram::Answer);
+        let asker = self.askers.iter().rfind(|it| is_answer && it.0 == to);
+        let target = asker.map_or(to, |&(_, source)| source);
+        self.bytes.clear();
+        wire::write_hello(Lane::Urgent, self.addr, &mut self.bytes);
+        let payload = wire::write_frame(cluster, message, &mut self.bytes);
+        assert!(payload.is_empty() && self.bytes.len() + TAG_BYTES <= BYTES_MAX);
+        if let Some(keyring) = &self.keyring {
+            let Some(tag) = keyring.find(to, |key| Some(hmac::sign(key, &self.bytes))) else {
+                return;
+            };
+            self.bytes.extend_from_slice(tag.as_ref());
+        }
+        drop(self.socket.send_to(&self.bytes, target));
+    }
+
+    fn open(&mut self, bytes: &[u8]) -> Option<(Addr, ClusterId, Message)> {
+        let tag_bytes = self.keyring.as_ref().map_or(0, |_| TAG_BYTES);
+        let (signed, tag) = bytes.split_at(bytes.len().checked_sub(tag_bytes)?);
+        let (hello, frame) = signed.split_at_checked(wire::HELLO_BYTES)?;
+        let mut decoder = Decoder::default();
+        let mut next_item = |bytes| {
+            self.items.clear();
+            decoder.feed(bytes, &mut self.items).ok()?;
+            self.items.pop()
+        };
+        let Item::Hello { addr: from, .. } = next_item(hello)? else {
+            return None;
+        };
+        if let Some(keyring) = &self.keyring {
+            keyring.find(from, |key| hmac::verify(key, signed, tag).ok())?;
+        }
+        match next_item(frame)? {
+            Item::Message(cluster, it) if it.datagram().is_some() => Some((from, cluster, it)),
+            _ => None,
+        }
+    }
+}
+
+impl Keyring {
+    /// Both ends of a session that has finished its handshake get the same key.
+    pub fn add(&self, peer: Addr, session: &rustls::Connection) -> Option<Key> {
+        let secret =
+            session.export_keying_material([0; 32], b"EXPORTER-scatterback-datagrams", None);
+        let key = Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &secret.ok()?));
+        let mut all = self.0.write().expect("no thread panics");
+        let keys = all.entry(peer).or_default();
+        keys.retain(|it| it.strong_count() > 0);
+        keys.push(Arc::downgrade(&key));
+        Some(key)
+    }
+
+    fn find<T>(&self, peer: Addr, mut with: impl FnMut(&hmac::Key) -> Option<T>) -> Option<T> {
+        let all = self.0.read().expect("no thread panics");
+        let mut keys = all.get(&peer)?.iter().rev().filter_map(Weak::upgrade);
+        keys.find_map(|key| with(&key))
+    }
+}
