@@ -22,7 +22,8 @@ level 5, and not at a seed that the last map does not list. The id of an old nod
 published message, but that needs a publish on each connection, for one release's sake.
 
 What cannot be known: a process whose only living seed is foreign at its start joins that cluster. So may one that has met only
-nodes of 0.1.0, if an address in its last map is reused. The price is that a proxy no longer follows a cluster that is made anew
+nodes of 0.1.0, if an address in its last map is reused. A proxy still refuses a node at level 5 there, since it would have seen its own
+cluster pass through level 4. An idle Rust client may have slept through that, and cannot refuse. The price is that a proxy no longer follows a cluster that is made anew
 at the same addresses, which it did on purpose. The two cases look the same, so it must be restarted.
 
 The operator's commands needed no new message, since every frame between peers has the cluster's id, and coordinators of 0.1.0 already ignore
@@ -52,7 +53,8 @@ counts as damaged. Keeping every saved log would fill the disk, at up to 400 MB 
 to one whose term and index are both at least as high. The term alone is not enough, since a store that has gone back soon has a higher one.
 
 An etcd of an earlier minor version cannot join at all, so the member now stops before it gives up its place. We did not let it
-remember and run the newer program: a real rollback has replaced that.
+remember and run the newer program: a real rollback has replaced that. With a store of 3.5.21 and a member on 3.4.23, release 0.1.0 joined
+8 times in 15 s and lost its log. Now it makes no attempt, keeps the log, and returns with the newer etcd.
 
 ## `status` judges writes too
 

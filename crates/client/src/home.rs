@@ -14,6 +14,9 @@ use std::{fmt, io};
 #[derive(Debug)]
 pub struct Home {
     seeds: Vec<SocketAddr>,
+    /// Whether it may miss a whole upgrade. A proxy follows every map, so a node at the new feature
+    /// level, after none but nodes of release 0.1.0, is not one of its own.
+    may_sleep: bool,
     known: Mutex<Known>,
 }
 
@@ -77,8 +80,15 @@ impl Home {
     pub fn new(seeds: &[SocketAddr]) -> Home {
         Home {
             seeds: seeds.to_vec(),
+            may_sleep: false,
             known: Mutex::default(),
         }
+    }
+
+    /// For a client, which reads the map only while it has requests.
+    pub(crate) fn that_may_sleep(mut self) -> Home {
+        self.may_sleep = true;
+        self
     }
 
     /// The addresses that were given at the start.
@@ -101,7 +111,8 @@ impl Home {
         let mut known = self.known();
         let is_listed = !known.unlisted.contains(&node);
         let ours = known.cluster.get_or_insert_with(|| theirs.clone());
-        if !ours.is_same_as(&theirs).unwrap_or(is_listed) {
+        let is_leap = !self.may_sleep && theirs.is_same_as(ours) == Some(false);
+        if is_leap || !ours.is_same_as(&theirs).unwrap_or(is_listed) {
             let why = format!(
                 "it belongs to {theirs}, and ours is {ours}; to change clusters, start anew"
             );
@@ -172,6 +183,7 @@ mod tests {
             (listed, Unnamed, true),
             (unlisted, Unnamed, false),
             (unlisted, named("b", true), false),
+            (listed, named("b", true), false),
             (listed, OtherProduct, false),
             (listed, named("a", false), true),
             (listed, named("b", false), false),
@@ -183,6 +195,14 @@ mod tests {
         ];
         for (step, (port, theirs, is_admitted)) in steps.into_iter().enumerate() {
             assert_eq!(home.admit(at(port), theirs).is_ok(), is_admitted, "{step}");
+        }
+    }
+
+    #[test]
+    fn an_idle_client_may_miss_a_whole_upgrade() {
+        let home = Home::new(&[at(1)]).that_may_sleep();
+        for theirs in [Unnamed, named("a", true)] {
+            home.admit(at(1), theirs).unwrap();
         }
     }
 

@@ -77,7 +77,7 @@ impl Map {
             departures: Mutex::default(),
             dialer: Arc::new(Dialer {
                 options,
-                home: Home::new(seeds),
+                home: Home::new(seeds).that_may_sleep(),
                 denial: Default::default(),
                 failure: Default::default(),
             }),
