@@ -13,7 +13,6 @@ Each of these still has a test that is expected to fail.
 - [dead-disk-counts](dead-disk-counts.md): A disk that had died or hung under a running node went on counting as a copy
 - [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
 - [drain-under-overload](drain-under-overload.md): A drain during an overload made reads of the moving slots wait for seconds
-- [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
 - [fetches-fill-a-slow-link](fetches-fill-a-slow-link.md): Repeated fetches fill a slow link, so that the end of a log is not copied
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
@@ -33,7 +32,6 @@ Each of these still has a test that is expected to fail.
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [old-node-cannot-settle](old-node-cannot-settle.md): During an upgrade, a write that was sent again got `-INDOUBT` in place of its error
 - [paused-clock](paused-clock.md): A master whose clocks stand still while it is paused serves a stale read
-- [paused-coordinator-sets-time](paused-coordinator-sets-time.md): After a hidden pause, a coordinator set some nodes' time forward, and keys expired early
 - [paused-proxy](paused-proxy.md): A close that got stuck behind a paused proxy let older writes replace a newer one
 - [precedence](precedence.md): A node let newer writes overtake those of a client that it could not tell had gone
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
@@ -75,6 +73,7 @@ Each of these still has a test that is expected to fail.
 - [failback-copies-twice](failback-copies-twice.md): Slots that went home in two commits were copied for nothing
 - [failback-lost-write](failback-lost-write.md): Two plain crashes lost writes that were acknowledged after both
 - [failback-stalls-heir](failback-stalls-heir.md): A node that gave slots back uncopied stalled in proportion to their size
+- [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
 - [fatal-request-repeated](fatal-request-repeated.md): The proxy and the Rust client repeated a request that killed one master after another
 - [fence-on-used-ids](fence-on-used-ids.md): A fence that came after the last change of the map kept a node from backing up living masters
 - [few-backups-keeps-slots](few-backups-keeps-slots.md): A master that reached too few backups kept its slots for about 3 s
@@ -113,6 +112,7 @@ Each of these still has a test that is expected to fail.
 - [lua-differences](lua-differences.md): Five scripts gave other results than in Valkey
 - [mass-hang-up](mass-hang-up.md): A node was declared dead when clients with many subscriptions, watches or blocked keys hung up
 - [memory-mode-loses-old-keys](memory-mode-loses-old-keys.md): With `--durability memory`, a power cut lost keys that had long been synced
+- [minority-clocks](minority-clocks.md): A minority of wrong clocks deleted every key that had an expiry, once some right machines were down
 - [needless-refusals](needless-refusals.md): Ordinary requests were refused as too large
 - [never-ready](never-ready.md): A proxy with a short timeout never said that it was ready
 - [new-writes-after-loss](new-writes-after-loss.md): After `accept-loss`, a new item was popped again and again, or never shown
@@ -125,6 +125,7 @@ Each of these still has a test that is expected to fail.
 - [outage-never-ends](outage-never-ends.md): After an outage, one node in a crash loop kept an absent node's keys unassigned
 - [page-garbage](page-garbage.md): A node with 22 MB of data in 256 MiB answered `-OOM`, because dead pages piled up
 - [password-change](password-change.md): A write that had been applied was answered with an error of its retry
+- [paused-coordinator-sets-time](paused-coordinator-sets-time.md): After a hidden pause, a coordinator set some nodes' time forward, and keys expired early
 - [poison-collision](poison-collision.md): Two members with one hash made `SADD` take quadratic time
 - [poison-dump](poison-dump.md): `DUMP` built a payload of hundreds of megabytes before it refused it
 - [poison-long-key](poison-long-key.md): A very long key was hashed again for each member, without charge

@@ -1,6 +1,6 @@
 # One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
 
-**State:** partly fixed.
+**State:** fixed, by [a design in which nobody tells the time](../nobody-tells-the-time.md). The rest of this file is about the one before it.
 
 **How it showed.** In `loss/fast_clock_joins`, an empty node joined with a clock that was two hours fast. It expired whatever it was given, so it stayed the emptiest, and the balancer gave it
 more. About 18,000 of 20,000 keys with an hour to live were gone, and `status` said nothing. [A slow clock](slow-clock-dies.md) did the like.

@@ -1,6 +1,6 @@
 # After a hidden pause, a coordinator set some nodes' time forward, and keys expired early
 
-**State:** partly fixed.
+**State:** fixed, by [a design in which nobody tells the time](../nobody-tells-the-time.md). The rest of this file is about the one before it.
 
 **How it showed.** In seed 2000091004672, which also fails at 5fccc5cf. The coordinator's clocks stood still for 3.1 s. Two nodes then ran 3.1 s ahead for a while, and a key expired early. A longer pause would have deleted keys as much earlier.
 

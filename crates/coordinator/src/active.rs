@@ -7,7 +7,7 @@ use crate::balance::{self, Balancer, Offer, Reserve};
 use crate::membership::admission::{self, Admission, JoinRequest};
 use crate::membership::witnesses::Newcomers;
 use crate::membership::{
-    Clocks, Detector, Membership, duty, expiry_watermark, feature_level, min_open_segment,
+    Detector, Membership, OldClocks, duty, expiry_watermark, feature_level, min_open_segment,
 };
 use crate::operator::{self, EventLog, Severity, Standbys};
 use crate::publisher::Publisher;
@@ -32,7 +32,7 @@ pub struct Active {
     detector: Detector,
     membership: Membership,
     newcomers: Newcomers,
-    clocks: Clocks,
+    old_clocks: OldClocks,
     recoveries: Recoveries,
     assigner: Assigner,
     source_drops: SourceDrops,
@@ -56,7 +56,7 @@ impl Active {
             detector: Detector::new(turn.ticks),
             membership: Membership::default(),
             newcomers: Newcomers::new(turn.ticks),
-            clocks: Clocks::default(),
+            old_clocks: OldClocks::default(),
             recoveries: Recoveries::default(),
             assigner: Assigner::default(),
             source_drops: SourceDrops::default(),
@@ -82,7 +82,6 @@ impl Active {
             view: View::new(&self.store, &self.detector),
             membership: &self.membership,
             recoveries: &self.recoveries,
-            clocks: &self.clocks,
             event_log: &self.event_log,
             standbys: &self.standbys,
         };
@@ -134,8 +133,8 @@ impl Active {
                     self.detector.ping(node, store.committed(), turn);
                 }
             }
-            ToCoordinator::Clock(reading) => self.clocks.heard(reading),
-            ToCoordinator::ClockJumped { log } => self.clocks.jumped(log, from, turn),
+            ToCoordinator::Clock(reading) => self.old_clocks.heard(reading),
+            ToCoordinator::ClockJumped { .. } => self.old_clocks.end_round(),
             ToCoordinator::Suspect { log } => self.detector.suspect(log, store.committed(), turn),
             ToCoordinator::Exited { .. } if Mutant::ExitEndsSuccessor.is_on() => {
                 self.membership.presume_exit(from, &mut self.store);
@@ -217,8 +216,7 @@ impl Active {
         if is_tick {
             self.tick(turn);
         }
-        (self.clocks).keep_in_step(is_tick, &self.store.committed().map, &self.detector, turn);
-        self.clocks.poll(is_tick, self.store.committed(), turn);
+        (self.old_clocks).poll(is_tick, &self.store.committed().map, &self.detector, turn);
         for log in self.detector.verdicts(self.store.committed(), turn) {
             self.membership.declare_dead(log, &mut self.store);
         }
@@ -269,7 +267,6 @@ impl Active {
 
     fn follow_map(&mut self, turn: &mut Turn) {
         let state = self.store.committed();
-        self.clocks.follow_map(&state.map, turn);
         self.detector.follow_map(state, turn);
         // The next move of these nodes waits for fresh figures, which the heartbeat would be slow
         // to bring.
@@ -298,8 +295,8 @@ impl Active {
             let movers = self.source_drops.propose(&mut self.store);
             self.balancer.moves_end(movers, self.store.draft());
             duty::note_disks(&self.detector, &mut self.store);
-            expiry_watermark::advance(&self.detector, &self.clocks, &mut self.store, turn);
-            expiry_watermark::bring_back(&self.clocks, &mut self.store, turn);
+            expiry_watermark::advance(&self.detector, &mut self.store);
+            expiry_watermark::bring_back(&self.detector, &mut self.store);
             let (balancer, store, inputs) = self.balancing();
             balancer.ask_donors(store, inputs, turn);
         }

@@ -41,7 +41,7 @@ use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_protocol::store::RESTART_MIN;
 use scatterback_protocol::store::StoreReply;
-use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevel, FeatureLevels, Time, Timing};
+use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevels, Time, Timing};
 use standby::Standby;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -129,11 +129,6 @@ impl Turn<'_> {
 }
 
 impl Config {
-    /// Whether it may outvote clocks, check prefixes and mark failed disks, at any feature level.
-    fn supports_safeguards(&self) -> bool {
-        self.feature_levels.contains(FeatureLevel::SAFEGUARDS)
-    }
-
     fn tick(&self) -> Duration {
         self.timing.renewal() / 2
     }

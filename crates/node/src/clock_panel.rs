@@ -1,243 +1,363 @@
-//! Checking the wall clock against other nodes', while a process of release `8b5a952` keeps the
-//! coordinator from telling the time (rule: clocks-are-outvoted).
+//! Whom a node asks for their clocks, and when (rule: clocks-are-outvoted).
 //!
-//! In each round the node draws a *panel* of machines, and asks those that know the question. It
-//! goes by its own clock if most of those agree with it, and by another time only if most of the
-//! whole panel does. So a few upgraded machines cannot overrule a clock that the old ones would
-//! bear out. Otherwise it goes on from the time that it has, and keeps that in step with those
-//! that it has asked if most of them agree with it.
+//! In each round it asks a *panel* of a few machines. They can confirm the time that it keeps, or
+//! give it theirs if it has none. To change the time takes a *census* of all machines that are up,
+//! since most of a panel may be a small part of the cluster. In a small cluster the two are the same.
 
-use scatterback_protocol::clocks::{ClockReading, agree, majority, moment_of_reading};
+use scatterback_probes::Mutant;
+use scatterback_protocol::clocks::{
+    Ballot, Certainty, ClockReading, Patience, Vote, machine_count, speakers,
+};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::ToNode;
-use scatterback_protocol::{Addr, Clock, FeatureLevel, LogId, Time, Timing};
+use scatterback_protocol::{Addr, LogId, Retry, Time, Timing};
 use std::collections::BTreeMap;
 
-const MACHINES_MAX: usize = 9;
+const PANEL_SEATS: usize = 8;
+const CENSUSES_PER_ROUND: usize = 3;
 
 #[derive(Default)]
 pub struct ClockPanel {
-    /// With the node's own, and a share for those that cannot be asked.
+    timing: Timing,
+    /// None while the node is sure of the time.
+    doubt: Option<Doubt>,
+    seats: BTreeMap<LogId, Seat>,
+    /// The version of the map for which the seats were drawn, and whether all machines were wanted.
+    drawn_for: Option<(u64, bool)>,
+    /// How many other machines were up then, and how many had a vote.
+    others: usize,
     machines: usize,
-    peers: Vec<Peer>,
     /// These are timed in the next poll, whose clock is read after they have arrived.
     arrived: Vec<ClockReading>,
     /// None if a new round is due.
     round_began: Option<Time>,
-    is_drawn: bool,
-    ask_at: Time,
-    /// A node that has no time yet does not wait for a silent panel beyond this.
-    waits_until: Option<Time>,
+    wants_all: bool,
+    retry: Retry,
+    /// A node that is sure of the time takes no census before this.
+    next_census: Time,
+    is_contradicted: bool,
 }
 
-struct Peer {
-    log: LogId,
+struct Doubt {
+    since: Time,
+    patience: Patience,
+}
+
+struct Seat {
     addr: Addr,
-    /// How many milliseconds its wall clock is ahead of this node's monotonic one.
-    offset: Option<i64>,
+    vote: Option<Vote>,
+    /// How often it has been asked in this round.
+    questions: u32,
+    is_due: bool,
 }
 
 impl ClockPanel {
+    pub fn new(timing: Timing) -> ClockPanel {
+        let mut panel = ClockPanel {
+            timing,
+            ..ClockPanel::default()
+        };
+        panel.doubt(Time(0));
+        panel
+    }
+
+    pub fn certainty(&self, now: Time) -> Certainty {
+        match &self.doubt {
+            None => Certainty::Sure,
+            Some(it) if now < it.since + self.timing.heartbeat() => Certainty::Asking,
+            Some(_) => Certainty::Unsettled,
+        }
+    }
+
+    pub fn begin_incarnation(&mut self, now: Time) {
+        self.doubt = None;
+        self.doubt(now);
+    }
+
+    /// The node may have been paused, with its clocks standing still. So no answer counts that was
+    /// asked for before now.
+    pub fn doubt(&mut self, now: Time) {
+        self.doubt.get_or_insert(Doubt {
+            since: now,
+            patience: Patience::default(),
+        });
+        self.round_began = None;
+    }
+
     pub fn heard(&mut self, reading: ClockReading) {
         self.arrived.push(reading);
     }
 
-    pub fn begin_round(&mut self) {
-        self.round_began = None;
+    /// When a cluster forms, a question may reach a node before the map does, and is then dropped.
+    /// That node's own question shows that it is ready.
+    pub fn was_asked_by(&mut self, asker: Addr) {
+        if self.doubt.is_some()
+            && let Some(seat) = self.seats.values_mut().find(|it| it.addr == asker)
+            && seat.vote.is_none()
+            && seat.questions == 1
+        {
+            seat.is_due = true;
+        }
     }
 
-    /// The round goes on, with the machines that are up now.
-    pub fn draw_again(&mut self) {
-        self.is_drawn = false;
-    }
-
-    /// Whether others can bear out or contradict a jump of the node's clock. Two machines that
-    /// disagree would settle nothing.
-    pub fn can_judge(&self) -> bool {
-        self.peers.len() >= 2
-    }
-
-    /// Until when a node that has no time yet waits to be given one.
-    pub fn wait_until(&mut self, now: Time, timing: Timing) -> Option<Time> {
-        let can_overrule = self.can_judge() && (self.peers.len() + 1) * 2 > self.machines;
-        let until = can_overrule.then(|| *self.waits_until.get_or_insert(now + timing.heartbeat()));
-        until.filter(|&until| now < until)
-    }
-
-    /// Returns the time to go by, if new answers have settled that, and when to be called again.
-    /// `kept_ms` is the time that the node has.
+    /// Returns the offset of the cluster's time, if new answers have settled that, and when to be
+    /// called again. `kept_ms` is the time in the node's `own` vote.
     pub fn poll(
         &mut self,
-        (clock, kept_ms): (Clock, Option<u64>),
+        now: Time,
+        (own, kept_ms): (Vote, Option<u64>),
         (me, map): (&Member, &ClusterMap),
-        timing: Timing,
         out: &mut Outbox,
-    ) -> (Option<u64>, Time) {
-        let now = clock.now;
-        if self
-            .round_began
-            .is_none_or(|it| now >= it + timing.heartbeat())
-        {
-            (self.round_began, self.is_drawn) = (None, false);
-            self.peers.clear();
+    ) -> (Option<i64>, Time) {
+        let heartbeat = self.timing.heartbeat();
+        let mut verdict = self
+            .count_arrivals(now)
+            .then(|| self.judge(now, own, false))
+            .flatten();
+        let is_new = self.round_began.is_none_or(|it| now >= it + heartbeat);
+        if is_new {
+            if self.doubt.is_some() && self.round_began.is_some() {
+                verdict = self.judge(now, own, true);
+            }
+            self.begin_round(now, own, (me, map));
         }
-        let began = *self.round_began.get_or_insert(now);
-        let mut has_news = !std::mem::replace(&mut self.is_drawn, true);
-        if has_news {
+        let wanted = Some((map.version, self.wants_all));
+        if self.drawn_for != wanted && (is_new || self.doubt.is_some()) {
             self.draw(me, map);
-            self.ask_at = now;
+            self.drawn_for = wanted;
         }
-        for reading in self.arrived.drain(..).filter(|it| it.asked_at >= began.0) {
-            if let Some(peer) = self.peers.iter_mut().find(|it| it.log == reading.log)
-                && let Some(at) = moment_of_reading(&reading, now, timing)
+        if is_new || self.doubt.is_some() {
+            self.ask(now, kept_ms, out);
+        }
+        let began = self.round_began.expect("a round has begun");
+        let retry_at = self
+            .doubt
+            .as_ref()
+            .map_or(Time::NEVER, |_| self.retry.due());
+        (verdict, retry_at.min(began + heartbeat))
+    }
+
+    fn count_arrivals(&mut self, now: Time) -> bool {
+        let mut has_news = false;
+        for reading in self.arrived.drain(..) {
+            if self.round_began.is_some_and(|it| reading.asked_at >= it.0)
+                && let Some(seat) = self.seats.get_mut(&reading.log)
+                && let Some(vote) = reading.vote(now, self.timing)
             {
-                (peer.offset, has_news) = (Some(offset(at, reading.wall_ms)), true);
+                (seat.vote, has_news) = (Some(vote), true);
             }
         }
-        let time_ms = has_news.then(|| self.verdict(clock, kept_ms)).flatten();
-        if time_ms.is_some() {
-            self.ask_at = Time::NEVER;
-        } else if now >= self.ask_at {
-            self.ask_at = Time::NEVER;
-            for peer in self.peers.iter().filter(|it| it.offset.is_none()) {
-                out.send(peer.addr, ToNode::AskTime { asked_at: now.0 });
-                self.ask_at = now + timing.retry();
-            }
-        }
-        (time_ms, self.ask_at.min(began + timing.heartbeat()))
+        has_news
     }
 
-    /// The machines are taken evenly from all racks, since those of one may share a wrong time.
-    fn draw(&mut self, me: &Member, map: &ClusterMap) {
-        fn place(member: &Member) -> (&Option<String>, &String) {
-            (&member.profile.rack, &member.profile.machine)
-        }
-        let is_new = |it: &Member| it.profile.feature_levels.contains(FeatureLevel::SAFEGUARDS);
-        let mut others = BTreeMap::new();
-        for member in map
-            .up()
-            .filter(|it| it.profile.machine != me.profile.machine)
-        {
-            let voter = others.entry(place(member)).or_insert(None);
-            *voter = voter.or(Some(member).filter(|it| is_new(it) && is_new(me)));
-        }
-        let (all, after_me) = (others.len() + 1, others.split_off(&place(me)));
-        let others = Vec::from_iter(after_me.into_values().chain(others.into_values()).flatten());
-        let new = others.len() + 1;
-        let seats = new.min(MACHINES_MAX);
-        self.machines = seats * all / new;
-        let drawn = (1..seats).map(|seat| others[seat * new / seats - 1]);
-        let known = |log| self.peers.iter().find(|it| it.log == log)?.offset;
-        self.peers = Vec::from_iter(drawn.map(|it| Peer {
-            log: it.log,
-            addr: it.profile.peer_addr,
-            offset: known(it.log),
-        }));
-    }
-
-    fn verdict(&self, clock: Clock, kept_ms: Option<u64>) -> Option<u64> {
-        let own = offset(clock.now, clock.wall_ms);
-        let mut walls = Vec::from_iter(self.peers.iter().filter_map(|it| it.offset).chain([own]));
-        walls.sort_unstable();
-        let like_own = walls.iter().filter(|&&it| agree(it, own)).count();
-        if like_own > self.peers.len().div_ceil(2).max(1) {
-            return Some(clock.wall_ms);
-        }
-        // A correction that was never adjusted would go wrong as the clock is slewed.
-        let like_kept = || {
-            let kept = offset(clock.now, kept_ms?);
-            majority(&walls, self.peers.len() + 1).filter(|&it| agree(it, kept))
+    /// Machines that have been silent for a round that `is_over` count as if they were down.
+    fn judge(&mut self, now: Time, own: Vote, is_over: bool) -> Option<i64> {
+        let votes = self.seats.values().filter_map(|it| it.vote).chain([own]);
+        let mut ballot = Ballot {
+            votes: votes.collect(),
+            asked: self.seats.len() + 1,
+            is_census: self.seats.len() == self.others,
+            machines: self.machines,
         };
-        let agreed = majority(&walls, self.machines).or_else(like_kept)?;
-        clock.wall_ms.checked_add_signed(agreed.saturating_sub(own))
+        if is_over && ballot.is_census {
+            ballot.asked = ballot.votes.len();
+        }
+        if Mutant::CountOnlyClocksThatAreUp.is_on() {
+            ballot.machines = ballot.asked;
+        }
+        assert!(ballot.asked <= ballot.machines, "a machine has one vote");
+        let verdict = ballot.verdict(own.kept).or_else(|| {
+            let patience = &mut self.doubt.as_mut()?.patience;
+            ballot.last_resort(patience.is_over(&ballot, now, self.timing))
+        });
+        self.is_contradicted =
+            !ballot.is_census && (verdict.or(own.kept)).is_some_and(|it| ballot.contradicts(it));
+        if self.is_contradicted && self.may_take_census(now, own) {
+            self.round_began = None;
+            return None;
+        }
+        self.doubt.take_if(|_| verdict.is_some());
+        verdict
     }
-}
 
-fn offset(at: Time, wall_ms: u64) -> i64 {
-    (wall_ms as i64).saturating_sub((at.0 / 1_000_000) as i64)
+    fn may_take_census(&self, now: Time, own: Vote) -> bool {
+        own.kept.is_some() && (self.doubt.is_some() || now >= self.next_census)
+    }
+
+    fn begin_round(&mut self, now: Time, own: Vote, (me, map): (&Member, &ClusterMap)) {
+        // When all nodes start together, the first few take a census and the rest learn from them.
+        let rounds_to_wait = match own.kept {
+            Some(_) => 1,
+            None => (map.up().filter(|it| it.log < me.log).count() / CENSUSES_PER_ROUND) as u32,
+        };
+        let wait = self.timing.heartbeat() * rounds_to_wait;
+        let is_stuck = (self.doubt.as_ref()).is_some_and(|it| now >= it.since + wait);
+        let is_called = std::mem::take(&mut self.is_contradicted) && self.may_take_census(now, own);
+        self.wants_all = is_called || is_stuck;
+        if self.wants_all {
+            // Over time, a node then asks at most twice as many questions as its panel gets.
+            self.next_census = now + self.timing.heartbeat() * (self.others / PANEL_SEATS) as u32;
+        }
+        for seat in self.seats.values_mut() {
+            (seat.vote, seat.questions, seat.is_due) = (None, 0, true);
+        }
+        (self.round_began, self.retry) = (Some(now), Retry::at(now + self.timing.retry()));
+    }
+
+    /// The seats are spread evenly over the racks, since the machines of one may share a wrong time.
+    fn draw(&mut self, me: &Member, map: &ClusterMap) {
+        let mut others = speakers(map);
+        others.retain(|it| it.profile.machine != me.profile.machine);
+        (self.others, self.machines) = (others.len(), machine_count(map));
+        let count = if self.wants_all {
+            self.others
+        } else {
+            self.others.min(PANEL_SEATS)
+        };
+        let (mut rng, mut before) = (
+            fastrand::Rng::with_seed(me.log.0),
+            std::mem::take(&mut self.seats),
+        );
+        for seat in 0..count {
+            let member =
+                others[rng.usize(seat * self.others / count..(seat + 1) * self.others / count)];
+            let seat = before.remove(&member.log).unwrap_or(Seat {
+                addr: member.profile.peer_addr,
+                vote: None,
+                questions: 0,
+                is_due: true,
+            });
+            self.seats.insert(member.log, seat);
+        }
+    }
+
+    /// A node in doubt goes on asking the silent, and those of its panel that have no time either.
+    fn ask(&mut self, now: Time, cluster_ms: Option<u64>, out: &mut Outbox) {
+        let is_retry = self.doubt.is_some() && self.retry.fire(now, self.timing.retry());
+        let is_panel = self.seats.len() <= PANEL_SEATS;
+        for seat in self.seats.values_mut() {
+            let is_wanting = seat.vote.is_none_or(|it| is_panel && it.kept.is_none());
+            if std::mem::take(&mut seat.is_due) || is_retry && is_wanting {
+                seat.questions += 1;
+                let asked_at = now.0;
+                out.send(
+                    seat.addr,
+                    ToNode::AskTime {
+                        asked_at,
+                        cluster_ms,
+                    },
+                );
+            }
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::fixtures::{map_of, member};
-    use scatterback_protocol::FeatureLevels;
     use scatterback_protocol::map::MapChange;
+    use scatterback_protocol::message::Message;
     use std::time::Duration;
 
-    const HOUR_MS: u64 = 3_600_000;
+    const HOUR_MS: i64 = 3_600_000;
+    const NODES: usize = 1000;
 
-    /// The hour that member `me` goes by. Each member has a rack, and a clock unless it is old.
-    fn verdict(me: usize, members: &[(usize, Option<u64>)]) -> Option<u64> {
-        let entry = |number: usize| {
-            let (mut member, (rack, hour)) = (member(number as u16), members[number]);
-            member.profile.rack = Some(rack.to_string());
-            if hour.is_none() {
-                member.profile.feature_levels = FeatureLevels::up_to(FeatureLevel::RACKS);
+    /// A thousand panels. Their monotonic clocks show the right time, so an offset is an error.
+    struct Cluster {
+        map: ClusterMap,
+        panels: Vec<ClockPanel>,
+        votes: Vec<Vote>,
+        due: Vec<Time>,
+        now: Time,
+    }
+
+    impl Cluster {
+        fn new(wall: impl Fn(usize) -> i64) -> Cluster {
+            let now = Time(0) + Duration::from_secs(100_000);
+            let panel = |_| {
+                let mut panel = ClockPanel::new(Timing::default());
+                panel.begin_incarnation(now);
+                panel
+            };
+            let vote = |it| Vote {
+                wall: wall(it),
+                kept: None,
+            };
+            Cluster {
+                map: map_of((0..NODES).map(|it| MapChange::Member(member(it as u16)))),
+                panels: (0..NODES).map(panel).collect(),
+                votes: (0..NODES).map(vote).collect(),
+                due: vec![now; NODES],
+                now,
             }
-            member
-        };
-        let map = map_of((0..members.len()).map(|it| MapChange::Member(entry(it))));
-        let wall_ms = |number: usize| members[number].1.expect("it is new") * HOUR_MS;
-        let clock = Clock {
-            now: Time(0),
-            wall_ms: wall_ms(me),
-        };
-        let (mut panel, out) = (ClockPanel::default(), &mut Outbox::default());
-        let timing = Timing {
-            failure_timeout: Duration::from_millis(350),
-        };
-        let clock = (clock, None);
-        panel.poll(clock, (&entry(me), &map), timing, out);
-        assert!(out.messages.len() < MACHINES_MAX);
-        for (asked, _) in out.messages.drain(..) {
-            panel.heard(ClockReading {
-                log: LogId(asked.port().into()),
-                wall_ms: wall_ms(asked.port().into()),
-                ..ClockReading::default()
-            });
         }
-        Some(panel.poll(clock, (&entry(me), &map), timing, out).0? / HOUR_MS)
-    }
 
-    #[test]
-    fn only_most_of_all_machines_overrule_a_clock() {
-        let cases: [(&[u64], usize, _); 7] = [
-            (&[7, 5, 5], 0, Some(5)),
-            (&[7, 5, 5, 5], 1, Some(5)),
-            (&[5, 7, 7], 1, None),
-            (&[5, 5, 7], 6, Some(5)),
-            (&[5, 5, 7, 7], 0, None),
-            (&[5, 7], 0, None),
-            (&[5], 3, None),
-        ];
-        for (hours, old, expected) in cases {
-            let clocks = hours.iter().map(|&it| Some(it)).chain(vec![None; old]);
-            let members = Vec::from_iter(clocks.map(|it| (0, it)));
-            assert_eq!(verdict(0, &members), expected, "{hours:?} and {old} old");
+        /// Returns how many questions a node has asked on average. Every verdict must be `allowed`.
+        fn run(&mut self, seconds: u64, allowed: &[i64]) -> usize {
+            let (mut questions, out) = (0, &mut Outbox::default());
+            for _ in 0..seconds * 20 {
+                self.now = self.now + Duration::from_millis(50);
+                let (now, now_ms) = (self.now, self.now.0 / 1_000_000);
+                for node in 0..NODES {
+                    while self.due[node] <= now {
+                        let place = (&member(node as u16), &self.map);
+                        let (verdict, due) =
+                            self.panels[node].poll(now, (self.votes[node], None), place, out);
+                        assert!(verdict.is_none_or(|it| allowed.contains(&it)), "{node}");
+                        self.votes[node].kept = verdict.or(self.votes[node].kept);
+                        self.due[node] = if out.messages.is_empty() { due } else { now };
+                        for (to, message) in out.messages.drain(..) {
+                            assert!(matches!(message, Message::Node(ToNode::AskTime { .. })));
+                            let vote = self.votes[usize::from(to.port())];
+                            self.panels[node].heard(ClockReading {
+                                log: LogId(to.port().into()),
+                                asked_at: now.0,
+                                wall_ms: now_ms.saturating_add_signed(vote.wall),
+                                cluster_ms: vote.kept.map(|it| now_ms.saturating_add_signed(it)),
+                                ..ClockReading::default()
+                            });
+                            questions += 1;
+                        }
+                    }
+                }
+            }
+            questions / NODES
+        }
+
+        fn all_keep(&self, offset: i64) -> bool {
+            let is_sure = |it: &ClockPanel| it.certainty(self.now) == Certainty::Sure;
+            self.votes.iter().all(|it| it.kept == Some(offset)) && self.panels.iter().all(is_sure)
         }
     }
 
     #[test]
-    fn it_does_not_matter_which_machines_of_a_large_cluster_are_old() {
-        let third_old = |it: usize| (!it.is_multiple_of(3)).then_some(5);
-        let few_new = |it: usize| (it < 3).then_some(5);
-        let mut members = Vec::from_iter((0..27).map(|it| (it, few_new(it))));
-        assert_eq!(verdict(0, &members), Some(5));
-        members[0].1 = Some(7);
-        assert_eq!(verdict(0, &members), None, "two have overruled it");
-        for me in 0..27 {
-            let hour = |it| if it == me { Some(7) } else { third_old(it) };
-            let members = Vec::from_iter((0..27).map(|it| (it, hour(it))));
-            assert_eq!(verdict(me, &members), Some(5), "{me}");
-        }
+    fn a_thousand_nodes_start_with_few_questions_and_then_ask_only_their_panels() {
+        let mut cluster = Cluster::new(|_| 0);
+        let questions = cluster.run(1, &[0]);
+        assert!(cluster.all_keep(0) && questions < 80, "{questions}");
+        assert_eq!(cluster.run(4, &[0]), 5 * PANEL_SEATS);
+    }
+
+    /// Many a panel has a wrong majority, in each round anew.
+    #[test]
+    fn nearly_half_of_a_thousand_clocks_mislead_no_node_and_cause_little_work() {
+        let mut cluster = Cluster::new(|it| if it % 100 < 49 { HOUR_MS } else { 0 });
+        cluster.run(4, &[0]);
+        assert!(cluster.all_keep(0));
+        let questions = cluster.run(200, &[0]);
+        assert!(questions <= 250 * 2 * PANEL_SEATS, "{questions}");
     }
 
     #[test]
-    fn one_rack_of_three_misleads_no_node_of_a_large_cluster() {
-        let hour = |rack| Some(if rack == 1 { 7 } else { 5 });
-        let members = Vec::from_iter((0..60).map(|it| (it % 3, hour(it % 3))));
-        (0..60).for_each(|me| assert_eq!(verdict(me, &members), Some(5), "{me}"));
+    fn a_thousand_nodes_follow_a_step_of_most_clocks() {
+        let mut cluster = Cluster::new(|_| 0);
+        cluster.run(1, &[0]);
+        for vote in cluster.votes.iter_mut().skip(100) {
+            vote.wall = -HOUR_MS;
+        }
+        cluster.run(3, &[0, -HOUR_MS]);
+        assert!(cluster.all_keep(-HOUR_MS));
     }
 }

@@ -9,11 +9,14 @@ use scatterback_commands::{Access, Host, Writes};
 use scatterback_log::Log;
 use scatterback_master::{Master, Service};
 use scatterback_probes::{Mutant, Stopwatch};
+use scatterback_protocol::clocks::Certainty;
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::{Addr, Slot, Time, Timing};
 
 const DISKS_FULL: &str = "a write needs three other machines whose disks are not nearly full";
+const TIME_UNKNOWN: &str =
+    "this node does not know the time yet, since too few machines' clocks agree";
 
 pub struct NodeHost<'a> {
     pub now: Time,
@@ -75,6 +78,13 @@ impl Host for NodeHost<'_> {
         let Some(master) = self.master.as_deref() else {
             return self.send_elsewhere(slot);
         };
+        // A master that may have been declared dead sends its clients elsewhere, as always.
+        if self.expiry.certainty(self.now) == Certainty::Unsettled
+            && self.now < master.lease_until()
+            && master.service(slot, self.now).is_some()
+        {
+            return Access::TryAgain(TIME_UNKNOWN);
+        }
         let lease = if master.has_lease(self.now) {
             Lease::Held
         } else if self.now < master.lease_until() + self.config.timing.stall() {

@@ -61,6 +61,8 @@ impl Sources<'_> {
             hottest: self.traffic.hottest(),
             wall_ms: self.expiry.wall_ms(),
             clock_ahead_ms: self.expiry.clock_ahead_ms(),
+            certainty: Some(self.expiry.certainty(now)),
+            swept_for_map: self.expiry.swept_for_map(),
             awaits_expiry_watermark: self.expiry.awaits_watermark(self.map),
             map_version: self.map.version,
             largest_slots,

@@ -1,11 +1,14 @@
 //! The *cluster's time*, by which keys expire (rule: clocks-are-outvoted).
 //!
-//! The coordinator asks each node for its wall clock, works out what most machines agree on, and
-//! tells that to the nodes that disagree.
+//! Nobody tells it. Each node asks other machines for their clocks, and counts a [`Ballot`] of its
+//! own. A clock is kept as its *offset*, which is how many milliseconds it is ahead of the asker's
+//! monotonic clock, so that readings of different moments can be compared.
 
-use crate::{LogId, Time, Timing};
+use crate::map::{ClusterMap, Duty, Member};
+use crate::{COPIES, LogId, Time, Timing};
 use minicbor::{Decode, Encode};
 use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Clocks that are no further apart than this agree.
@@ -16,7 +19,7 @@ pub const TOLERANCE_MS: u64 = 2000;
 pub struct ClockReading {
     #[n(0)]
     pub log: LogId,
-    /// From the question. It shows the coordinator how old the reading may be.
+    /// From the question. It shows the asker how old the reading may be.
     #[n(1)]
     pub asked_at: u64,
     /// The node's monotonic clock.
@@ -25,7 +28,7 @@ pub struct ClockReading {
     /// Its machine's wall clock.
     #[n(3)]
     pub wall_ms: u64,
-    /// What it takes the cluster's time to be. None until it has been told.
+    /// The time that it keeps. None until it has first learnt one.
     #[n(4)]
     pub cluster_ms: Option<u64>,
     /// In this version of the map the expiry watermark lies in the future, and the node has saved a
@@ -34,15 +37,31 @@ pub struct ClockReading {
     pub swept_for_map: Option<u64>,
 }
 
-/// The wall clocks, as the active coordinator sees them.
+/// How sure a node is of the cluster's time. Unless it is sure it serves no key, and expires none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
+pub enum Certainty {
+    #[n(0)]
+    Sure,
+    /// It has just asked, and holds requests.
+    #[n(1)]
+    Asking,
+    /// The answers have settled nothing, and it refuses requests.
+    #[n(2)]
+    Unsettled,
+}
+
+/// The wall clocks, as the nodes report them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize)]
 pub struct ClockStatus {
     /// The nodes, and the coordinator itself, whose clocks disagree with the cluster's time.
     #[n(0)]
     pub wrong: Vec<WrongClock>,
-    /// No majority of the machines agrees, so the cluster goes on from the time that it had.
+    /// Some are wrong, and the right ones are no majority of all machines.
     #[n(1)]
     pub lacks_majority: bool,
+    /// The nodes that refuse requests because they do not know the time.
+    #[cbor(n(2), default)]
+    pub unsettled: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -54,28 +73,163 @@ pub struct WrongClock {
     pub ahead_ms: i64,
 }
 
+/// What one machine says, as offsets.
+#[derive(Clone, Copy, Debug)]
+pub struct Vote {
+    pub wall: i64,
+    pub kept: Option<i64>,
+}
+
+/// The answers to one round of questions.
+pub struct Ballot {
+    /// One for each machine that has answered, the asker's own included.
+    pub votes: Vec<Vote>,
+    /// How many machines were asked, the asker's own included.
+    pub asked: usize,
+    /// Those are all that are up.
+    pub is_census: bool,
+    /// See [`machine_count`].
+    pub machines: usize,
+}
+
+/// Times the wait for machines that do not answer. It begins anew whenever more have answered.
+#[derive(Default)]
+pub struct Patience {
+    most_heard: usize,
+    since: Time,
+}
+
+impl ClockReading {
+    /// None for a reading that was held up on its way, which would pass for that of a slow clock. One
+    /// that was asked for in the future answers a process from before this machine rebooted.
+    pub fn vote(&self, now: Time, timing: Timing) -> Option<Vote> {
+        let (asked_at, took_max) = (Time(self.asked_at), Duration::from_millis(TOLERANCE_MS / 2));
+        let is_prompt = asked_at <= now && now - asked_at <= took_max.max(timing.failure_timeout);
+        is_prompt.then(|| {
+            Vote::new(
+                asked_at + (now - asked_at) / 2,
+                self.wall_ms,
+                self.cluster_ms,
+            )
+        })
+    }
+}
+
+impl Vote {
+    pub fn new(at: Time, wall_ms: u64, kept_ms: Option<u64>) -> Vote {
+        let offset = |ms: u64| (ms as i64).saturating_sub((at.0 / 1_000_000) as i64);
+        Vote {
+            wall: offset(wall_ms),
+            kept: kept_ms.map(offset),
+        }
+    }
+}
+
+impl Ballot {
+    /// The cluster's time, if the votes settle it. `own` is the time that the asker keeps.
+    ///
+    /// Wall clocks decide only as a majority of all machines. So the loss of right machines gives
+    /// wrong ones no say: the cluster then goes on from the time that its nodes keep.
+    pub fn verdict(&self, own: Option<i64>) -> Option<i64> {
+        majority(self.walls(), self.machines).or_else(|| {
+            let kept = median(self.kept())?;
+            let left = own.filter(|&it| !agree(it, kept));
+            // A wall clock that bears the asker out may show a correction which its node has yet to
+            // follow.
+            let supports = |it: &&Vote| {
+                agree(it.kept.unwrap_or(it.wall), kept)
+                    && !left.is_some_and(|own| agree(it.wall, own))
+            };
+            let supporters = self.votes.iter().filter(supports).count();
+            // For an asker that has no time, the time that others keep wins a tie.
+            let machines = self.asked - usize::from(own.is_none());
+            (is_most(supporters, machines) && (self.is_census || left.is_none())).then_some(kept)
+        })
+    }
+
+    /// Whether most of those asked agree on another time, so that a census is called for.
+    pub fn contradicts(&self, own: i64) -> bool {
+        let agreed = [self.walls(), self.kept()].map(|it| majority(it, self.asked));
+        agreed.into_iter().flatten().any(|it| !agree(it, own))
+    }
+
+    /// The time for an asker that has no verdict and needs one. There is none while the machines that
+    /// are missing could still make a majority, unless they `are_given_up`. And there is no need
+    /// while too few machines are up to recover a log.
+    pub fn last_resort(&self, are_given_up: bool) -> Option<i64> {
+        let (walls, missing) = (self.walls(), self.machines.saturating_sub(self.votes.len()));
+        let may_win = |&wall: &i64| is_most(agreeing(&walls, wall) + missing, self.machines);
+        let is_hopeless = are_given_up || missing == 0 || !walls.iter().any(may_win);
+        let are_enough = self.votes.len() >= self.machines.min(COPIES);
+        let time = median(self.kept()).or_else(|| median(walls));
+        time.filter(|_| self.is_census && is_hopeless && are_enough)
+    }
+
+    fn walls(&self) -> Vec<i64> {
+        let mut walls = Vec::from_iter(self.votes.iter().map(|it| it.wall));
+        walls.sort_unstable();
+        walls
+    }
+
+    fn kept(&self) -> Vec<i64> {
+        Vec::from_iter(self.votes.iter().filter_map(|it| it.kept))
+    }
+}
+
+impl Patience {
+    /// Whether the machines that are missing from this ballot are given up.
+    pub fn is_over(&mut self, ballot: &Ballot, now: Time, timing: Timing) -> bool {
+        if ballot.votes.len() > self.most_heard {
+            (self.most_heard, self.since) = (ballot.votes.len(), now);
+        }
+        now >= self.since + timing.missing_clocks()
+    }
+}
+
+/// How many machines have a vote. One that is down keeps it, until an operator has drained its nodes.
+pub fn machine_count(map: &ClusterMap) -> usize {
+    let members = (map.members.values()).filter(|it| it.up || it.duty != Duty::Draining);
+    BTreeSet::from_iter(members.map(|it| &it.profile.machine)).len()
+}
+
+/// The node that speaks for each machine that is up, rack by rack. It is the one that joined first,
+/// which is the likeliest to know the time.
+pub fn speakers(map: &ClusterMap) -> Vec<&Member> {
+    let mut machines = BTreeMap::new();
+    for member in map.up() {
+        let first = machines.entry(&member.profile.machine).or_insert(member);
+        *first = std::cmp::min_by_key(*first, member, |it| it.log);
+    }
+    let mut speakers = Vec::from_iter(machines.into_values());
+    speakers.sort_by_key(|it| &it.profile.rack);
+    speakers
+}
+
 /// Whether two wall times, or two clocks' offsets, are within the tolerance.
 pub fn agree(one_ms: i64, other_ms: i64) -> bool {
     one_ms.abs_diff(other_ms) <= TOLERANCE_MS
 }
 
-/// The median of these clocks, which are in order, if more than half of so many machines agree with
-/// it. One machine alone is no majority.
-pub fn majority(walls: &[i64], machines: usize) -> Option<i64> {
-    let median = *walls.get(walls.len() / 2)?;
-    let agreeing = walls.iter().filter(|&&it| agree(it, median)).count();
-    (agreeing > (machines / 2).max(1)).then_some(median)
+/// Of two in the middle this is the earlier, by which keys expire later.
+pub fn median(mut clocks: Vec<i64>) -> Option<i64> {
+    let middle = clocks.len().checked_sub(1)? / 2;
+    Some(*clocks.select_nth_unstable(middle).1)
 }
 
-/// The asker's monotonic clock at the reading, to within half a round trip.
-///
-/// None for a reading that was held up on its way, which would pass for that of a slow clock. One
-/// that was asked for in the future answers a process from before this machine rebooted.
-pub fn moment_of_reading(reading: &ClockReading, now: Time, timing: Timing) -> Option<Time> {
-    let (asked_at, took_max) = (
-        Time(reading.asked_at),
-        Duration::from_millis(TOLERANCE_MS / 2),
-    );
-    let is_prompt = asked_at <= now && now - asked_at <= took_max.max(timing.failure_timeout);
-    is_prompt.then(|| asked_at + (now - asked_at) / 2)
+/// One machine alone is no majority.
+pub fn is_most(count: usize, machines: usize) -> bool {
+    count > (machines / 2).max(1)
+}
+
+/// The median of these clocks, if most of so many machines agree with it.
+fn majority(mut clocks: Vec<i64>, machines: usize) -> Option<i64> {
+    clocks.sort_unstable();
+    let median = *clocks.get(clocks.len().checked_sub(1)? / 2)?;
+    is_most(agreeing(&clocks, median), machines).then_some(median)
+}
+
+/// The clocks must be in order.
+fn agreeing(clocks: &[i64], with: i64) -> usize {
+    let first = clocks.partition_point(|&it| it < with && !agree(it, with));
+    clocks[first..].partition_point(|&it| agree(it, with))
 }

@@ -3,6 +3,7 @@
 //! A figure that is only shown to operators belongs in [`Figures`](crate::admin::Figures) instead.
 
 use crate::Slot;
+use crate::clocks::Certainty;
 use crate::room::SLOTS_REPORTED;
 use minicbor::{Decode, Encode};
 
@@ -70,6 +71,12 @@ pub struct Health {
     /// How far that is ahead of the time by which it expires keys.
     #[cbor(n(24), default)]
     pub clock_ahead_ms: i64,
+    /// None from a node of release 0.1.0, which has to be told the time.
+    #[n(26)]
+    pub certainty: Option<Certainty>,
+    /// See [`ClockReading::swept_for_map`](crate::clocks::ClockReading::swept_for_map).
+    #[n(27)]
+    pub swept_for_map: Option<u64>,
     /// It can write no tombstones, and a key that was asked for has expired since the map's expiry
     /// watermark.
     #[n(12)]
@@ -86,6 +93,11 @@ pub struct Health {
 }
 
 impl Health {
+    /// The time by which it expires keys, a moment ago.
+    pub fn cluster_ms(&self) -> u64 {
+        self.wall_ms.wrapping_sub(self.clock_ahead_ms as u64)
+    }
+
     pub fn free_bytes(&self) -> u64 {
         self.capacity_bytes.saturating_sub(self.live_bytes)
     }

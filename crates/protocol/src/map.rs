@@ -206,14 +206,6 @@ impl ClusterMap {
         self.members.values().filter(|member| member.up)
     }
 
-    /// Whether the build of every member that is up supports this level, in force or not.
-    pub fn all_up_support(&self, level: FeatureLevel) -> bool {
-        self.feature_level >= level
-            || self
-                .up()
-                .all(|it| it.profile.feature_levels.contains(level))
-    }
-
     pub fn apply(&mut self, change: MapChange) {
         match change {
             MapChange::Coordinator(leader) => self.coordinator = Some(leader),

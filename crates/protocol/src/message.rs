@@ -137,7 +137,7 @@ pub enum ToNode {
         /// Some node has lately been scanned or flushed, from before this version of the map on.
         #[n(6)]
         walked_since: Option<u64>,
-        /// Its build knows [`ToNode::TellTime`]. That of release `8b5a952` does not.
+        /// Always true. Without it, a node of release 0.1.0 takes the sender for a still older one.
         #[cbor(n(7), default)]
         can_tell_time: bool,
         /// From a standby that is about to take over without having heard every node.
@@ -188,13 +188,17 @@ pub enum ToNode {
     /// Refuses a request to join, because the node's build lacks the cluster's level.
     #[n(9)]
     LevelRequired(#[n(0)] FeatureLevel),
-    /// Asks for a [`ToCoordinator::Clock`]. `asked_at` is the coordinator's monotonic clock.
+    /// Asks for a [`ToCoordinator::Clock`]. `asked_at` is the asker's monotonic clock.
     #[n(20)]
     AskTime {
         #[n(0)]
         asked_at: u64,
+        /// The time that the asker keeps. It shows a node that it has been paused unawares.
+        #[n(1)]
+        cluster_ms: Option<u64>,
     },
-    /// This was the cluster's time when the node's monotonic clock showed `read_at`.
+    /// This was the cluster's time when the node's monotonic clock showed `read_at`. Only a node of
+    /// release 0.1.0 heeds it.
     #[n(21)]
     TellTime {
         #[n(0)]
@@ -504,7 +508,7 @@ pub enum ToCoordinator {
     },
     #[n(35)]
     Clock(#[n(0)] ClockReading),
-    /// The node's wall clock has jumped, so it wants to be asked for it.
+    /// The wall clock of a node of release 0.1.0 has jumped, so it wants to be asked for it.
     #[n(36)]
     ClockJumped {
         #[n(0)]

@@ -233,6 +233,8 @@ impl Timing {
     timeouts! {
         /// In an outage, how long after the last node returned the others are still waited for.
         outage = 96;
+        /// When no node knows the time, how long machines whose clocks could settle it are waited for.
+        missing_clocks = 2400;
         /// How long a new coordinator waits for a majority of the nodes, which may be gone for good.
         store_check = 64;
         /// How long a master may reach too few backups: long enough to try many heads.

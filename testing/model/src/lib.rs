@@ -3,11 +3,13 @@
 //! [`fencing`] shows that *every* end which a coordinator can prove is safe, whichever backups it
 //! hears from and whenever it does. [`recording`] takes that as given, and shows that racing
 //! coordinators settle on one of those ends. [`quorum`] shows that the store keeps what they
-//! record. Each has a list of flaws that break one rule apiece, and the tests demand a
+//! record, and [`clocks`] that a minority of wall clocks does not set the time.
+//! Each has a list of flaws that break one rule apiece, and the tests demand a
 //! counterexample for them.
 //!
 //! [`leases`] shows in the same way that no read is stale although a master's clock stands still.
 
+pub mod clocks;
 pub mod fencing;
 pub mod leases;
 pub mod quorum;

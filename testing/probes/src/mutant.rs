@@ -42,8 +42,12 @@ listed_enum! {
         LowerExpiryWatermarkAtOnce,
         /// A node goes by its own wall clock, whatever the others say (rule: clocks-are-outvoted).
         TrustOwnClock,
-        /// A node serves before it has been told the time (rule: clocks-are-outvoted).
+        /// A node serves although it is not sure of the time (rule: clocks-are-outvoted).
         ServeWithoutTime,
+        /// Most of the clocks that are up set the time (rule: clocks-are-outvoted).
+        CountOnlyClocksThatAreUp,
+        /// A node stays sure of its time although a later one is asking (rule: clocks-are-outvoted).
+        IgnoreLaterTime,
         /// A `WATCH` passes although its slot has been with another owner.
         WatchOutlivesAssignment,
         /// A script takes a key that is not back yet for one that does not exist.

@@ -56,6 +56,12 @@ impl Refusals {
             };
             causes.push(format!("{slots_read_only} slots take no writes: {why}"));
         }
+        if !status.clocks.unsettled.is_empty() {
+            causes.push(format!(
+                "the time is unknown on {}: start the nodes that are down, or drain them",
+                some_of(&status.clocks.unsettled)
+            ));
+        }
         if !full.is_empty() {
             causes.push(format!(
                 "writes get -OOM: no memory is left on {}",

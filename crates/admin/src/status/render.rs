@@ -4,7 +4,6 @@ use super::store::render_store;
 use super::summary::{Forecast, Outlier, Summary};
 use super::versions::Versions;
 use bytesize::ByteSize;
-use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::admin::{Figures, IncompleteLog, NodeStatus, RecoveryReport, Status};
 use scatterback_protocol::clocks::WrongClock;
 use scatterback_protocol::latency::Histogram;
@@ -267,16 +266,7 @@ fn clocks_line(status: &Status) -> Option<String> {
         )
     };
     let wrong: Vec<String> = clocks.wrong.iter().map(describe).collect();
-    let is_old = |it: &NodeStatus| {
-        it.member.up && !(it.member.profile.feature_levels).contains(FeatureLevel::SAFEGUARDS)
-    };
-    let beside_old = format!(
-        "old nodes remain, so a node may expire its keys by that time\n{:13}\
-         Such a node gets no slots, so a recovery that needs its memory WAITS until it is mended",
-        ""
-    );
     let judge = match clocks.lacks_majority {
-        _ if status.nodes.iter().any(is_old) => &beside_old,
         true => "NO MAJORITY agrees, so the cluster keeps the time that it had",
         false => "keys expire by the other machines' time",
     };
@@ -517,7 +507,7 @@ fn first_of(items: &[impl Display], count: usize) -> String {
 mod tests {
     use super::*;
     use crate::status::summary::tests::{health, made_up};
-    use scatterback_protocol::{FeatureLevels, LogId, SegmentId, Slot, SlotRange};
+    use scatterback_protocol::{LogId, SegmentId, Slot, SlotRange};
 
     #[test]
     fn a_failed_disk_is_named_and_its_node_can_be_drained_once_all_is_copied() {
@@ -534,7 +524,7 @@ mod tests {
     }
 
     #[test]
-    fn beside_an_old_node_a_wrong_clock_is_not_called_harmless() {
+    fn wrong_clocks_are_named_and_so_are_nodes_that_do_not_know_the_time() {
         let mut status = made_up(6);
         status.clocks.wrong.push(WrongClock {
             name: "node-2".into(),
@@ -543,10 +533,9 @@ mod tests {
         let harmless = "WRONG on node-2 (7200 s ahead); keys expire by the other machines' time";
         assert!(render(&status, false).contains(harmless));
 
-        status.nodes[2].member.profile.feature_levels = FeatureLevels::up_to(FeatureLevel::RACKS);
+        status.clocks.unsettled.push("node-3".into());
         let text = render(&status, false);
-        assert!(text.contains("WRONG on node-2") && !text.contains(harmless));
-        assert!(text.contains("gets no slots, so a recovery that needs its memory WAITS"));
+        assert!(text.contains("REFUSED: the time is unknown on node-3"));
     }
 
     #[test]

@@ -106,7 +106,6 @@ pub fn plan(
         !holds_the_slots
             && member.duty == Duty::Full
             && view.is_available(member)
-            && !inputs.detector.may_use_wrong_clock(member.id)
             && health(member.id).is_some_and(|health| health.takes_writes)
     };
     let nodes = draft.map.up().filter(is_eligible).map(|it| it.id).collect();

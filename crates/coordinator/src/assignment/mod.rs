@@ -122,22 +122,19 @@ impl Assigner {
         inputs: Inputs,
         turn: &mut Turn,
     ) {
-        // An outage is over once every slot has an owner that answers, or a node that has returned
-        // and may not have it. The next nodes to die must not be waited for.
+        // An outage is over once every slot has an owner that answers. The next nodes to die must
+        // not be waited for.
         let draft = store.draft();
-        let is_barred = |log: &LogId| inputs.detector.may_use_wrong_clock(draft.logs[log].node);
         let answers = |member: &Member| inputs.detector.is_responsive(member.id);
-        (self.outage).end_if(|_| {
-            is_tick && self.orphaned.keys().all(is_barred) && draft.map.up().all(answers)
-        });
+        (self.outage)
+            .end_if(|_| is_tick && self.orphaned.is_empty() && draft.map.up().all(answers));
         if self.orphaned.is_empty() {
             return;
         }
         if self.orphaned.len() > ORPHANED_LOGS_PER_TURN_MAX && !is_tick {
             return;
         }
-        // Those that may not have their slots would otherwise begin the outage again in each tick.
-        let dead_logs = self.orphaned.keys().filter(|log| !is_barred(log)).copied();
+        let dead_logs = self.orphaned.keys().copied();
         let is_outage = (self.outage).review(dead_logs, store.draft(), inputs.detector, turn);
         let orphans = self.ready_orphans(is_tick, is_outage, store, inputs, turn);
         if orphans.is_empty() {
@@ -201,7 +198,7 @@ impl Assigner {
             let death_is_recorded = store.committed().live_log(log).is_none();
             let has_returned = || inputs.detector.is_responsive(draft.logs[&log].node);
             if is_outage {
-                return death_is_recorded && has_returned() && !inputs.detector.lacks_clocks();
+                return death_is_recorded && has_returned();
             }
             // The sizes come with a digest. Without any the slots still need an owner, to say why
             // they are unavailable.
@@ -252,7 +249,6 @@ fn eligible_nodes(
     let sources: BTreeSet<LogId> = sources.map(|source| source.log).collect();
     let view = View::new(store, inputs.detector);
     eligible.retain(|member| view.is_available(member) && !sources.contains(&member.log));
-    eligible.retain(|member| !inputs.detector.may_use_wrong_clock(member.id));
     let is_last_resort = |member: &&Member| {
         // The dead node's neighbours may be just as dead, and not be missed yet.
         let is_neighbour = member.profile.machine == dead.profile.machine && !dead.up;

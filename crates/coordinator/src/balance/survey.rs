@@ -46,9 +46,7 @@ pub fn survey(
         // The node's weight shows only the part of a stranded slot that has fitted. An even share
         // may leave no room for the rest, so it gives other slots away until the replay can end.
         let needs_room = tally.stranded_owners.contains(&member.log) && health.free_bytes() == 0;
-        let stays_empty = slots == 0
-            && (member.profile.starts_empty && any_starts_full
-                || detector.may_use_wrong_clock(member.id));
+        let stays_empty = slots == 0 && member.profile.starts_empty && any_starts_full;
         let wants_slots = !is_leaving && !needs_room && !stays_empty;
         let moves =
             tally.moves_of(member.log) + usize::from(freshness.is_stale(member.id, &health));

@@ -5,7 +5,6 @@
 //! coordinator that is itself cut off can kill anyone. A wrong verdict is safe, but costs a
 //! recovery. The decision itself is in [`verdict`].
 
-use super::clocks;
 use super::verdict::{self, Conditions, Evidence, Verdict};
 use crate::balance::Reserve;
 use crate::store::State;
@@ -13,7 +12,6 @@ use crate::{Ticks, Turn};
 use bytes::Bytes;
 use scatterback_probes::Mark;
 use scatterback_protocol::admin::Figures;
-use scatterback_protocol::clocks::agree;
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{Heirs, ToNode, decode};
@@ -46,7 +44,6 @@ pub struct Detector {
     heirs: Heirs,
     /// The last version whose heirs were noted.
     map_version: u64,
-    clocks: clocks::Reported,
 }
 
 #[derive(Default)]
@@ -58,8 +55,8 @@ struct Contact {
     /// What `Detector::answers` was after its last answer.
     last_answer: u64,
     health: Option<Health>,
-    /// That of the wall clock in `health`.
-    clock_offset: Option<i64>,
+    /// How far this coordinator's wall clock was ahead of the node's time when `health` came.
+    clock_lead_ms: Option<i64>,
     /// What came with `health` for operators to see. It is decoded only when one asks.
     figures: Bytes,
     /// It answers, but is no longer the master of `log`, or is not yet.
@@ -108,7 +105,6 @@ impl Detector {
             walked_since: None,
             heirs: Heirs::default(),
             map_version: 0,
-            clocks: clocks::Reported::default(),
         }
     }
 
@@ -159,42 +155,14 @@ impl Detector {
         known.map_or(0, |(reserve, it)| reserve.kept_for_large_slots(it.log))
     }
 
-    /// Whether slots may move to the node: it takes writes, has been told how far they may grow,
-    /// and would not expire keys by a wrong clock.
+    /// Whether slots may move to the node: it takes writes, and has been told how far they may grow.
     pub fn takes_slots(&self, node: NodeId) -> bool {
         let contact = self.contacts.get(&node);
         contact.is_some_and(|it| it.is_limited && it.health.is_some_and(|it| it.takes_writes))
-            && !self.may_use_wrong_clock(node)
     }
 
-    /// Such a node is given no slots (rule: clocks-are-outvoted).
-    pub fn may_use_wrong_clock(&self, node: NodeId) -> bool {
-        let taken_off = self.health(node).map_or(0, |it| it.clock_ahead_ms);
-        let offsets = self.clocks.usual.zip(self.clock_offset(node));
-        offsets.is_some_and(|(usual, own)| !agree(own.saturating_sub(taken_off), usual))
-    }
-
-    /// Whether a node may go by a wrong clock, and too few have reported theirs to tell which.
-    pub fn lacks_clocks(&self) -> bool {
-        self.clocks.are_too_few
-    }
-
-    /// None unless the node's clock, or else the time that it goes by, is outvoted while no time is
-    /// told.
-    pub fn clock_ahead_ms(&self, node: NodeId) -> Option<i64> {
-        let (usual, own) = (self.clocks.usual?, self.clock_offset(node)?);
-        let used = own.saturating_sub(self.health(node)?.clock_ahead_ms);
-        let wrong = [own, used].into_iter().find(|&it| !agree(it, usual))?;
-        Some(wrong.saturating_sub(usual))
-    }
-
-    /// The offset that most machines report, while no time is told.
-    pub fn usual_clock_offset(&self) -> Option<i64> {
-        self.clocks.usual
-    }
-
-    pub fn clock_offset(&self, node: NodeId) -> Option<i64> {
-        self.contacts.get(&node)?.clock_offset
+    pub fn clock_lead_ms(&self, node: NodeId) -> Option<i64> {
+        self.contacts.get(&node)?.clock_lead_ms
     }
 
     /// Whether the node has answered in this incarnation, and there is no reason to doubt it.
@@ -234,7 +202,6 @@ impl Detector {
     }
 
     pub fn follow_map(&mut self, state: &State, turn: &mut Turn) {
-        self.clocks = clocks::reported(&state.map, self, turn);
         self.contacts
             .retain(|&node, contact| state.map.alive(node, contact.log).is_some());
         self.probes
@@ -296,7 +263,8 @@ impl Detector {
         }
         (contact.asked, contact.is_overdue, contact.last_answer) = (None, false, self.answers);
         contact.figures = figures;
-        contact.clock_offset = incarnation.map(|(_, it)| clocks::offset_of(it.wall_ms, turn));
+        contact.clock_lead_ms =
+            incarnation.map(|(_, it)| turn.wall_ms.wrapping_sub(it.cluster_ms()) as i64);
         if incarnation.is_some_and(|(_, health)| health.is_walked) {
             self.heirs.were_walked_early |= contact.uninformed_at().is_some();
             self.walked_until = turn.ticks + 2 * turn.config.ticks_in(Timing::heartbeat);
@@ -337,7 +305,6 @@ impl Detector {
     /// Sends the heartbeat, spread evenly over the ticks. It catches a master that died together
     /// with its head's backups, so that nobody reports it.
     pub fn tick(&mut self, state: &State, turn: &mut Turn) {
-        self.clocks = clocks::reported(&state.map, self, turn);
         self.count_informed_heirs();
         let (heartbeat, retry) = (
             turn.config.ticks_in(Timing::heartbeat),
@@ -514,11 +481,11 @@ impl Detector {
             can_record,
             grown_bytes_max: limit.map(|it| (contact.log, it.grown_bytes_max)),
             walked_since: self.walked_since(map_version + 1, turn),
-            can_tell_time: turn.config.supports_safeguards(),
+            can_tell_time: true,
             fence: None,
             inquiry: None,
             heard_inquiry: Default::default(),
-            heirs: (turn.config.supports_safeguards()).then(|| Box::new(self.heirs)),
+            heirs: (true).then(|| Box::new(self.heirs)),
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);
@@ -558,11 +525,11 @@ fn ping_the_dead(state: &State, turn: &mut Turn) {
             can_record: false,
             grown_bytes_max: None,
             walked_since: None,
-            can_tell_time: turn.config.supports_safeguards(),
+            can_tell_time: true,
             fence: None,
             inquiry: None,
             heard_inquiry: Default::default(),
-            heirs: turn.config.supports_safeguards().then(Box::default),
+            heirs: true.then(Box::default),
         };
         turn.out.send(dead.profile.peer_addr, ping);
     }

@@ -8,51 +8,48 @@
 //! If all clocks were fast, the watermark may lie in the future, and keep every node's time
 //! there. It is brought back once tombstones have taken over its job.
 
-use super::{Clocks, Detector};
-use crate::Turn;
+use super::Detector;
 use crate::store::{Change, Store};
 use scatterback_probes::Mutant;
-use scatterback_protocol::FeatureLevel;
-use scatterback_protocol::clocks::TOLERANCE_MS;
+use scatterback_protocol::clocks::{Certainty, TOLERANCE_MS};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::{ClusterMap, MapChange};
 
-/// The new watermark, if some master is waiting for one. `healths` has every live member's, or None
-/// for one that has not reported.
-///
-/// The watermark expires keys on every node, which cannot be undone. So it follows the slowest of
-/// all their clocks. There are several of those, since a master that serves has backups on other
-/// machines.
-fn next(current_ms: u64, healths: impl Iterator<Item = Option<Health>>) -> Option<u64> {
-    let (mut is_awaited, mut slowest_ms) = (false, u64::MAX);
-    for health in healths {
-        let health = health?;
-        is_awaited |= health.awaits_expiry_watermark && health.slots_served > 0;
-        slowest_ms = slowest_ms.min(health.wall_ms);
-    }
-    (is_awaited && slowest_ms > current_ms).then_some(slowest_ms)
+/// What each member that is up has reported, provided that all are sure of the time.
+fn reports(map: &ClusterMap, detector: &Detector) -> Option<Vec<Health>> {
+    let is_sure = |it: &Health| it.certainty.is_none_or(|it| it == Certainty::Sure);
+    map.up()
+        .map(|member| detector.health(member.id).filter(is_sure))
+        .collect()
 }
 
-pub fn advance(detector: &Detector, clocks: &Clocks, store: &mut Store, turn: &Turn) {
+/// Raises the watermark, if some master is waiting for that.
+///
+/// It expires keys on every node, which cannot be undone. So it follows the slowest of all their
+/// clocks, and of the times that they keep (rule: clocks-are-outvoted).
+pub fn advance(detector: &Detector, store: &mut Store) {
     let map = &store.draft().map;
-    let healths = map.up().map(|member| detector.health(member.id));
-    // Even the slowest clock may have been outvoted (rule: clocks-are-outvoted).
-    let most_ms = (clocks.now_ms(turn)).map_or(u64::MAX, |it| it.saturating_add(TOLERANCE_MS));
-    let wanted_ms = next(map.expiry_watermark_ms, healths).map(|it| it.min(most_ms));
-    if let Some(wall_ms) = wanted_ms.filter(|&it| it > map.expiry_watermark_ms) {
+    let reports = reports(map, detector).unwrap_or_default();
+    let is_awaited = (reports.iter()).any(|it| it.awaits_expiry_watermark && it.slots_served > 0);
+    let slowest_ms = reports
+        .iter()
+        .map(|it| it.wall_ms.min(it.cluster_ms()))
+        .min();
+    if let Some(wall_ms) = slowest_ms.filter(|&it| is_awaited && it > map.expiry_watermark_ms) {
         store.propose(Change::Map(MapChange::ExpiryWatermark { wall_ms }));
     }
 }
 
 /// Lowers a watermark that lies in the future, once no key is left that would come back to life.
-pub fn bring_back(clocks: &Clocks, store: &mut Store, turn: &Turn) {
+pub fn bring_back(detector: &Detector, store: &mut Store) {
     let map = &store.draft().map;
+    let reports = reports(map, detector).unwrap_or_default();
     let is_behind = |now_ms: &u64| now_ms.saturating_add(TOLERANCE_MS) < map.expiry_watermark_ms;
-    // In release `8b5a952` it never goes back, so this waits until no rollback is possible.
-    let may_go_back = map.feature_level >= FeatureLevel::SAFEGUARDS;
-    let Some(wall_ms) = clocks
-        .now_ms(turn)
-        .filter(|it| may_go_back && is_behind(it))
+    let Some(wall_ms) = reports
+        .iter()
+        .map(Health::cluster_ms)
+        .min()
+        .filter(is_behind)
     else {
         return;
     };
@@ -65,7 +62,7 @@ pub fn bring_back(clocks: &Clocks, store: &mut Store, turn: &Turn) {
     let is_safe = is_at_rest(map)
         && is_at_rest(known)
         && known.expiry_watermark_ms == map.expiry_watermark_ms
-        && clocks.have_all_swept(known);
+        && (reports.iter()).all(|it| it.swept_for_map == Some(known.version));
     if is_safe || Mutant::LowerExpiryWatermarkAtOnce.is_on() {
         tracing::warn!("bringing the expiry watermark back from the future");
         store.propose(Change::Map(MapChange::ExpiryWatermark { wall_ms }));
@@ -76,58 +73,63 @@ pub fn bring_back(clocks: &Clocks, store: &mut Store, turn: &Turn) {
 mod tests {
     use super::*;
     use crate::testing::{self, Driver};
-    use scatterback_protocol::clocks::ClockReading;
     use scatterback_protocol::map::{Assignment, Source};
     use scatterback_protocol::{LogId, NodeId};
 
-    #[test]
-    fn the_watermark_follows_the_slowest_clock_and_only_when_it_is_awaited() {
-        let node = |wall_ms, awaits_expiry_watermark| {
-            Some(Health {
-                wall_ms,
-                awaits_expiry_watermark,
-                slots_served: 1,
-                ..Health::default()
-            })
-        };
-        for (healths, expected) in [
-            ([node(900, true), node(700, false)], Some(700)),
-            ([node(900, false), node(700, false)], None),
-            ([node(900, true), node(400, false)], None),
-            ([node(900, true), None], None),
-        ] {
-            assert_eq!(next(500, healths.into_iter()), expected, "{healths:?}");
+    /// The watermark after two nodes have reported, if it was 500.
+    fn advanced(reports: [Health; 2]) -> u64 {
+        let mut store = testing::store(2);
+        store.propose(Change::Map(MapChange::ExpiryWatermark { wall_ms: 500 }));
+        let detector = Driver::new().detector(&store, |node| reports[node.0 as usize - 1]);
+        advance(&detector, &mut store);
+        store.draft().map.expiry_watermark_ms
+    }
+
+    fn report(wall_ms: u64, awaits_expiry_watermark: bool) -> Health {
+        Health {
+            wall_ms,
+            awaits_expiry_watermark,
+            certainty: Some(Certainty::Sure),
+            slots_served: 1,
+            ..Health::default()
         }
     }
 
-    /// Every node has just given this time, and has swept for the committed map.
-    fn clocks(store: &Store, driver: &mut Driver, wall_ms: u64) -> Clocks {
-        let (mut clocks, state) = (Clocks::default(), store.committed());
-        clocks.follow_map(&state.map, &mut driver.turn());
-        for member in state.map.up() {
-            clocks.heard(ClockReading {
-                log: member.log,
-                wall_ms,
-                swept_for_map: Some(state.map.version),
-                ..ClockReading::default()
-            });
-        }
-        clocks.poll(false, state, &mut driver.turn());
-        clocks
+    #[test]
+    fn the_watermark_follows_the_slowest_clock_and_only_when_it_is_awaited() {
+        assert_eq!(advanced([report(900, true), report(700, false)]), 700);
+        assert_eq!(advanced([report(900, false), report(700, false)]), 500);
+        assert_eq!(advanced([report(900, true), report(400, false)]), 500);
+    }
+
+    #[test]
+    fn the_watermark_waits_for_a_node_that_is_silent_or_unsure_of_the_time() {
+        let unsure = Health {
+            certainty: Some(Certainty::Unsettled),
+            ..report(900, true)
+        };
+        assert_eq!(advanced([report(900, true), unsure]), 500);
+        let mut store = testing::store(2);
+        let detector = Driver::new().detector(&testing::store(1), |_| report(900, true));
+        advance(&detector, &mut store);
+        assert_eq!(store.draft().map.expiry_watermark_ms, 0);
     }
 
     #[test]
     fn the_watermark_does_not_follow_clocks_beyond_the_clusters_time() {
-        let (mut store, mut driver) = (testing::store(4), Driver::new());
-        let clocks = clocks(&store, &mut driver, 5000);
-        let detector = driver.detector(&store, |node| Health {
-            wall_ms: u64::from(node.0) * 3_600_000,
-            awaits_expiry_watermark: true,
-            slots_served: 1,
-            ..Health::default()
-        });
-        advance(&detector, &clocks, &mut store, &driver.turn());
-        assert_eq!(store.draft().map.expiry_watermark_ms, 5000 + TOLERANCE_MS);
+        let fast = |clock_ahead_ms: i64| Health {
+            clock_ahead_ms,
+            ..report(5000 + clock_ahead_ms as u64, true)
+        };
+        assert_eq!(advanced([fast(3_600_000), fast(7_200_000)]), 5000);
+    }
+
+    /// Every node has just given this time, and has swept for the committed map.
+    fn clocks(store: &Store, driver: &mut Driver, wall_ms: u64) -> Detector {
+        driver.detector(store, |_| Health {
+            swept_for_map: Some(store.committed().map.version),
+            ..report(wall_ms, false)
+        })
     }
 
     /// A new owner may have reported its sweep before it had replayed the keys.
@@ -150,12 +152,12 @@ mod tests {
         let mut taken_over = store.draft().map.assignments().last().unwrap().clone();
         taken_over.sources.clear();
         store.propose(Change::Map(MapChange::Assignment(taken_over)));
-        bring_back(&during_takeover, &mut store, &driver.turn());
+        bring_back(&during_takeover, &mut store);
         assert_eq!(store.draft().map.expiry_watermark_ms, 900_000);
 
         testing::commit(&mut store);
         let afterwards = clocks(&store, &mut driver, 5000);
-        bring_back(&afterwards, &mut store, &driver.turn());
+        bring_back(&afterwards, &mut store);
         assert_eq!(store.draft().map.expiry_watermark_ms, 5000);
     }
 }

@@ -11,12 +11,13 @@
 //! | [`duty`] | leaving, draining, and disks that are nearly full or have failed |
 //! | [`min_open_segment`] | the lowest segment that may be taken for a log's end |
 //! | [`durable_marks`], [`timeline`] | how far each log has been saved, and when |
-//! | [`clocks`] | the cluster's time, which most machines' wall clocks agree on |
+//! | [`clocks`] | what an operator is shown of the wall clocks |
+//! | [`old_clocks`] | telling the time to nodes of the previous release |
 //! | [`expiry_watermark`] | letting keys expire while writes are refused |
 //! | [`feature_level`] | when the cluster may begin to use newer formats |
 
 pub mod admission;
-mod clocks;
+pub mod clocks;
 mod cut_off;
 mod detector;
 mod durable_marks;
@@ -25,14 +26,15 @@ mod exits;
 pub mod expiry_watermark;
 pub mod feature_level;
 pub mod min_open_segment;
+mod old_clocks;
 pub mod spelling;
 mod timeline;
 mod verdict;
 pub mod witnesses;
 
-pub use clocks::Clocks;
 pub use detector::Detector;
 pub use exits::RecentExits;
+pub use old_clocks::OldClocks;
 pub use timeline::Timeline;
 
 use crate::Turn;

@@ -1,7 +1,7 @@
 //! Assembles the answer to `scatterback status` from what the other parts know.
 
 use super::EventLog;
-use crate::membership::{Clocks, Membership};
+use crate::membership::{Membership, clocks};
 use crate::recovery::{Recoveries, Recovery};
 use crate::view::View;
 use crate::{Ticks, Turn};
@@ -20,7 +20,6 @@ pub struct Inputs<'a> {
     pub view: View<'a>,
     pub membership: &'a Membership,
     pub recoveries: &'a Recoveries,
-    pub clocks: &'a Clocks,
     pub event_log: &'a EventLog,
     pub standbys: &'a Standbys,
 }
@@ -78,7 +77,7 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
         }),
         recoveries_ended: recoveries.ended_count(),
         racks: Box::new(racks(map, inputs.standbys, turn)),
-        clocks: inputs.clocks.status(map, inputs.view.detector, turn),
+        clocks: clocks::status(map, inputs.view.detector, turn),
         nodes,
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::fixture::{Fixture, Home};
 use crate::harness::{PROGRAM, eventually};
+use crate::restoring::shifted_clock;
 use crate::traffic::{Traffic, connect};
 use redis::cluster::ClusterConnection;
 use redis::{RedisResult, Value};
@@ -118,6 +119,37 @@ fn a_node_of_release_0_0_3_is_never_admitted() {
     upgrade.fixture.wait_until_ready();
     upgrade.fixture.check_data();
     upgrade.traffic.check();
+}
+
+/// An old node has to be told the time, and a new one asks old nodes for it.
+#[test]
+fn a_wrong_clock_is_outvoted_in_every_mix_with_release_0_1_0() {
+    let mut upgrade = Upgrade::start(&program_of("0.1.0"), None);
+    let coordinators = upgrade.fixture.names(Role::Coordinator);
+    let clock = shifted_clock(upgrade.fixture.home.dir.path(), 7200);
+    for (coordinators_build, nodes_build) in [(Build::New, Build::Old), (Build::Old, Build::New)] {
+        upgrade.replace(&coordinators, coordinators_build);
+        upgrade.replace(&["node-0"], nodes_build);
+        let cluster = &mut upgrade.fixture.cluster;
+        let node = cluster.processes().iter().find(|it| it.name == "node-0");
+        let mut argv = vec!["env".into(), format!("LD_PRELOAD={}", clock.display())];
+        argv.extend(node.unwrap().argv.clone());
+        assert!(cluster.terminate("node-0").unwrap().success());
+        cluster.restart_with("node-0", argv).unwrap();
+        upgrade.fixture.wait_until_ready();
+        eventually("the node goes by the cluster's time", || {
+            let time = upgrade.fixture.ask("node-0", &redis::cmd("TIME"));
+            let (seconds, _): (u64, u64) = time.map_err(|it| it.to_string())?;
+            let error = seconds.abs_diff(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs());
+            (error < 3).then_some(()).ok_or(format!("{error} s off"))
+        });
+        eventually("the coordinator names the clock", || {
+            let (_, text) = upgrade.fixture.home.run("status", "");
+            text.contains("WRONG on node-0").then_some(()).ok_or(text)
+        });
+        upgrade.crash(&["node-1"]);
+    }
+    upgrade.check();
 }
 
 #[test]

@@ -12,7 +12,7 @@ use crate::world::store::Store;
 use scatterback_coordinator::{Config, Coordinator};
 use scatterback_master::Turn;
 use scatterback_protocol::checksum::checksum;
-use scatterback_protocol::clocks::ClockReading;
+use scatterback_protocol::clocks::Certainty;
 use scatterback_protocol::exit::{ExitSecret, Watch};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
@@ -389,6 +389,7 @@ impl<'a> Cluster<'a> {
                 } = *self.scenario;
                 let health = Health {
                     takes_writes: true,
+                    certainty: Some(Certainty::Sure),
                     capacity_bytes: free_bytes + live_bytes,
                     live_bytes: if node.nonce == 1 { live_bytes } else { 0 },
                     map_version: self.map.version,
@@ -409,17 +410,6 @@ impl<'a> Cluster<'a> {
                         figures,
                     },
                 );
-            }
-            (Message::Node(ToNode::AskTime { asked_at }), Some((_, log))) => {
-                let wall_ms = now.0 / 1_000_000;
-                let reading = ClockReading {
-                    log,
-                    asked_at,
-                    wall_ms,
-                    cluster_ms: Some(wall_ms),
-                    ..ClockReading::default()
-                };
-                out.send(from, ToCoordinator::Clock(reading));
             }
             (_, None) => {}
             (Message::Backup(message), Some(me)) => {

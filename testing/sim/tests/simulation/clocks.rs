@@ -1,7 +1,7 @@
 //! Wall clocks that are hours from the rest (rule: clocks-are-outvoted).
 
 use crate::races::{expiring_key_on_three_machines, set_all_clocks, setup};
-use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
 use scatterback_protocol::clocks::ClockStatus;
 use scatterback_protocol::message::Message::{Coordinator, Node};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
@@ -113,9 +113,7 @@ pub fn all_restart_and_one_is_fast(world: &mut World) {
 fn all_restart_and_one_is_wrong(world: &mut World, error_ms: i64) {
     let subject @ Subject { key, .. } = expiring_subject(world);
     set_expiring(world, key, SECOND * 600);
-    world.obstruct(Fate::Lost, SECOND * 8, |packet| {
-        matches!(packet.message, Node(ToNode::TellTime { .. }))
-    });
+    lose_readings(world, SECOND * 8, |_| true);
     for node in world.nodes() {
         world.kill(node);
         world.start(node);
@@ -359,15 +357,14 @@ fn pause_and_read_master_first(world: &mut World, active: Id, subject: Subject) 
     expect_its_whole_life_and_no_more(world, key);
 }
 
-/// The master has had another time since before the pause, so readings from before it pass for fresh.
+/// The master has had another time since before the pause.
 #[test]
-#[should_panic(expected = "expired early")]
-fn known_bug_a_paused_coordinator_sets_back_a_node_that_dissented_before_the_pause() {
+fn a_paused_coordinator_sets_back_no_node_that_dissented_before_the_pause() {
     play_with(setup, |world| {
         let subject @ Subject { master, .. } = expiring_subject(world);
         let active = kill_standbys(world);
         world.obstruct(Fate::Lost, SECOND * 20, move |packet| {
-            packet.to == master && matches!(packet.message, Node(ToNode::TellTime { .. }))
+            packet.to == master && matches!(packet.message, Coordinator(ToCoordinator::Clock(_)))
         });
         set_all_clocks(world, 10_000);
         world.run_for(SECOND * 3);
@@ -375,11 +372,9 @@ fn known_bug_a_paused_coordinator_sets_back_a_node_that_dissented_before_the_pau
     });
 }
 
-/// The master waits to be told of a step, and its clock is slow by the length of the pause.
+/// The master is not heard during a step, and its clock is slow by the length of the pause.
 #[test]
-#[should_panic(expected = "expired early")]
-fn known_bug_a_paused_coordinator_sets_back_a_waiting_node_whose_slow_clock_matches_the_old_offset()
-{
+fn a_paused_coordinator_sets_back_no_node_whose_slow_clock_matches_the_old_offset() {
     play_with(setup, |world| {
         let subject @ Subject { master, .. } = expiring_subject(world);
         let active = kill_standbys(world);
@@ -393,8 +388,7 @@ fn known_bug_a_paused_coordinator_sets_back_a_waiting_node_whose_slow_clock_matc
 
 /// No majority of the clocks agrees during the pause. They are put right once the key is written.
 #[test]
-#[should_panic(expected = "expired early")]
-fn known_bug_a_paused_coordinator_sets_all_nodes_back_while_there_is_no_majority() {
+fn a_paused_coordinator_sets_no_node_back_while_there_is_no_majority() {
     play_with(setup, |world| {
         let key = expiring_subject(world).key;
         let active = kill_standbys(world);
@@ -414,7 +408,7 @@ fn known_bug_a_paused_coordinator_sets_all_nodes_back_while_there_is_no_majority
     });
 }
 
-/// All nodes restart, and each must be told the time within 2 s of its first answer. The first
+/// All nodes restart, and each must know the time within 2 s of its first answer. The first
 /// `wrong` machines have clocks that are all different. The last `silent` nodes answer only once.
 fn restart_and_expect_the_time(world: &mut World, wrong: usize, silent: usize) {
     let nodes = world.nodes().count();
@@ -431,8 +425,11 @@ fn restart_and_expect_the_time(world: &mut World, wrong: usize, silent: usize) {
             Coordinator(ToCoordinator::Clock(_)) => {
                 !answered.insert(packet.from) && packet.from >= nodes - silent
             }
-            Node(ToNode::TellTime { .. }) => {
-                told.insert(packet.to);
+            Node(ToNode::AskTime {
+                cluster_ms: Some(_),
+                ..
+            }) => {
+                told.insert(packet.from);
                 false
             }
             _ => false,
@@ -454,10 +451,8 @@ fn restart_and_expect_the_time(world: &mut World, wrong: usize, silent: usize) {
     assert!(waited.iter().all(|&it| it <= SECOND * 2), "{waited:?}");
 }
 
-/// A node with a wrong clock waits for the time while too few others bear out the offset.
 #[test]
-#[should_panic(expected = "[15s")]
-fn known_bug_a_node_with_a_wrong_clock_waits_for_the_time_while_anothers_readings_are_lost() {
+fn a_node_with_a_wrong_clock_learns_the_time_although_anothers_readings_are_lost() {
     for (nodes, wrong) in [(4, 1), (9, 4)] {
         play_with(
             |seed| Setup::plain(seed, nodes),
@@ -468,8 +463,7 @@ fn known_bug_a_node_with_a_wrong_clock_waits_for_the_time_while_anothers_reading
 
 /// The master answers at the end of the pause a question from before the others' last readings.
 #[test]
-#[should_panic(expected = "expired early")]
-fn known_bug_a_paused_coordinator_sets_back_a_node_that_was_asked_before_the_pause() {
+fn a_paused_coordinator_sets_back_no_node_that_was_asked_before_the_pause() {
     play_with(setup, |world| {
         let Subject { key, master, .. } = expiring_subject(world);
         let active = kill_standbys(world);
@@ -486,6 +480,135 @@ fn known_bug_a_paused_coordinator_sets_back_a_node_that_was_asked_before_the_pau
         set_expiring(world, key, SECOND * 20);
         expect_its_whole_life_and_no_more(world, key);
     });
+}
+
+/// Three of seven clocks are wrong, and two of the others are away for minutes.
+fn right_machines_crash(world: &mut World, error_ms: i64) {
+    let Subject { key, master, .. } = expiring_subject(world);
+    set_expiring(world, key, SECOND * 600);
+    let others = Vec::from_iter(world.nodes().filter(|&it| it != master));
+    for node in [master, others[0], others[1]] {
+        stray(world, node, error_ms);
+    }
+    world.run_for(SECOND * 3);
+    others[2..4].iter().for_each(|&node| world.kill(node));
+    world.run_for(SECOND * 150);
+    assert!(exists(world, key), "it has expired early");
+    let status = clock_status(world);
+    assert!(
+        status.lacks_majority && status.wrong.len() == 3,
+        "{status:?}"
+    );
+    set_expiring(world, key, SECOND * 20);
+    others[2..4].iter().for_each(|&node| world.start(node));
+    expect_its_whole_life_and_no_more(world, key);
+}
+
+pub fn right_machines_crash_beside_fast_ones(world: &mut World) {
+    world.nodes().skip(7).for_each(|node| retire(world, node));
+    right_machines_crash(world, 2 * HOUR_MS);
+}
+
+fn retire(world: &mut World, node: Id) {
+    world.kill(node);
+    world.run_for(SECOND * 20);
+    world.operator().drain(node, false);
+}
+
+#[test]
+fn a_minority_of_clocks_does_not_set_the_time_when_right_machines_are_down() {
+    for error_ms in EITHER_WAY_MS {
+        play(7, |world| right_machines_crash(world, error_ms));
+    }
+    play_with(setup, right_machines_crash_beside_fast_ones);
+}
+
+/// The four are enough to take writes, and the next machine comes a minute after them.
+#[test]
+fn a_minority_of_clocks_that_returns_first_does_not_set_the_time() {
+    for error_ms in EITHER_WAY_MS {
+        play_with(setup, |world| {
+            let Subject {
+                key,
+                master,
+                backups,
+                ..
+            } = expiring_subject(world);
+            set_expiring(world, key, SECOND * 600);
+            world.nodes().for_each(|node| world.kill(node));
+            let first = Vec::from_iter(backups.into_iter().chain([master]));
+            for &node in &first {
+                stray(world, node, error_ms);
+                world.start(node);
+            }
+            for _ in 0..6 {
+                world.run_for(SECOND * 10);
+                first
+                    .iter()
+                    .for_each(|&node| drop(world.try_get_at(node, key)));
+            }
+            assert_eq!(clock_status(world).unsettled.len(), 4);
+            world.nodes().for_each(|node| world.start(node));
+            assert!(exists(world, key), "it has expired early");
+            set_expiring(world, key, SECOND * 20);
+            expect_its_whole_life_and_no_more(world, key);
+        });
+    }
+}
+
+/// Five of nine machines go one by one, and the rest then restart: first in turn, and then together.
+#[test]
+fn machines_that_are_gone_for_good_do_not_stop_expiry() {
+    for is_drained in [false, true] {
+        play_with(setup, |world| {
+            let key = expiring_subject(world).key;
+            for node in world.nodes().skip(4) {
+                world.kill(node);
+                world.run_for(SECOND * 20);
+            }
+            for node in 0..4 {
+                world.kill(node);
+                world.start(node);
+                world.run_for(SECOND * 5);
+            }
+            set_expiring(world, key, SECOND * 20);
+            expect_its_whole_life_and_no_more(world, key);
+            (0..4).for_each(|node| world.kill(node));
+            (0..4).for_each(|node| world.start(node));
+            world.run_for(SECOND * 10);
+            assert_eq!(clock_status(world).unsettled.len(), 4);
+            match is_drained {
+                true => (4..6).for_each(|node| world.operator().drain(node, false)),
+                false => world.run_for(SECOND * 110),
+            }
+            set_expiring(world, key, SECOND * 20);
+            expect_its_whole_life_and_no_more(world, key);
+        });
+    }
+}
+
+/// No coordinator is there to declare it dead, and its wall clock stands still too. After a much
+/// longer pause, its backups would have given up its head.
+pub fn master_is_paused_unawares_and_not_missed(world: &mut World) {
+    let Subject { key, master, .. } = expiring_subject(world);
+    world.coordinators().for_each(|id| world.kill(id));
+    world.run_for(SECOND * 3);
+    world.await_sent(|it| it.from == master && matches!(it.message, Node(ToNode::AskTime { .. })));
+    world.run_for(SECOND / 10);
+    world.pause(master, Step::Receive, FOREVER);
+    world.run_for(SECOND * 10);
+    stray(world, master, -10_000);
+    world.resume_unaware(master, SECOND * 10);
+    set_expiring(world, key, SECOND * 20);
+    world.run_for(SECOND * 15);
+    assert!(exists(world, key), "it has expired early");
+    world.run_for(SECOND * 8);
+    assert!(!exists(world, key), "it has not expired");
+}
+
+#[test]
+fn a_master_sets_no_deadline_by_a_time_that_has_stood_still() {
+    play_with(setup, master_is_paused_unawares_and_not_missed);
 }
 
 /// Returns the active coordinator.

@@ -51,12 +51,20 @@ fn the_id_of_a_log_that_the_store_has_forgotten_is_not_used_again() {
             let mut keys = world.workload.keys.iter();
             keys.any(|key| world.observer.owner(key.slot) == Some(node))
         };
-        let others = world
-            .nodes()
-            .filter(|it| *it != node && !misled.contains(it));
-        others
-            .take(2)
-            .for_each(|giver| world.operator().drain(giver, false));
+        let mut others = Vec::from_iter(
+            world
+                .nodes()
+                .filter(|it| *it != node && !misled.contains(it)),
+        );
+        // A single slot with keys might go to another node.
+        others.sort_by_key(|&giver| {
+            world
+                .keys(|key| world.observer.owner(key.slot) != Some(giver))
+                .len()
+        });
+        for &giver in &others[..2] {
+            world.operator().drain(giver, false);
+        }
         world.run_for(SECOND * 3);
         assert!(owns_a_key(world));
         world.kill(node);

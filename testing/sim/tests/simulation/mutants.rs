@@ -56,6 +56,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         ExpiryWithoutWrite => races::key_expires_and_its_next_master_has_a_slower_clock,
         IgnoreExpiryWatermark => races::key_expires_while_writes_are_refused_and_the_clocks_go_back,
         LowerExpiryWatermarkAtOnce => clocks::watermark_runs_into_the_future,
+        CountOnlyClocksThatAreUp => clocks::right_machines_crash_beside_fast_ones,
+        IgnoreLaterTime => clocks::master_is_paused_unawares_and_not_missed,
         TrustOwnClock => clocks::master_jumps_either_way,
         ServeWithoutTime => clocks::all_restart_and_one_is_fast,
         WatchOutlivesAssignment => races::watched_slot_leaves_and_returns,

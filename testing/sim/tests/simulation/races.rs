@@ -520,7 +520,7 @@ pub fn set_all_clocks(world: &mut World, error_ms: i64) {
     world.run_for(TIME_TO_FOLLOW_CLOCKS);
 }
 
-/// It has a minute to live.
+/// It has a minute to live. The other machines are drained, so that their clocks have no votes.
 pub fn expiring_key_on_three_machines(world: &mut World) -> Subject {
     let subject @ Subject { key, master, .. } = world.subject();
     let command = Command::SetExpiring(world.workload.values.issue(0), 60_000);
@@ -529,6 +529,10 @@ pub fn expiring_key_on_three_machines(world: &mut World) -> Subject {
         world.kill(node);
     }
     world.run_for(SECOND * 3);
+    for node in world.nodes().filter(|&node| node != master).skip(2) {
+        world.operator().drain(node, false);
+    }
+    world.run_for(SECOND);
     subject
 }
 

@@ -1,0 +1,74 @@
+use scatterback_model::clocks::{Clocks, Flaw, GOES_ON, RIGHT_TIME};
+use stateright::{Checker, HasDiscoveries, Model};
+
+const THREE_OF_SEVEN: Clocks = Clocks {
+    machines: 7,
+    wrong: 3,
+    paused: 0,
+    long_absences: false,
+    flaw: None,
+};
+const ONE_PAUSED: Clocks = Clocks {
+    wrong: 1,
+    paused: 1,
+    ..THREE_OF_SEVEN
+};
+
+fn check(model: Clocks) {
+    let checker = model.checker().finish_when(HasDiscoveries::Any);
+    let search = checker.spawn_bfs().join();
+    println!("{} states", search.unique_state_count());
+    search.assert_properties();
+}
+
+fn counterexample(model: Clocks, property: &'static str) {
+    let checker = model
+        .checker()
+        .finish_when(HasDiscoveries::AnyOf([property].into()));
+    let path = checker.spawn_bfs().join().assert_any_discovery(property);
+    println!("{model:?}: {:?}", path.into_actions());
+}
+
+#[test]
+fn a_minority_of_wrong_clocks_misleads_no_node_whichever_machines_are_down() {
+    check(THREE_OF_SEVEN);
+}
+
+#[test]
+fn a_machine_that_was_paused_unawares_misleads_no_node() {
+    check(ONE_PAUSED);
+}
+
+/// This and the next are the limits that docs/guarantees.md states.
+#[test]
+fn wrong_clocks_can_decide_once_no_node_has_a_time_and_the_missing_machines_are_given_up() {
+    let model = Clocks {
+        long_absences: true,
+        ..THREE_OF_SEVEN
+    };
+    counterexample(model, RIGHT_TIME);
+}
+
+#[test]
+fn paused_machines_and_slow_clocks_can_decide_if_they_are_most_of_those_that_are_up() {
+    let model = Clocks {
+        paused: 1,
+        ..THREE_OF_SEVEN
+    };
+    counterexample(model, RIGHT_TIME);
+}
+
+#[test]
+fn each_flaw_in_counting_the_clocks_has_a_counterexample() {
+    for (flaw, model, property) in [
+        (Flaw::CountOnlyThoseUp, THREE_OF_SEVEN, RIGHT_TIME),
+        (Flaw::PanelDecides, THREE_OF_SEVEN, RIGHT_TIME),
+        (Flaw::ServeWithoutTime, THREE_OF_SEVEN, RIGHT_TIME),
+        (Flaw::TakeAnyKeptTime, ONE_PAUSED, RIGHT_TIME),
+        (Flaw::NoDoubtAfterPause, ONE_PAUSED, RIGHT_TIME),
+        (Flaw::AwaitForEver, THREE_OF_SEVEN, GOES_ON),
+    ] {
+        let flaw = Some(flaw);
+        counterexample(Clocks { flaw, ..model }, property);
+    }
+}
