@@ -55,11 +55,6 @@ pub trait Host {
         Ok(false)
     }
 
-    /// Whether slots have left this node for a master that may not know of them yet.
-    fn awaits_new_owner(&self) -> bool {
-        false
-    }
-
     /// The cluster's timeouts.
     fn timing(&self) -> Timing {
         Timing::default()

@@ -259,7 +259,7 @@ impl Active {
         }
         if !map_changes.is_empty() {
             let map = &self.store.committed().map;
-            let is_walked = self.detector.walked_since(map.version, turn).is_some();
+            let is_walked = self.detector.walks.are_under_way(turn);
             (self.publisher).publish(map, since, &map_changes, is_walked, turn.out);
             self.follow_map(turn);
         }

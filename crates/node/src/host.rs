@@ -100,10 +100,6 @@ impl Host for NodeHost<'_> {
         access.unwrap_or_else(|| self.send_elsewhere(slot))
     }
 
-    fn awaits_new_owner(&self) -> bool {
-        self.master.as_deref().is_some_and(Master::awaits_pull)
-    }
-
     fn timing(&self) -> Timing {
         self.config.timing
     }

@@ -84,16 +84,20 @@ pub enum Datagram {
     Answer,
 }
 
-/// Whether the new owners of dead masters' slots know that they have them. A master that has
-/// returned needs this to tell a client that its scan of each master may have missed those slots.
+/// What the new owners of slots may not have known. A node that has lost slots needs this to tell a
+/// client that its scan of each master may have missed them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Heirs {
-    /// They know of all that they were given up to this version of the map.
+    /// They know of all that the node has lost up to this version of the map.
     #[n(0)]
     pub informed_until: u64,
-    /// During the present walks, one may have been scanned or flushed before it knew.
+    /// For nodes of release 0.1.0: an heir may have been scanned or flushed before it knew.
     #[n(1)]
     pub were_walked_early: bool,
+    /// Its losses up to this version have hidden nothing from a scan or a flush. A coordinator
+    /// of release 0.1.0 does not say, and counts only dead masters' heirs in `informed_until`.
+    #[n(2)]
+    pub unwalked_until: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -109,7 +113,7 @@ pub enum ToNode {
         /// share.
         #[cbor(n(2), with = "blob")]
         changes: Bytes,
-        /// When the coordinator made this version, some node had lately been scanned or flushed.
+        /// For nodes of release 0.1.0: some node had lately been scanned or flushed.
         #[cbor(n(3), default)]
         is_walked: bool,
         /// See [`Message::heard_inquiry`].

@@ -77,7 +77,7 @@ pub enum PubSubMessage {
         /// same for every receiver.
         #[cbor(n(4), default)]
         numbers: Vec<u64>,
-        /// Set if both nodes support [`SAFEGUARDS`](crate::FeatureLevel::SAFEGUARDS), in force or not.
+        /// Always set. A node of release 0.1.0 confirms only then.
         #[cbor(n(5), default)]
         wants_confirmation: bool,
         /// Only if it has a message of an ordered connection. The sender waits for the confirmation

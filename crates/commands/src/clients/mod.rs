@@ -204,21 +204,10 @@ impl Clients {
         self.shared.walks.last_step
     }
 
-    /// The coordinator knew of such a command on some node when it made this version of the map. That
-    /// stands `until` then.
-    pub fn hear_of_walks(&mut self, version: u64, now: Time, until: Time) {
-        self.shared.walks.hear(version, now, until);
-    }
-
-    /// What the active coordinator's ping says of that version. The next is due before `overdue_at`.
-    pub fn hear_ping(
-        &mut self,
-        walked_since: Option<u64>,
-        heirs: Option<Box<Heirs>>,
-        is_walked: bool,
-        overdue_at: Time,
-    ) {
-        (self.shared.walks).hear_ping(walked_since, heirs.map(|it| *it), is_walked, overdue_at);
+    /// What the active coordinator's ping says of such commands. If some node has lately run one, that
+    /// stands until the given time.
+    pub fn hear_of_walks(&mut self, heirs: Heirs, walked_until: Option<Time>) {
+        self.shared.walks.hear(heirs, walked_until);
     }
 
     /// When a write was last refused for lack of memory.

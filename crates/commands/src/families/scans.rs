@@ -491,10 +491,10 @@ fn begin_step(request: &mut Request, cursor: u64) -> Outcome<Option<u64>> {
                 },
         ));
     }
-    let version = request.host.map().ok_or(NO_MAP)?.version;
+    request.host.map().ok_or(NO_MAP)?;
     let (walks, session) = (&mut request.shared.walks, &request.session);
     let is_first = cursor == 0 && session.flush_cursor.is_none() && session.listing.is_none();
-    if is_first && walks.must_wait(version, request.clock.now) {
+    if is_first && walks.must_wait(request.clock.now, request.host.timing()) {
         return Err(Stop::Held(Slot::default(), Cause::OldMap));
     }
     let is_outrun = walks.step(request.session, request.clock.now);

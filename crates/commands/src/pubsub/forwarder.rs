@@ -10,7 +10,7 @@ use scatterback_probes::Mark;
 use scatterback_probes::Mutant;
 use scatterback_protocol::map::Member;
 use scatterback_protocol::pubsub::PubSubMessage;
-use scatterback_protocol::{Addr, FeatureLevel, LogId, NodeId, Time};
+use scatterback_protocol::{Addr, LogId, NodeId, Time};
 use std::collections::{BTreeMap, VecDeque};
 
 /// About a millisecond.
@@ -54,7 +54,6 @@ struct Unsent {
     messages: Bytes,
     numbers: Vec<u64>,
     is_ordered: bool,
-    wants_confirmation: bool,
     /// Then its confirmation is waited for no longer.
     until: Time,
 }
@@ -273,13 +272,11 @@ impl Forwarder {
     ) {
         self.batches_sent += 1;
         let receiver = self.receivers.entry(to.id).or_default();
-        let confirms = |it: &Member| it.profile.feature_levels.contains(FeatureLevel::SAFEGUARDS);
-        let is_awaited = confirms(peers.myself) && confirms(to);
         let until = match receiver.excused_until <= peers.now {
             true => peers.now + peers.timing.delivery(),
             false => peers.now,
         };
-        if is_awaited && until > peers.now {
+        if until > peers.now {
             self.unconfirmed.push_back(Sent {
                 to: (to.id, to.log),
                 batch: self.batches_sent,
@@ -292,8 +289,7 @@ impl Forwarder {
             number: self.batches_sent,
             messages,
             numbers,
-            is_ordered: is_ordered && is_awaited,
-            wants_confirmation: is_awaited,
+            is_ordered,
             until,
         };
         if batch.awaits_clock(receiver.clock, peers.now) {
@@ -339,7 +335,7 @@ impl Unsent {
             number: self.number,
             messages: self.messages,
             numbers: self.numbers,
-            wants_confirmation: self.wants_confirmation,
+            wants_confirmation: true,
             awaited_until: self.is_ordered.then_some(awaited_until),
             dead: match self.is_ordered && receiver.map_version < peers.map.version {
                 true => peers.map.members.values().map(last_dead).collect(),

@@ -342,9 +342,9 @@ impl PubSub {
                 number,
                 messages,
                 numbers,
-                wants_confirmation,
                 awaited_until,
                 dead,
+                ..
             } => {
                 for (node, incarnation) in dead {
                     let last = self.said_dead.entry(node).or_default();
@@ -355,17 +355,14 @@ impl PubSub {
                 {
                     return;
                 }
-                if wants_confirmation {
-                    let by = peers.myself.id;
-                    let confirmation = PubSubMessage::Delivered {
-                        by,
-                        publisher,
-                        number,
-                        clock: Some((peers.myself.log, peers.now.0)),
-                        map_version: peers.map.version,
-                    };
-                    peers.out.send(from, confirmation);
-                }
+                let confirmation = PubSubMessage::Delivered {
+                    by: peers.myself.id,
+                    publisher,
+                    number,
+                    clock: Some((peers.myself.log, peers.now.0)),
+                    map_version: peers.map.version,
+                };
+                peers.out.send(from, confirmation);
                 if messages.is_empty() {
                     return;
                 }

@@ -17,7 +17,7 @@ pub struct Publication {
     frame: Bytes,
     channel_bytes: usize,
     is_sharded: bool,
-    /// None for a sharded message, which only one node delivers, and for one from an older build.
+    /// None for a sharded message, which only one node delivers.
     pub stamp: Option<Stamp>,
     /// Only for a message of an ordered connection. Its publisher gets no answer before this time,
     /// unless the message has reached this node.

@@ -4,6 +4,7 @@ use crate::rig::{Rig, assignment, member};
 use scatterback_protocol::LogId;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::map::{MapChange, Member, Source};
+use scatterback_protocol::message::Heirs;
 
 /// Each range, and its owner's port.
 fn ranges(rig: &mut Rig) -> Vec<String> {
@@ -15,7 +16,25 @@ fn ranges(rig: &mut Rig) -> Vec<String> {
     numbers.chunks(3).map(|range| range.join(" ")).collect()
 }
 
+/// Changes the map while no node is being walked.
 fn change(rig: &mut Rig, changes: impl IntoIterator<Item = MapChange>) {
+    change_unreported(rig, changes);
+    let version = rig.host.map.as_ref().unwrap().version;
+    ping(rig, version, version, false);
+}
+
+fn ping(rig: &mut Rig, informed_until: u64, unwalked_until: u64, is_walked: bool) {
+    let heirs = Heirs {
+        informed_until,
+        were_walked_early: is_walked,
+        unwalked_until: Some(unwalked_until),
+    };
+    let until = rig.clock.now + std::time::Duration::from_secs(30);
+    rig.clients.hear_of_walks(heirs, is_walked.then_some(until));
+    rig.serve();
+}
+
+fn change_unreported(rig: &mut Rig, changes: impl IntoIterator<Item = MapChange>) {
     let map = rig.host.map.as_mut().unwrap();
     changes.into_iter().for_each(|change| map.apply(change));
     map.version += 1;
@@ -296,12 +315,6 @@ fn a_cursor_of_an_earlier_process_or_release_is_refused() {
     assert!(rig.ask(&unstamped).starts_with("-ERR this node's"));
 }
 
-/// The coordinator knows of walks when it makes the next version of the map.
-fn hear_of_walks(rig: &mut Rig) {
-    let (next, now) = (rig.host.map.as_ref().unwrap().version + 1, rig.clock.now);
-    (rig.clients).hear_of_walks(next, now, now + std::time::Duration::from_secs(30));
-}
-
 fn is_outrun(rig: &mut Rig, client: usize, command: &str) -> bool {
     rig.send(client, command);
     rig.save();
@@ -313,10 +326,10 @@ fn after_a_loss_of_slots_during_walks_each_address_and_each_older_connection_is_
     for command in ["SCAN 0", "KEYS *", "FLUSHALL"] {
         let mut rig = Rig::new();
         rig.serve();
-        hear_of_walks(&mut rig);
+        ping(&mut rig, 0, 0, true);
         assert!(!is_outrun(&mut rig, 0, command));
         let moved = [MapChange::Member(member(2)), assignment(2, 0, 9)];
-        change(&mut rig, moved);
+        change_unreported(&mut rig, moved);
         assert!(!is_outrun(&mut rig, 0, &format!("INSLOTS 10 19 {command}")));
         for (client, host, is_told) in [(0, 1, true), (1, 1, true), (4, 1, false), (5, 2, true)] {
             if client > 3 {
@@ -326,6 +339,9 @@ fn after_a_loss_of_slots_during_walks_each_address_and_each_older_connection_is_
             assert_eq!(is_outrun(&mut rig, client, command), is_told);
             assert!(!is_outrun(&mut rig, client, command));
         }
+        // The walk's node may have died, and its client may still come.
+        ping(&mut rig, 1, 1, false);
+        assert!(is_outrun(&mut rig, 3, command));
         rig.wait_ms(30_000);
         assert!(!is_outrun(&mut rig, 2, command));
     }
@@ -338,18 +354,17 @@ fn a_recovery_of_other_slots_does_not_keep_a_master_from_being_scanned() {
     let others = [2, 3].map(|it| MapChange::Member(member(it)));
     change(&mut rig, others);
     change(&mut rig, [assignment(3, 10, 19)]);
-    rig.serve();
-    hear_of_walks(&mut rig);
     let dead = Member {
         up: false,
         ..member(3)
     };
-    change(&mut rig, [MapChange::Member(dead), assignment(2, 0, 9)]);
+    change_unreported(&mut rig, [MapChange::Member(dead), assignment(2, 0, 9)]);
+    ping(&mut rig, 3, 2, true);
     assert!(is_outrun(&mut rig, 0, "SCAN 0"));
     assert!(!is_outrun(&mut rig, 0, "SCAN 0"));
 }
 
-/// A coordinator of `be3a1d5` does not say whether the heir knows of its slots.
+/// A coordinator of release 0.1.0 does not say whether every new owner knows of its slots.
 #[test]
 fn a_node_that_joins_during_a_recovery_under_an_old_coordinator_waits_for_its_end() {
     let mut rig = Rig::new();
@@ -362,15 +377,16 @@ fn a_node_that_joins_during_a_recovery_under_an_old_coordinator_waits_for_its_en
         is_complete: true,
     });
     let inherited = MapChange::Assignment(inherited);
-    change(&mut rig, [MapChange::Member(member(2)), inherited]);
+    change_unreported(&mut rig, [MapChange::Member(member(2)), inherited]);
+    let heirs = Heirs {
+        informed_until: 9,
+        ..Heirs::default()
+    };
+    rig.clients.hear_of_walks(heirs, None);
     rig.serve();
-    rig.wait_ms(1000);
-    hear_of_walks(&mut rig);
-    let (version, now) = (rig.host.map.as_ref().unwrap().version, rig.clock.now);
-    let overdue_at = now + std::time::Duration::from_secs(2);
-    (rig.clients).hear_ping(Some(version + 1), None, true, overdue_at);
+    rig.wait_ms(2000);
     assert!((0..3).all(|_| is_outrun(&mut rig, 0, "SCAN 0")));
-    change(&mut rig, [assignment(2, 0, 9)]);
+    change_unreported(&mut rig, [assignment(2, 0, 9)]);
     assert!(is_outrun(&mut rig, 0, "SCAN 0"));
     assert!(!is_outrun(&mut rig, 0, "SCAN 0"));
 }
@@ -380,10 +396,9 @@ fn nobody_is_told_of_a_gain_or_of_a_loss_before_the_walks() {
     let mut rig = Rig::new();
     let moved = [MapChange::Member(member(2)), assignment(2, 0, 9)];
     change(&mut rig, moved);
-    rig.serve();
-    hear_of_walks(&mut rig);
+    ping(&mut rig, 1, 1, true);
     assert!(!is_outrun(&mut rig, 0, "SCAN 0"));
-    change(&mut rig, [assignment(1, 0, 9)]);
+    change_unreported(&mut rig, [assignment(1, 0, 9)]);
     assert!(!is_outrun(&mut rig, 1, "SCAN 0"));
 }
 

@@ -6,6 +6,7 @@
 //! recovery. The decision itself is in [`verdict`].
 
 use super::verdict::{self, Conditions, Evidence, Verdict};
+use super::walks::Walks;
 use crate::balance::Reserve;
 use crate::store::State;
 use crate::{Ticks, Turn};
@@ -14,8 +15,8 @@ use scatterback_probes::Mark;
 use scatterback_protocol::admin::Figures;
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Member;
-use scatterback_protocol::message::{Heirs, ToNode, decode};
-use scatterback_protocol::{Addr, AssignmentId, LogId, NodeId, Timing};
+use scatterback_protocol::message::{ToNode, decode};
+use scatterback_protocol::{Addr, LogId, NodeId, Timing};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -37,13 +38,7 @@ pub struct Detector {
     reserve: Option<Reserve>,
     /// Each ping also tells its node whether the store answers.
     can_record: bool,
-    /// A node's report that it has been scanned or flushed stands until the next is overdue.
-    walked_until: Ticks,
-    /// The first version of the map that was made while such reports stood.
-    walked_since: Option<u64>,
-    heirs: Heirs,
-    /// The last version whose heirs were noted.
-    map_version: u64,
+    pub walks: Walks,
 }
 
 #[derive(Default)]
@@ -63,23 +58,6 @@ struct Contact {
     is_rejoining: bool,
     /// It has been told how far it may grow.
     is_limited: bool,
-    /// The newest slot epoch that it was given with a dead source, and the map's version then.
-    inheritance: Option<(AssignmentId, u64)>,
-    /// It was a member under the last coordinator, and has not yet reported to this one.
-    is_unheard: bool,
-}
-
-impl Contact {
-    /// The version of the map that it has reported, if that lacks slots which it has inherited.
-    /// Who inherited under the last coordinator is not known, nor whether it was walked too early.
-    fn uninformed_at(&self) -> Option<u64> {
-        if self.is_unheard {
-            return Some(0);
-        }
-        let (_, given_at) = self.inheritance?;
-        let reported = self.health.as_ref().map_or(0, |it| it.map_version);
-        (reported < given_at).then_some(reported)
-    }
 }
 
 /// A suspect that has been pinged, and has not answered since.
@@ -101,10 +79,7 @@ impl Detector {
             slow_answers: BTreeMap::new(),
             reserve: None,
             can_record: true,
-            walked_until: 0,
-            walked_since: None,
-            heirs: Heirs::default(),
-            map_version: 0,
+            walks: Walks::default(),
         }
     }
 
@@ -125,15 +100,6 @@ impl Detector {
     pub fn reports_walks(&self, node: NodeId) -> bool {
         let health = self.contacts.get(&node).and_then(|it| it.health);
         health.is_some_and(|it| it.is_walked)
-    }
-
-    /// From which version of the map on a client may have been scanning or flushing the masters one
-    /// by one. `next_version` is the first that no node has been sent yet.
-    pub fn walked_since(&mut self, next_version: u64, turn: &Turn) -> Option<u64> {
-        let is_walked = turn.ticks < self.walked_until;
-        self.heirs.were_walked_early &= is_walked;
-        self.walked_since = is_walked.then(|| self.walked_since.unwrap_or(next_version));
-        self.walked_since
     }
 
     /// Whether some node is being probed, and so may be declared dead at any moment.
@@ -213,31 +179,14 @@ impl Detector {
             if let Entry::Vacant(entry) = self.contacts.entry(member.id) {
                 entry.insert(Contact {
                     log: member.log,
-                    is_unheard: self.map_version == 0,
                     ..Contact::default()
                 });
                 new.push(member.id);
             }
         }
-        for it in state.map.assignments() {
-            let is_inherited = it.sources.iter().any(|it| state.live_log(it.log).is_none());
-            if is_inherited
-                && let Some(heir) = self.contacts.get_mut(&it.node)
-                && heir.log == it.log
-                && heir.inheritance.is_none_or(|(epoch, _)| epoch < it.epoch)
-            {
-                heir.inheritance = Some((it.epoch, state.map.version));
-            }
-        }
-        self.map_version = state.map.version;
-        self.count_informed_heirs();
+        self.walks.follow_map(state);
         new.into_iter()
             .for_each(|node| self.ping(node, state, turn));
-    }
-
-    fn count_informed_heirs(&mut self) {
-        let oldest = self.contacts.values().filter_map(Contact::uninformed_at);
-        self.heirs.informed_until = oldest.min().unwrap_or(self.map_version);
     }
 
     pub fn ponged(
@@ -265,11 +214,9 @@ impl Detector {
         contact.figures = figures;
         contact.clock_lead_ms =
             incarnation.map(|(_, it)| turn.wall_ms.wrapping_sub(it.cluster_ms()) as i64);
-        if incarnation.is_some_and(|(_, health)| health.is_walked) {
-            self.heirs.were_walked_early |= contact.uninformed_at().is_some();
-            self.walked_until = turn.ticks + 2 * turn.config.ticks_in(Timing::heartbeat);
+        if let Some((log, health)) = &incarnation {
+            self.walks.hear(*log, health, turn);
         }
-        contact.is_unheard = false;
         (contact.health, contact.is_rejoining) =
             (incarnation.map(|(_, health)| health), incarnation.is_none());
         if self.probes.remove(&node).is_some() {
@@ -305,7 +252,7 @@ impl Detector {
     /// Sends the heartbeat, spread evenly over the ticks. It catches a master that died together
     /// with its head's backups, so that nobody reports it.
     pub fn tick(&mut self, state: &State, turn: &mut Turn) {
-        self.count_informed_heirs();
+        self.walks.advance(turn);
         let (heartbeat, retry) = (
             turn.config.ticks_in(Timing::heartbeat),
             turn.config.ticks_in(Timing::retry),
@@ -473,6 +420,7 @@ impl Detector {
         contact.is_limited |= limit.is_some();
         let (counter, map_version, can_record) =
             (state.counter, state.map.version, self.can_record);
+        let heirs = self.walks.heirs_of(contact.log, turn);
         let ping = ToNode::Ping {
             node,
             counter,
@@ -480,12 +428,13 @@ impl Detector {
             growth_limit: limit.map(|it| it.live_bytes_max),
             can_record,
             grown_bytes_max: limit.map(|it| (contact.log, it.grown_bytes_max)),
-            walked_since: self.walked_since(map_version + 1, turn),
+            walked_since: (heirs.unwalked_until.map(|it| it + 1))
+                .filter(|_| self.walks.are_under_way(turn)),
             can_tell_time: true,
             fence: None,
             inquiry: None,
             heard_inquiry: Default::default(),
-            heirs: (true).then(|| Box::new(self.heirs)),
+            heirs: Some(Box::new(heirs)),
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);

@@ -6,6 +6,7 @@
 //! | [`admission`] | the decision whether a node may join |
 //! | [`witnesses`] | who must know of a new node before it joins |
 //! | [`detector`], [`verdict`] | pings and probes, and the decision that a silent node is dead |
+//! | [`walks`] | whether a loss of slots may have hidden keys from a scan of each master |
 //! | [`cut_off`] | masters that answer the coordinator but reach too few backups |
 //! | [`exits`] | deaths that a watcher has proven |
 //! | [`duty`] | leaving, draining, and disks that are nearly full or have failed |
@@ -30,6 +31,7 @@ mod old_clocks;
 pub mod spelling;
 mod timeline;
 mod verdict;
+mod walks;
 pub mod witnesses;
 
 pub use detector::Detector;

@@ -3,6 +3,7 @@
 
 use crate::failback;
 use crate::stage::{SECOND, Stage, play_with};
+use scatterback_protocol::Slot;
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_sim::clients::{KeyKind, Reply};
 use scatterback_sim::world::Id;
@@ -31,21 +32,26 @@ fn scan(world: &mut World, node: Id) -> Option<Vec<Vec<u8>>> {
         if (reply.as_ref()).is_some_and(|it| it.is_error("ERR this node's slots have changed")) {
             return None;
         }
-        let Some(Reply::Array(parts)) = &reply else {
-            panic!("SCAN got {reply:?}");
-        };
-        let [Reply::Bulk(next), Reply::Array(found)] = &parts[..] else {
-            panic!("SCAN got {reply:?}");
-        };
-        keys.extend(found.iter().filter_map(|it| match it {
-            Reply::Bulk(key) => Some(key.clone()),
-            _ => None,
-        }));
-        cursor = String::from_utf8_lossy(next).into();
+        cursor = take_keys(&reply, &mut keys);
         if cursor == "0" {
             return Some(keys);
         }
     }
+}
+
+/// Returns the next cursor.
+fn take_keys(reply: &Option<Reply>, keys: &mut impl Extend<Vec<u8>>) -> String {
+    let Some(Reply::Array(parts)) = reply else {
+        panic!("a scan got {reply:?}");
+    };
+    let [Reply::Bulk(next), Reply::Array(found)] = &parts[..] else {
+        panic!("a scan got {reply:?}");
+    };
+    keys.extend(found.iter().filter_map(|it| match it {
+        Reply::Bulk(key) => Some(key.clone()),
+        _ => None,
+    }));
+    String::from_utf8_lossy(next).into()
 }
 
 fn slots_of(world: &World, node: Id) -> usize {
@@ -239,31 +245,55 @@ fn the_next_try_misses_no_keys_at_a_new_owner_that_has_an_old_map() {
     });
 }
 
-/// The client has read the map anew.
-#[test]
-#[should_panic(expected = "a scan of each master has missed keys")]
-fn known_bug_a_scan_that_leaves_out_a_drained_master_misses_its_keys() {
-    play_with(setup, |world| {
-        let (last, mut met) = (world.nodes().end - 1, BTreeSet::new());
-        for node in 0..last {
-            met.extend(scan(world, node).expect("no slot has moved yet"));
+/// Scans the cluster with `CLUSTERSCAN`, and demands that no cold key is missed. `between` may act
+/// once, when the scan has come to the last master.
+fn scan_cluster(world: &mut World, between: impl FnOnce(&mut World, Id)) {
+    let (mut cursor, mut met, mut between) = ("0".to_owned(), BTreeSet::new(), Some(between));
+    let last = world.nodes().end - 1;
+    while met.is_empty() || cursor != "0" {
+        let owner = |world: &World| world.observer.owner(Slot::of(cursor.as_bytes()));
+        if let Some(between) = between.take_if(|_| cursor != "0" && owner(world) == Some(last)) {
+            between(world, last);
         }
-        drain(world, last);
-        assert_eq!(slots_of(world, last), 0);
-        demand_cold_keys(world, &met);
+        let node = owner(world).expect("every slot has an owner");
+        let reply = ask(world, node, &format!("CLUSTERSCAN {cursor} COUNT 100"));
+        cursor = take_keys(&reply, &mut met);
+    }
+    assert!(between.is_none());
+    demand_cold_keys(world, &met);
+}
+
+/// A scan of each master cannot be told here, since its client would not come to the drained one.
+#[test]
+fn a_cluster_scan_that_leaves_out_a_drained_master_misses_none_of_its_keys() {
+    play_with(setup, |world| {
+        scan_cluster(world, |world, last| {
+            drain(world, last);
+            assert_eq!(slots_of(world, last), 0);
+        })
     });
 }
 
+/// A scan of each master would look like two clients' scans here.
 #[test]
-#[should_panic(expected = "a scan of each master has missed keys")]
-fn known_bug_a_scan_that_pauses_for_long_misses_a_drained_masters_keys() {
+fn nor_does_one_that_pauses_for_long() {
     play_with(setup, |world| {
-        try_each_master(world, |world, node, _| {
-            if node + 2 == world.nodes().end {
-                world.run_for(SECOND * 70);
-                drain(world, node + 1);
-            }
-        });
+        scan_cluster(world, |world, last| {
+            world.run_for(SECOND * 70);
+            drain(world, last);
+        })
+    });
+}
+
+/// To the drained node, a scan of each master would look like the other one's next try here.
+#[test]
+fn nor_does_one_from_the_same_address_as_a_scan_that_was_told() {
+    play_with(setup, |world| {
+        scan_cluster(world, |world, last| {
+            keep_scanning(world, 0, 1);
+            drain(world, last);
+            assert!(scan(world, last).is_none());
+        })
     });
 }
 
@@ -341,6 +371,85 @@ fn nor_if_the_move_has_ended_before_the_old_owner_is_visited() {
         });
         scan_each_master(world, |_, _, _| {});
     });
+}
+
+#[test]
+fn nor_if_the_old_owner_has_crashed_and_returned_meanwhile() {
+    play_with(setup, |world| {
+        move_slots_unheard(world);
+        let last = world.nodes().end - 1;
+        world.kill(last);
+        world.run_for(SECOND * 2);
+        world.start(last);
+        world.run_for(SECOND * 2);
+        world.obstruct(Fate::Lost, SECOND * 2, |it| {
+            it.to == 0 && matches!(it.message, Message::Node(ToNode::Ping { .. }))
+        });
+        try_each_master(world, |_, _, _| {});
+    });
+}
+
+/// Masters are drained, crash and return, and coordinators die, while maps, pings and their answers are
+/// lost. That goes on before a scan, and between its visits. Afterwards a scan must be able to pass.
+#[test]
+fn no_random_schedule_makes_a_scan_of_each_master_miss_keys_in_silence() {
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        let mut random = fastrand::Rng::with_seed(world.setup.seed);
+        for _ in 0..3 {
+            (0..random.u8(..4)).for_each(|_| disturb(world, &mut random));
+            let mut met = BTreeSet::new();
+            let has_passed = world.nodes().all(|node| {
+                let keys = scan_unless_refused(world, node);
+                if random.u8(..4) == 0 {
+                    disturb(world, &mut random);
+                }
+                keys.map(|keys| met.extend(keys)).is_some()
+            });
+            if has_passed {
+                demand_cold_keys(world, &met);
+            }
+            world.run_for(SECOND * 70);
+        }
+        scan_each_master(world, |_, _, _| {});
+    });
+}
+
+fn disturb(world: &mut World, random: &mut fastrand::Rng) {
+    let (node, last) = (random.usize(world.nodes()), world.nodes().end - 1);
+    let time = SECOND / 1000 * random.u32(..4000);
+    match random.u8(..7) {
+        0 | 1 => world.obstruct(Fate::Lost, time * 2, move |it| {
+            it.to == node && matches!(it.message, Message::Node(ToNode::Map { .. }))
+        }),
+        2 => world.obstruct(Fate::Lost, time, move |it| {
+            it.to == node && matches!(it.message, Message::Node(ToNode::Ping { .. }))
+                || it.from == node
+                    && matches!(it.message, Message::Coordinator(ToCoordinator::Pong { .. }))
+        }),
+        3 => {
+            world.operator().drain(last, random.bool());
+            world.run_for(time / 4);
+        }
+        4 | 5 => {
+            world.kill(node);
+            world.run_for(time);
+            world.start(node);
+            world.run_for(time / 2);
+        }
+        _ => {
+            world.coordinators().for_each(|it| world.kill(it));
+            world.coordinators().for_each(|it| world.start(it));
+            world.run_for(time);
+        }
+    }
+}
+
+/// None after any error, or silence.
+fn scan_unless_refused(world: &mut World, node: Id) -> Option<Vec<Vec<u8>>> {
+    let reply = ask(world, node, "SCAN 0 COUNT 10000").filter(|it| matches!(it, Reply::Array(_)));
+    let mut keys = Vec::new();
+    (take_keys(&Some(reply?), &mut keys) == "0").then_some(keys)
 }
 
 /// The last master crashes and returns, and the first does not hear that it is one of the heirs.
@@ -484,8 +593,7 @@ fn nor_if_that_master_is_visited_before_its_first_ping() {
 }
 
 #[test]
-#[should_panic(expected = "the node cannot be scanned")]
-fn known_bug_a_node_that_has_just_joined_cannot_be_scanned_without_a_coordinator() {
+fn a_node_that_has_just_joined_can_be_scanned_without_a_coordinator() {
     play_with(setup, |world| {
         world.run_for(SECOND * 20);
         return_under_the_next_coordinator(world, vec![0]);
@@ -494,19 +602,5 @@ fn known_bug_a_node_that_has_just_joined_cannot_be_scanned_without_a_coordinator
         let last = world.nodes().end - 1;
         let has_passed = (0..3).any(|_| scan(world, last).is_some());
         assert!(has_passed, "the node cannot be scanned");
-    });
-}
-
-/// To the drained node, the second scan looks like the first one's next try.
-#[test]
-#[should_panic(expected = "a scan of each master has missed keys")]
-fn known_bug_a_scan_from_the_same_address_as_one_that_was_told_misses_a_drained_masters_keys() {
-    play_with(setup, |world| {
-        try_each_master(world, |world, node, _| {
-            if node + 2 == world.nodes().end {
-                drain(world, node + 1);
-                assert!(scan(world, node + 1).is_none());
-            }
-        });
     });
 }
