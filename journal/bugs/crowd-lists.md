@@ -1,5 +1,7 @@
 # A crowd of clients that wrote and closed took quadratic time and memory at the proxy
 
+*The fix below has been replaced by [one rule](../late-writes-at-the-proxy.md).*
+
 **State:** fixed. The lists of this fix have since been replaced by [lists for each key](untaken-write.md).
 
 **How it showed.** In [the attack on another fix](unread-close.md#the-attack), 12,000 connections wrote to the same two slots and closed or reset at once. Other clients' writes to those slots waited for many seconds.

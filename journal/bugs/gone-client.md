@@ -1,5 +1,7 @@
 # At the proxy, the writes of a client that had timed out replaced newer values
 
+*The fix below has been replaced by [one rule](../late-writes-at-the-proxy.md).*
+
 **State:** partly fixed.
 
 **How it showed.** In [`proxy/gone_client`](../../testing/reproductions/proxy/gone_client.py), a master is paused. A hundred clients send a `SET`, close their connections after 200 ms, and write a newer value over another.

@@ -1,12 +1,14 @@
 # A close that got stuck behind a paused proxy let older writes replace a newer one
 
+*The fix below has been replaced by [one rule](../late-writes-at-the-proxy.md).*
+
 **State:** partly fixed.
 
 **How it showed.** While the proxy was stopped, a client sent 5,000 `SET`s, waited 1.5 s, closed, and wrote a newer value over another connection. The older value came back in 8 of 8 tries, as it did at `be3a1d5`.
 
 **Cause.** The close was [stuck on the client's machine](half-closed-client.md). The proxy counts a silence only from when it has read a request, so it saw none, and ran both connections side by side.
 
-**Fix.** The proxy notes every 25 ms, and at each read, that it is running. After a gap of 100 ms, the clients whose sockets are backed up get a head start of about 175 ms, during which the others' next writes wait ([`pause.rs`](../../crates/proxy/src/pause.rs)).
+**Fix.** The proxy notes every 25 ms, and at each read, that it is running. After a gap of 100 ms, the clients whose sockets are backed up get a head start of about 175 ms, during which the others' next writes wait (`pause.rs`).
 By then a reply has brought a reset, or the pipeline has been silent for long enough to be doubted. The backed-up clients are not held or doubted for the pause, so it stops no loader of theirs.
 
 **Test.** `no_write_overtakes_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused` fails without the fix. The first case now keeps its value in 8 of 8 tries.

@@ -1,5 +1,7 @@
 # A write overtook those of a closed client at the same proxy, which was not reading that connection
 
+*The fix below has been replaced by [one rule](../late-writes-at-the-proxy.md).*
+
 **State:** fixed. [A later fix](untaken-write.md) covers the writes that the proxy had not taken, and holds keys in place of slots. This file describes the proxy before that.
 
 **How it showed.** The audit [probably met it once](gone-client.md). In [`proxy/unread_close`](../../testing/reproductions/proxy/unread_close.py), a client sends 2,000 writes while the master is paused, closes after 80 ms, and writes a newer value through the same proxy. The master then resumes.
@@ -8,7 +10,7 @@ At 24f71d60, 18 of 20 acknowledged values from a new connection were replaced, a
 **Cause.** Later writes wait for a departed client's only once the proxy knows that it has left. A connection is not read while its window is full, or while a command waits for its turn, and was then checked only every 50 ms.
 If the outage ended within that time, the proxy also took more of its requests without another look. A busy proxy could serve another connection first even if it was reading this one.
 
-**Fix.** All client sockets are in one `epoll` set that reports only closes ([closes.rs](../../crates/proxy/src/closes.rs)). Before a write is queued, the proxy notes the closes that have arrived, so the write waits for what those clients have left in its slot.
+**Fix.** All client sockets are in one `epoll` set that reports only closes (`closes.rs`). Before a write is queued, the proxy notes the closes that have arrived, so the write waits for what those clients have left in its slot.
 The runtime polls that set along with the sockets. So it already knows whether a close came before the first request of a read that had to wait, and only a pipeline needs a system call. A session that is waiting for replies judges its close at once, by the same rules as before.
 
 **Tests.** `no_write_overtakes_those_of_a_client_that_has_closed_while_it_was_not_being_read`, `no_write_overtakes_those_of_a_client_whose_close_a_busy_proxy_has_yet_to_read` and `no_more_is_taken_from_a_client_that_has_given_up_just_before_an_outage_ends`, in [giving_up.rs](../../crates/proxy/tests/safeguards/giving_up.rs). Each fails without the fix.

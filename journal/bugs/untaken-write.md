@@ -1,5 +1,7 @@
 # A write that the proxy had not yet taken replaced one that its client made after closing
 
+*The fix below has been replaced by [one rule](../late-writes-at-the-proxy.md).*
+
 **State:** partly fixed.
 
 **How it showed.** A client sends a write behind a `WATCH` or a full window, closes at once, and writes a newer value through the same proxy. In [`proxy/untaken_write`](../../testing/reproductions/proxy/untaken_write.py), with no fault, all 60 newer values were replaced at be3a1d5. Now none is.
@@ -7,7 +9,7 @@
 **Cause.** Later writes [waited only for those that the proxy had taken](unread-close.md), since it did not know what the rest of the input held. Commands that run alone, such as a script without keys, neither waited nor were waited for. A connection that was not yet accepted was not watched at all.
 The wait was also for a whole slot, so a departed loader or [a crowd](crowd-lists.md) held up the slot's other keys, and could put their writes in doubt.
 
-**Fix.** What departed clients may still write is listed by key ([left_behind.rs](../../crates/proxy/src/left_behind.rs)). A script is listed under its slot. A script without keys and a flush are listed under everything.
+**Fix.** What departed clients may still write is listed by key (`left_behind.rs`). A script is listed under its slot. A script without keys and a flush are listed under everything.
 So is the rest of a client's input, from its close until the proxy has read and parsed that ahead. A write waits, when its turn comes, for the clients in its lists that left before its own did, so no two wait for each other. Before a write is queued, the waiting connections are accepted.
 
 A wait for input that has not been taken does not count toward the 500 ms after which a client overtakes a crowd, nor against a loader that has already ended its input. [Two earlier attempts](unread-close.md) failed for want of that.
@@ -51,7 +53,7 @@ A client that has waited less than 250 ms and closes straight after a request is
 ## The order of closes
 
 A connection that was not yet accepted counted as having closed when it was accepted. A client that had closed it, and then wrote and half-closed an older connection, overtook its own write.
-The kernel's times of a close come in steps of up to 10 ms, which is too coarse. But it can record when each packet arrived, to the nanosecond, and shows that for data that has not been read ([arrival.rs](../../crates/proxy/src/arrival.rs)).
+The kernel's times of a close come in steps of up to 10 ms, which is too coarse. But it can record when each packet arrived, to the nanosecond, and shows that for data that has not been read (`arrival.rs`).
 So the proxy now notes closes before it reads, and puts a new connection among them by the time of its last data. On a Unix socket, one that has fully closed goes first, since it gets no `OK`.
 In `proxy/close_order`, 60 of 160 values were replaced, and now none is. The tests are `a_client_that_half_closes_overtakes_no_connection_that_is_not_yet_accepted` and `closes_count_in_their_order_and_not_in_that_of_their_connections`.
 

@@ -69,7 +69,7 @@ pub mod routing {
     pub use crate::access::is_denial;
     pub use crate::connect::{Stream, dial, survey_seeds};
     pub use crate::home::Home;
-    pub use crate::once::{Senders, Ticket, UNKNOWN_WORD};
+    pub use crate::once::{Senders, Ticket};
     pub use crate::retry::{
         Departures, Losses, Redirection, Retries, Retry, error_of, is_lasting, pause,
     };

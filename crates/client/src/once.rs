@@ -7,13 +7,12 @@
 
 use crate::{Command, Slot};
 use foldhash::HashMap;
+use scatterback_protocol::late::Stamp;
 use smallvec::SmallVec;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-/// What a node of release `8b5a952` answers to a word in place of `acked`.
-pub const UNKNOWN_WORD: &str = "ERR seq, acked and sent-ms must be whole numbers";
 /// How a node begins to refuse a script whose slot may differ between attempts.
 const SLOT_MAY_VARY: &str = "ERR within ONCE, a script must declare a key";
 
@@ -25,6 +24,7 @@ pub struct Senders {
     slots: Mutex<HashMap<Slot, SlotSenders>>,
     /// What is added to this machine's clock.
     correction_ms: AtomicI64,
+    clock_ms: fn() -> u128,
 }
 
 /// One sender, kept for one write until this is dropped.
@@ -37,9 +37,12 @@ pub struct Ticket {
     /// The write is not to run any more. The node is asked what became of it instead, and answers
     /// with an array: of the saved reply, or of nothing if the write has not run and never will.
     pub is_settling: bool,
-    /// A script's first key decides where the receipt lies. Nodes of release `8b5a952` may find
-    /// another slot in each attempt, so the write is sent in a form that they refuse.
+    /// A script's first key decides where the receipt lies, so the node may refuse to keep one.
     pub is_placed_by_script: bool,
+    /// For the next attempt: until when the write's sender vouches for its client.
+    pub stamp: Option<Stamp>,
+    /// The four words of a `ONCE` that a proxy's client has chosen, in place of this sender's.
+    given: Option<Box<[Vec<u8>; 4]>>,
 }
 
 #[derive(Debug, Default)]
@@ -56,11 +59,17 @@ impl Senders {
     pub fn new() -> std::io::Result<Senders> {
         let mut identity = [0; 12];
         getrandom::fill(&mut identity)?;
-        Ok(Senders {
+        Ok(Senders::with(identity, own_clock_ms))
+    }
+
+    /// For a simulation, which has its own randomness and its own calendar.
+    pub fn with(identity: [u8; 12], clock_ms: fn() -> u128) -> Senders {
+        Senders {
             identity,
             slots: Mutex::default(),
             correction_ms: AtomicI64::new(0),
-        })
+            clock_ms,
+        }
     }
 
     /// A name for one write to this slot.
@@ -78,16 +87,19 @@ impl Senders {
             sent_ms: self.now_ms().max(senders.sent_ms_min),
             is_settling: false,
             is_placed_by_script: false,
+            stamp: None,
+            given: None,
         }
     }
 
-    pub(crate) fn set_time(&self, now_ms: u64) {
-        let correction_ms = (now_ms as i64).saturating_sub(own_clock_ms() as i64);
+    /// Says what time it is in the cluster, in milliseconds since 1970.
+    pub fn set_time(&self, now_ms: u64) {
+        let correction_ms = (now_ms as i64).saturating_sub((self.clock_ms)() as i64);
         self.correction_ms.store(correction_ms, Relaxed);
     }
 
     fn now_ms(&self) -> u128 {
-        own_clock_ms().saturating_add_signed(self.correction_ms.load(Relaxed).into())
+        (self.clock_ms)().saturating_add_signed(self.correction_ms.load(Relaxed).into())
     }
 
     fn lock(&self) -> MutexGuard<'_, HashMap<Slot, SlotSenders>> {
@@ -100,6 +112,17 @@ impl Ticket {
     pub fn for_any_slot(mut self) -> Ticket {
         self.sent_ms = self.senders.now_ms();
         self
+    }
+
+    /// Has the write go under a client's own name, `seq`, `acked` and `sent-ms`.
+    pub fn give(&mut self, words: [Vec<u8>; 4]) {
+        self.is_settling = words[2].eq_ignore_ascii_case(b"settle");
+        self.given = Some(Box::new(words));
+    }
+
+    /// Whether it has been [given](Self::give) its words.
+    pub fn is_given(&self) -> bool {
+        self.given.is_some()
     }
 
     /// Makes it the name of a new write by the same sender. Once that has run, no attempt under the
@@ -157,36 +180,45 @@ impl Ticket {
     /// Whether this error says that the node cannot make the write safe to repeat. Unless an earlier
     /// attempt is in doubt, it may then be sent without a ticket.
     pub fn is_unusable(&self, error: &str) -> bool {
-        self.is_placed_by_script && (error == UNKNOWN_WORD || error.starts_with(SLOT_MAY_VARY))
+        self.is_placed_by_script && error.starts_with(SLOT_MAY_VARY)
     }
 
-    /// The sender's name and the write's number, as a node knows them.
-    pub fn id(&self) -> ([u8; 18], i64) {
-        // Each slot has its own numbers. So the name holds the slot, in case the write turns out to
-        // be on another one, as a script's can.
+    /// Has a node of release 0.1 refuse the write, if that is still waiting there.
+    pub fn withdrawal(&self) -> Command {
+        let command = Command::keyless("CLIENT").arg("WITHDRAW");
+        command.arg(self.name()).number(self.seq)
+    }
+
+    /// Each slot has its own numbers. So the name holds the slot, in case the write turns out to be on
+    /// another one, as a script's can.
+    fn name(&self) -> [u8; 18] {
         let mut name = [0; 18];
         name[..12].copy_from_slice(&self.senders.identity);
         name[12..16].copy_from_slice(&self.sender.to_le_bytes());
         name[16..].copy_from_slice(&u16::from(self.slot).to_le_bytes());
-        (name, self.seq)
+        name
     }
 
     /// Appends `ONCE sender seq acked sent-ms command...`. Acknowledging all before it also
     /// keeps a write that this sender gave up from taking effect after this one.
     pub fn encode(&self, command: &Command, wire: &mut Vec<u8>) {
-        let (name, _) = self.id();
+        let name = self.name();
         let [mut seq, mut acked, mut sent_ms] = [itoa::Buffer::new(); 3];
-        let numbers = [
-            seq.format(self.seq),
-            match self.is_settling {
-                true => "SETTLE",
-                false if self.is_placed_by_script => "EARLIER",
-                false => acked.format(self.seq - 1),
-            },
-            sent_ms.format(self.sent_ms),
-        ];
-        let [seq, acked, sent_ms] = numbers.map(str::as_bytes);
-        command.encode_after(&[b"ONCE", &name, seq, acked, sent_ms], wire);
+        let [name, seq, acked, sent_ms] = match &self.given {
+            Some(words) => words.each_ref().map(Vec::as_slice),
+            None => [
+                &name[..],
+                seq.format(self.seq).as_bytes(),
+                acked.format(self.seq - 1).as_bytes(),
+                sent_ms.format(self.sent_ms).as_bytes(),
+            ],
+        };
+        let acked = if self.is_settling { b"SETTLE" } else { acked };
+        let mut time = SmallVec::<[u8; 40]>::from_slice(sent_ms);
+        if let Some(stamp) = &self.stamp {
+            time.extend_from_slice(&stamp.encode());
+        }
+        command.encode_after(&[b"ONCE", name, seq, acked, &time], wire);
     }
 }
 

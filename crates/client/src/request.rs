@@ -113,7 +113,9 @@ impl<'a> Request<'a> {
             if !self.retries {
                 return Err(failure);
             }
-            let retry = self.attempts.after(failure, Some(node), map.worries())?;
+            let retry = self
+                .attempts
+                .after(failure, Some(node), map.worries(), Instant::now())?;
             let Some(Redirection { to, is_ask }) = retry.redirection else {
                 let _ = timeout_at(retry.at, map.moved_from(slot, owner)).await;
                 continue;

@@ -3,6 +3,7 @@
 
 use crate::Error;
 use crate::once::Ticket;
+use scatterback_protocol::late::LATE;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -26,7 +27,7 @@ const EXCUSED_MAX: usize = 3;
 const SAME_FAULT: Duration = Duration::from_millis(250);
 
 /// The errors after which a command has had no effect, and never will have.
-const REFUSALS: [&str; 7] = [
+const REFUSALS: [&str; 8] = [
     "MOVED",
     "ASK",
     "TRYAGAIN",
@@ -34,6 +35,7 @@ const REFUSALS: [&str; 7] = [
     "CLUSTERDOWN",
     "OOM",
     "UNAVAILABLE",
+    LATE,
 ];
 
 /// What one request remembers from one attempt to the next.
@@ -159,6 +161,11 @@ impl Retries {
             return failure;
         };
         match failure {
+            // Whoever has chosen the name knows of its other attempts, and decides what follows.
+            Error::Unknown(why) if ticket.is_given() && code(&why) == "FORGOTTEN" => {
+                Error::Server(why)
+            }
+            failure if ticket.is_given() => failure,
             Error::Unknown(why) if ticket.postdate(&why) => Error::NoEffect(why),
             Error::Server(why) if ticket.backdate(&why) => Error::NoEffect(why),
             failure => failure,
@@ -172,6 +179,7 @@ impl Retries {
         failure: Error,
         node: Option<SocketAddr>,
         waiters: usize,
+        now: Instant,
     ) -> Result<Retry, Error> {
         let (why, may_retry) = match self.unless_postdated(failure) {
             Error::NoEffect(why) => {
@@ -188,7 +196,6 @@ impl Retries {
             Error::Server(why) if self.in_doubt => (why, false),
             failure @ Error::Server(_) => return Err(failure),
         };
-        let now = Instant::now();
         if !may_retry || now >= self.deadline {
             return Err(if self.in_doubt {
                 Error::Unknown(why)
@@ -285,7 +292,11 @@ mod tests {
         let mut retries = Retries::new(Instant::now(), Duration::from_secs(30));
         let mut pause_at = |port| {
             let (refusal, node) = (Error::NoEffect("TRYAGAIN".into()), ([127, 0, 0, 1], port));
-            retries.after(refusal, Some(node.into()), 0).unwrap().at - Instant::now()
+            retries
+                .after(refusal, Some(node.into()), 0, Instant::now())
+                .unwrap()
+                .at
+                - Instant::now()
         };
         pause_at(1);
         tokio::time::advance(Duration::from_millis(400)).await;

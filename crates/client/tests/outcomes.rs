@@ -56,25 +56,20 @@ async fn a_plain_write_whose_answer_is_lost_is_never_sent_again() {
 
 #[tokio::test]
 async fn a_script_without_keys_is_never_repeated_where_its_slot_may_vary() {
-    const OLD_NODE: &str = "-ERR seq, acked and sent-ms must be whole numbers";
-    const NEW_NODE: &str =
-        "-ERR within ONCE, a script must declare a key if its first key may vary";
+    const REFUSAL: &str = "-ERR within ONCE, a script must declare a key if its first key may vary";
     let run = async |answers: &[&'static str], keys| {
         let script = Command::write("EVAL", "two\r\nlines").number(keys).arg("a");
         let call = async |client: Client| client.call(script).await;
         against(Options::default(), answers, call).await
     };
-    for refusal in [OLD_NODE, NEW_NODE] {
-        let (result, seen) = run(&[refusal, ":1"], 0).await;
-        assert_eq!(result, Ok(Reply::Integer(1)));
-        assert!(seen[0][3] == b"EARLIER" && seen[1][0] == b"EVAL");
-        let (result, seen) = run(&[refusal, HANG_UP, ":2"], 0).await;
-        assert!(matches!(result, Err(Error::Unknown(_))) && seen.len() == 2);
-        let (result, seen) = run(&[HANG_UP, refusal], 0).await;
-        assert!(matches!(result, Err(Error::Unknown(_))));
-        assert!(seen.iter().all(|words| words[0] == b"ONCE"));
-    }
-    assert_eq!(run(&[":1"], 1).await.1[0][3], b"0");
+    let (result, seen) = run(&[REFUSAL, ":1"], 0).await;
+    assert_eq!(result, Ok(Reply::Integer(1)));
+    assert!(seen[0][0] == b"ONCE" && seen[1][0] == b"EVAL");
+    let (result, seen) = run(&[REFUSAL, HANG_UP, ":2"], 0).await;
+    assert!(matches!(result, Err(Error::Unknown(_))) && seen.len() == 2);
+    let (result, seen) = run(&[HANG_UP, REFUSAL], 0).await;
+    assert!(matches!(result, Err(Error::Unknown(_))));
+    assert!(seen.iter().all(|words| words[0] == b"ONCE"));
 }
 
 #[tokio::test]

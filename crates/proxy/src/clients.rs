@@ -12,7 +12,7 @@ use scatterback_client::Error;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 pub struct Clients {
@@ -43,12 +43,8 @@ pub struct Client {
     pub ending: Latch,
     /// It is to close at once.
     pub killed: Latch,
-    /// It has hung up after waiting in vain for a reply, but may only have shut down its sending side.
-    pub is_suspected: Latch,
-    /// It is taken to have closed its connection, and may be writing over another.
-    pub has_given_up: Latch,
-    /// Its next reply will show whether it has. Until then, none of its writes begins.
-    pub may_have_left: watch::Sender<bool>,
+    /// It has given up, and the proxy has no room to go on with its requests.
+    pub is_dismissed: Latch,
     bytes: Cell<usize>,
     all: Rc<Clients>,
 }
@@ -92,9 +88,7 @@ impl Clients {
             user: RefCell::default(),
             ending: Latch::default(),
             killed: Latch::default(),
-            is_suspected: Latch::default(),
-            has_given_up: Latch::default(),
-            may_have_left: watch::Sender::new(false),
+            is_dismissed: Latch::default(),
             bytes: Cell::new(0),
             all: self.clone(),
         });
@@ -166,30 +160,13 @@ impl Clients {
 }
 
 impl Client {
-    pub fn may_begin_write(&self) -> bool {
-        !self.has_given_up.is_set() && !*self.may_have_left.borrow()
-    }
-
-    /// Ends when the doubt does that there is at this call, if any. A later one must not hold up the
-    /// oldest write, since only a reply can end it.
-    pub fn certainty(&self) -> impl Future<Output = ()> + use<> {
-        let is_in_doubt = *self.may_have_left.borrow();
-        let doubt = is_in_doubt.then(|| self.may_have_left.subscribe());
-        async {
-            if let Some(mut doubt) = doubt {
-                drop(doubt.changed().await);
-            }
-        }
-    }
-
-    /// A write that ran after its client had given up could replace that client's next one.
-    pub async fn unless_given_up<T>(
+    pub async fn unless_dismissed<T>(
         &self,
         request: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         tokio::select! {
             biased;
-            () = self.has_given_up.wait() => Err(Error::Unknown("its client has hung up".into())),
+            () = self.is_dismissed.wait() => Err(Error::Unknown("its client has hung up".into())),
             result = request => result,
         }
     }
@@ -204,18 +181,13 @@ impl Client {
         self.all.bytes_max / 8
     }
 
-    /// How much may be read ahead, of all the clients together that have hung up.
-    pub fn ahead_bytes_max(&self) -> usize {
-        self.all.bytes_max / 2
-    }
-
     /// Whether over half of the connections or of the memory that the proxy allows is in use.
     pub fn is_one_of_too_many(&self) -> bool {
-        self.all.count() > self.all.clients_max / 2 || self.all.bytes() > self.all.bytes_max / 2
+        self.all.count() > self.all.clients_max / 2 || !self.is_memory_ample()
     }
 
-    pub fn is_eviction_near(&self) -> bool {
-        self.all.bytes() > self.all.bytes_max / 4 * 3
+    pub fn is_memory_ample(&self) -> bool {
+        self.all.bytes() <= self.all.bytes_max / 2
     }
 
     /// No other client is evicted for its memory from now on, since that will be freed.

@@ -1,25 +1,26 @@
 //! The proxy's side toward the nodes: the map, and the links that all clients share.
 
 use crate::clients::Clients;
-use crate::closes::Closes;
-use crate::left_behind::LeftBehind;
+use crate::hang_ups::HangUps;
 use crate::link::{Dial, Link, SILENCE_MAX};
+use crate::machine::{Order, Routes};
 use crate::map::{Map, Node};
-use crate::pause::Pauses;
-use crate::request::Unanswered;
 use crate::stats::Counters;
 use crate::{Access, Config};
 use foldhash::HashMap;
 use scatterback_client::Login;
 use scatterback_client::routing::{Departures, Home, Senders, Ticket, survey_seeds};
+use scatterback_protocol::Time;
 use scatterback_resp::slot::Slot;
 use scatterback_runtime::Live;
 use std::cell::{Cell, RefCell};
 use std::hash::{BuildHasher, RandomState};
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
 
 /// For each node and caller. More clients than this may watch or block at once, but then some open
 /// a connection each.
@@ -34,13 +35,9 @@ pub struct Cluster {
     /// The node that last answered a question that any node could.
     pub answerer: Cell<Option<Node>>,
     pub departures: RefCell<Departures<Node>>,
-    /// The attempts that nobody waits for any more, until they are withdrawn.
-    pub abandoned: RefCell<Vec<Unanswered>>,
-    /// How many requests of each client a fault is holding up, for those that have any.
-    pub held_up: RefCell<HashMap<Option<u64>, usize>>,
-    pub closes: Closes,
-    pub pauses: Pauses,
-    pub left_behind: Rc<LeftBehind>,
+    pub hang_ups: HangUps,
+    pub order: Rc<Order>,
+    started_at: Instant,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
     id: u128,
     generation: Cell<i64>,
@@ -54,8 +51,8 @@ pub struct Cluster {
     maps: watch::Sender<Rc<Map>>,
     last_loss: Rc<Cell<i64>>,
     /// When a node last left our map, and the last such time whose map every node is known to have.
-    pub last_loss_at: Cell<Option<tokio::time::Instant>>,
-    pub loss_told_to_all: tokio::sync::Mutex<Option<tokio::time::Instant>>,
+    pub last_loss_at: Cell<Option<Instant>>,
+    pub loss_told_to_all: tokio::sync::Mutex<Option<Instant>>,
     shared: RefCell<HashMap<(Node, Caller, Lane), Rc<Link>>>,
     spares: RefCell<HashMap<(Node, Caller), Vec<Link>>>,
 }
@@ -107,6 +104,40 @@ impl PrivateLink {
     }
 }
 
+impl Routes for Cluster {
+    fn now(&self) -> Instant {
+        Instant::now()
+    }
+
+    fn time_of(&self, instant: Instant) -> Time {
+        Time(0) + (instant - self.started_at)
+    }
+
+    fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    fn owner(&self, slot: Slot) -> Option<Node> {
+        self.owner(slot)
+    }
+
+    fn node_at(&self, addr: SocketAddr) -> Option<Node> {
+        self.map.borrow().node_at(addr)
+    }
+
+    fn departures(&self) -> &RefCell<Departures<Node>> {
+        &self.departures
+    }
+
+    fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    fn ticket(&self, slot: Slot) -> Ticket {
+        self.senders.ticket(slot)
+    }
+}
+
 impl Cluster {
     pub fn new(config: &Config, clients: Rc<Clients>) -> std::io::Result<Cluster> {
         let map = Rc::new(Map::empty());
@@ -117,11 +148,9 @@ impl Cluster {
             counters: Counters::default(),
             answerer: Cell::new(None),
             departures: RefCell::default(),
-            abandoned: RefCell::default(),
-            held_up: RefCell::default(),
-            closes: Closes::new()?,
-            pauses: Pauses::default(),
-            left_behind: Rc::default(),
+            hang_ups: HangUps::new()?,
+            order: Rc::default(),
+            started_at: Instant::now(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),
             generation: Cell::new(0),
             access: config.access.clone(),
@@ -151,6 +180,16 @@ impl Cluster {
         let _ = self.maps.subscribe().wait_for(|map| is_wanted(map)).await;
     }
 
+    /// Returns at that time, or as soon as the slot has another owner than this.
+    pub async fn pause_until(&self, at: Instant, slot: Slot, owner: Option<Node>) {
+        let _ = timeout_at(at, self.await_map(|map| map.owner(slot) != owner)).await;
+    }
+
+    /// Sets a client apart from those of all other proxies.
+    pub fn id_of_client(&self, number: u64) -> u64 {
+        (self.id as u64).wrapping_add(number)
+    }
+
     pub fn adopt(&self, map: Rc<Map>) {
         let old = self.map.replace(map.clone());
         if old.digest == map.digest {
@@ -160,7 +199,7 @@ impl Cluster {
         for &node in old.nodes().iter().filter(|&&node| map.has_lost(node)) {
             self.departures.borrow_mut().note(node);
             self.last_loss.set(map.version);
-            self.last_loss_at.set(Some(tokio::time::Instant::now()));
+            self.last_loss_at.set(Some(Instant::now()));
         }
         // The versions go back if the store has lost its latest state.
         self.last_loss.update(|it| it.min(map.version));
@@ -172,10 +211,6 @@ impl Cluster {
             .borrow_mut()
             .retain(|&(node, _), _| !map.has_lost(node));
         self.maps.send_replace(map);
-    }
-
-    pub fn ticket(&self, slot: Slot) -> Ticket {
-        self.senders.ticket(slot)
     }
 
     pub fn ticket_for_any_slot(&self) -> Ticket {

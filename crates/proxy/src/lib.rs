@@ -8,42 +8,35 @@
 //! |---|---|
 //! | `listener`, `clients` | accepting connections, and the memory that they hold |
 //! | `input`, `session` | one client's requests, and how each is run |
-//! | `pipeline`, `output` | the order of one client's effects, and of its replies |
-//! | `closes`, `pause`, `hang_up` | which clients have hung up, and whether they have given up |
-//! | `left_behind`, `look_ahead`, `wait` | the writes that those have left, and how later ones wait for them |
-//! | `batch` | writes to one slot that go together |
+//! | [`machine`] | the core, without I/O: the order of effects, retries, and stamps against late writes |
+//! | `pipeline`, `hang_ups` | what that core needs of a client's socket, and of the runtime |
+//! | `output` | the order of one client's replies |
 //! | `commands` | whatever cannot simply be passed on |
-//! | `request` | one request's attempts, by the Rust client's rules |
+//! | `request` | one request's attempts, for the commands that run in a task |
 //! | `last_message` | keeping a dead node's last message from coming after later ones |
 //! | `fence`, `any_node` | requests that `ONCE` cannot guard, and those that need no particular node |
 //! | `cluster`, `link` | connections to nodes |
 //! | `map`, `informants` | who owns each slot, and how that is learned |
 
 mod any_node;
-mod arrival;
-mod batch;
 mod clients;
-mod closes;
 mod cluster;
 mod commands;
 mod fence;
-mod hang_up;
+mod hang_ups;
 mod informants;
 mod input;
 mod last_message;
-mod left_behind;
 mod link;
 mod listener;
-mod look_ahead;
+pub mod machine;
 mod map;
 mod output;
-mod pause;
 mod pipeline;
 mod replies;
 mod request;
 mod session;
 mod stats;
-mod wait;
 
 pub use commands::unfinished::UnfinishedMoves;
 pub use listener::Listener;
@@ -158,8 +151,7 @@ impl Proxy {
         };
         tokio::select! {
             () = serve => Ok(()),
-            () = self.cluster.closes.follow() => Ok(()),
-            () = self.cluster.pauses.follow(&self.cluster.closes) => Ok(()),
+            () = self.cluster.hang_ups.follow() => Ok(()),
             why = self.informants.follow() => Err(io::Error::other(why)),
         }
     }

@@ -4,6 +4,7 @@
 //! read which succeeds costs no task, no channel and no timer.
 
 use crate::clients::{Clients, Latch};
+use crate::machine::{self, Link as _, LinkClock, Outcome};
 use crate::map::{Map, Node};
 use scatterback_client::routing::{Home, Stream, dial, is_denial};
 use scatterback_client::{Command, Error, Login, Tls};
@@ -27,10 +28,6 @@ const SLOW_REPLY_OWED_MIN: usize = 8;
 const READ_BYTES: usize = 16 << 10;
 /// What an empty buffer may keep for next time.
 pub const SPARE_BYTES: usize = 64 << 10;
-
-/// The replies to one request, back to back. Without them the error is `NoEffect` if the request
-/// was never sent, `Unknown` if it may have been, and `Server` if the node does not let us in.
-pub type Outcome<'a> = Result<&'a [u8], Error>;
 
 /// Dropping it closes the connection. It is never opened again.
 pub struct Link(Rc<Shared>);
@@ -71,6 +68,7 @@ struct Shared {
     /// How much longer than usual the node may be silent.
     grace: Cell<Duration>,
     has_joined: Cell<Option<bool>>,
+    clock: Rc<LinkClock>,
     /// As in [`Dial`], unless the link has subscriptions, and what the node has been told of it.
     last_loss: Rc<Cell<i64>>,
     told_loss: Cell<i64>,
@@ -135,9 +133,24 @@ impl Link {
         self.0.grace.set(grace);
     }
 
-    /// `encode` appends a request's commands, and returns how many. `then` gets the request back with
-    /// its outcome. It is called once, and never from within this call.
-    pub fn send<T: 'static>(
+    /// Sends at once, like [`machine::Link::send`], and returns a future of the replies.
+    pub fn call<E: FnOnce(&mut Vec<u8>) -> usize>(&self, encode: E) -> Answer {
+        let (sender, receiver) = oneshot::channel();
+        self.send(
+            sender,
+            |_, wire| encode(wire),
+            |sender, outcome| drop(sender.send(outcome.map(<[u8]>::to_vec))),
+        );
+        Answer(receiver)
+    }
+
+    pub fn ask(&self, commands: &[Command]) -> Answer {
+        self.call(|wire| encode_all(commands, wire))
+    }
+}
+
+impl machine::Link for Link {
+    fn send<T: 'static>(
         &self,
         request: T,
         encode: impl FnOnce(&T, &mut Vec<u8>) -> usize,
@@ -172,19 +185,8 @@ impl Link {
         self.0.set_backlog(others + unsent.len());
     }
 
-    /// Sends at once, like [`Self::send`], and returns a future of the replies.
-    pub fn call<E: FnOnce(&mut Vec<u8>) -> usize>(&self, encode: E) -> Answer {
-        let (sender, receiver) = oneshot::channel();
-        self.send(
-            sender,
-            |_, wire| encode(wire),
-            |sender, outcome| drop(sender.send(outcome.map(<[u8]>::to_vec))),
-        );
-        Answer(receiver)
-    }
-
-    pub fn ask(&self, commands: &[Command]) -> Answer {
-        self.call(|wire| encode_all(commands, wire))
+    fn clock(&self) -> &Rc<LinkClock> {
+        &self.0.clock
     }
 }
 

@@ -1,25 +1,23 @@
 //! Accepts clients, by TCP or on a Unix socket.
 
-use crate::closes::Accept;
-use crate::pipeline::Pipeline;
+use crate::Proxy;
+use crate::pipeline::{Pipeline, Seat};
 use crate::session::{self, UNAUTHENTICATED_TIMEOUT};
-use crate::{Proxy, arrival};
 use scatterback_client::routing::Stream;
+use scatterback_runtime::last_traffic;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::AsRawFd;
 use std::rc::Rc;
 use std::time::Duration;
 use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
+use tokio::net::{TcpListener, UnixListener};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 /// The process may be out of files for a while.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
-/// More than a listener lets wait. A flood of connections must not keep the proxy accepting for ever.
-const WAITING_MAX: usize = 8192;
 
 pub enum Listener {
     Tcp(TcpListener),
@@ -28,13 +26,6 @@ pub enum Listener {
 
 impl Listener {
     pub(crate) async fn accept_for(self, proxy: &Rc<Proxy>) {
-        if let Listener::Tcp(listener) = &self
-            && let Err(error) = arrival::record_times(listener.as_raw_fd())
-        {
-            tracing::warn!(%error, "cannot have the times of clients' packets recorded");
-        }
-        let _accept = (self.watch(proxy))
-            .inspect_err(|error| tracing::warn!(%error, "cannot watch for new connections"));
         loop {
             if let Err(error) = self.accept_one(proxy).await {
                 tracing::warn!(%error, "cannot accept a client");
@@ -47,71 +38,18 @@ impl Listener {
         match self {
             Listener::Tcp(listener) => {
                 let (socket, addr) = listener.accept().await?;
-                admit_tcp(proxy, socket, addr);
+                // It fails if the client has already gone.
+                let _ = socket.set_nodelay(true);
+                admit(proxy.clone(), socket, Some(addr));
             }
-            Listener::Unix(listener) => admit_unix(proxy, listener.accept().await?.0),
+            Listener::Unix(listener) => admit(proxy.clone(), listener.accept().await?.0, None),
         }
         Ok(())
     }
-
-    /// Until the result is dropped, a write first has the waiting connections accepted. That goes
-    /// through a copy of the socket, since the runtime may not know of them yet.
-    fn watch(&self, proxy: &Rc<Proxy>) -> io::Result<Rc<Accept>> {
-        let (socket, shared) = (self.as_fd().try_clone_to_owned()?, proxy.clone());
-        let raw = socket.as_raw_fd();
-        let accept = match self {
-            Listener::Tcp(_) => {
-                let listener = std::net::TcpListener::from(socket);
-                accept_all(move || {
-                    let (socket, addr) = listener.accept()?;
-                    socket.set_nonblocking(true)?;
-                    TcpStream::from_std(socket).map(|it| admit_tcp(&shared, it, addr))
-                })
-            }
-            Listener::Unix(_) => {
-                let listener = std::os::unix::net::UnixListener::from(socket);
-                accept_all(move || {
-                    let (socket, _) = listener.accept()?;
-                    socket.set_nonblocking(true)?;
-                    UnixStream::from_std(socket).map(|it| admit_unix(&shared, it))
-                })
-            }
-        };
-        proxy.cluster.closes.watch_listener(&accept, raw)?;
-        Ok(accept)
-    }
-
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        match self {
-            Listener::Tcp(listener) => listener.as_fd(),
-            Listener::Unix(listener) => listener.as_fd(),
-        }
-    }
 }
 
-fn accept_all(accept_one: impl Fn() -> io::Result<()> + 'static) -> Rc<Accept> {
-    Rc::new(move || drop((0..WAITING_MAX).try_for_each(|_| accept_one())))
-}
-
-fn admit_tcp(proxy: &Rc<Proxy>, socket: TcpStream, addr: SocketAddr) {
-    // It fails if the client has already gone.
-    let _ = socket.set_nodelay(true);
-    let tls = (proxy.config.client_tls.as_ref()).map(|tls| tls.config().into());
-    let tcp = Some(socket.as_raw_fd());
-    admit(proxy.clone(), socket, addr.to_string(), tls, tcp);
-}
-
-fn admit_unix(proxy: &Rc<Proxy>, socket: UnixStream) {
-    admit(proxy.clone(), socket, "unix".into(), None, None)
-}
-
-fn admit(
-    proxy: Rc<Proxy>,
-    mut socket: impl Stream + AsRawFd + 'static,
-    addr: String,
-    tls: Option<TlsAcceptor>,
-    tcp: Option<RawFd>,
-) {
+/// A client on the Unix socket has no address.
+fn admit(proxy: Rc<Proxy>, mut socket: impl Stream + AsRawFd + 'static, addr: Option<SocketAddr>) {
     if proxy.clients.count() >= proxy.config.clients_max {
         // A new socket has room for this, so the write does not wait.
         spawn_local(async move {
@@ -121,20 +59,24 @@ fn admit(
         });
         return;
     }
-    let (client, raw) = (proxy.clients.add(addr), socket.as_raw_fd());
-    let pipeline = Pipeline::new(proxy.cluster.clone(), &client);
-    pipeline.closes_with_data.set(tls.is_some());
-    // It may have sent its requests and closed already, or do so before the handshake ends.
-    if let Err(error) = proxy.cluster.closes.watch(&pipeline, raw, tcp.is_some()) {
+    let (cluster, raw) = (&proxy.cluster, socket.as_raw_fd());
+    let client = (proxy.clients).add(addr.map_or_else(|| "unix".into(), |it| it.to_string()));
+    let seat = Seat::new(cluster.clone(), &client, raw, addr.is_some());
+    // Nothing has been sent to it since the handshake, after which it may have waited to be accepted.
+    let [age, ..] = last_traffic(raw);
+    let id = cluster.id_of_client(client.id);
+    let pipeline = Pipeline::new(seat, id, cluster.order.clone(), client.connected_at - age);
+    if let Err(error) = cluster.hang_ups.watch(&pipeline, raw) {
         return tracing::warn!(%error, "cannot watch a client's connection");
     }
+    let tls = proxy.config.client_tls.as_ref().filter(|_| addr.is_some());
+    let tls = tls.map(|tls| TlsAcceptor::from(tls.config()));
     spawn_local(async move {
         let Some(tls) = tls else {
-            return session::serve(proxy, pipeline, socket, raw, tcp).await;
+            return session::serve(proxy, pipeline, socket).await;
         };
-        match timeout(UNAUTHENTICATED_TIMEOUT, tls.accept(socket)).await {
-            Ok(Ok(stream)) => session::serve(proxy, pipeline, stream, raw, tcp).await,
-            _ => proxy.cluster.closes.forget(client.id),
+        if let Ok(Ok(stream)) = timeout(UNAUTHENTICATED_TIMEOUT, tls.accept(socket)).await {
+            session::serve(proxy, pipeline, stream).await
         }
     });
 }

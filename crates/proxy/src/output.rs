@@ -2,14 +2,14 @@
 
 use crate::clients::{Charge, Client};
 use crate::link::SPARE_BYTES;
+use crate::machine::{GIVEN_UP, Place};
+use scatterback_resp::frames;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
-use std::time::Duration;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
-use tokio::time::Instant;
 
 /// The most requests of one client that may be under way.
 const WINDOW_MAX: usize = 512;
@@ -25,9 +25,6 @@ const SLOW_REPLIES_MIN: u32 = 4;
 /// The most requests of one client that those of a client without a pipeline may have to wait for.
 const SHALLOW_MAX: usize = 16;
 
-const OVERTAKING: &[u8] = b"-INDOUBT the command may have been applied (before the older writes of clients that have hung up)\r\n";
-const AFTER_DROPPED: &[u8] = b"-INDOUBT the command may have been applied (its client has hung up, and earlier commands whose replies were off may not have run)\r\n";
-
 pub struct Output {
     client: Rc<Client>,
     state: RefCell<State>,
@@ -36,10 +33,6 @@ pub struct Output {
     progress: Notify,
     is_progress_awaited: Cell<bool>,
 }
-
-/// A request's place among the replies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place(u64);
 
 /// Which replies the client wants, as `CLIENT REPLY` says.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,16 +45,9 @@ pub enum Wanted {
 
 struct State {
     wanted: Wanted,
-    has_declined_replies: bool,
-    is_next_in_doubt: bool,
-    /// The first request that has failed since the client gave up, and whose reply was off. Any later
-    /// reply would pass for a sign that it has run, so each is replaced by an error.
-    first_dropped: u64,
     /// The requests from the oldest that is unanswered on.
     pending: VecDeque<Pending>,
     first: u64,
-    /// Since when that one has been the oldest.
-    first_since: Instant,
     request_bytes: usize,
     /// The largest of the latest replies.
     reply_bytes: usize,
@@ -78,13 +64,7 @@ struct State {
 }
 
 enum Pending {
-    Request {
-        bytes: usize,
-        is_wanted: bool,
-        is_in_doubt: bool,
-        /// How many waits it is in by which a loader does not give up.
-        excuses: u16,
-    },
+    Request { bytes: usize, is_wanted: bool },
     Reply(Vec<u8>),
 }
 
@@ -94,12 +74,8 @@ impl Output {
             client: client.clone(),
             state: RefCell::new(State {
                 wanted: Wanted::All,
-                has_declined_replies: false,
-                is_next_in_doubt: false,
-                first_dropped: u64::MAX,
                 pending: VecDeque::new(),
                 first: 0,
-                first_since: Instant::now(),
                 request_bytes: 0,
                 reply_bytes: FIRST_REPLY_BYTES,
                 slow_replies: 0,
@@ -126,98 +102,35 @@ impl Output {
         if let Wanted::AfterSkipping(count) = &mut state.wanted {
             *count = count.saturating_sub(1);
         }
-        if state.pending.is_empty() {
-            state.first_since = Instant::now();
-        }
-        let is_in_doubt = std::mem::take(&mut state.is_next_in_doubt);
-        state.pending.push_back(Pending::Request {
-            bytes,
-            is_wanted,
-            is_in_doubt,
-            excuses: 0,
-        });
+        state
+            .pending
+            .push_back(Pending::Request { bytes, is_wanted });
         state.request_bytes += bytes;
         state.charge.add(bytes);
         Place(state.first + state.pending.len() as u64 - 1)
     }
 
-    /// Keeps a place for a wait that comes before the next request. It is to be filled with nothing.
-    pub fn reserve_for_wait(&self) -> Place {
-        let wanted = self.state.borrow().wanted;
-        let place = self.reserve(0);
-        let state = &mut *self.state.borrow_mut();
-        state.wanted = wanted;
-        state.messages_after += u64::from(state.messages_after > place.0);
-        place
-    }
-
     /// Applies from the next place on. As in Redis, skipping does not turn replies back on.
     pub fn want(&self, wanted: Wanted) {
         let state = &mut *self.state.borrow_mut();
-        state.has_declined_replies |= wanted != Wanted::All;
         if state.wanted != Wanted::None || wanted == Wanted::All {
             state.wanted = wanted;
-        }
-    }
-
-    /// Whether it has ever turned its replies off, or skipped one.
-    pub fn has_declined_replies(&self) -> bool {
-        self.state.borrow().has_declined_replies
-    }
-
-    /// The request will get `-INDOUBT` in place of its reply.
-    pub fn put_in_doubt(&self, Place(place): Place) {
-        let state = &mut *self.state.borrow_mut();
-        let position = (place - state.first) as usize;
-        if let Pending::Request { is_in_doubt, .. } = &mut state.pending[position] {
-            *is_in_doubt = true;
-        }
-    }
-
-    pub fn put_next_in_doubt(&self) {
-        self.state.borrow_mut().is_next_in_doubt = true;
-    }
-
-    /// Begins or ends a wait for the input of a client that has hung up, and is not held up.
-    pub fn excuse(&self, Place(place): Place, begins: bool) {
-        let state = &mut *self.state.borrow_mut();
-        let position = (place - state.first) as usize;
-        if let Pending::Request { excuses, .. } = &mut state.pending[position] {
-            *excuses = if begins { *excuses + 1 } else { *excuses - 1 };
-        }
-    }
-
-    /// The time for which this request has kept all replies back is forgotten.
-    pub fn restart_silence(&self, Place(place): Place) {
-        let state = &mut *self.state.borrow_mut();
-        if place == state.first {
-            state.first_since = Instant::now();
         }
     }
 
     pub fn fill(&self, Place(place): Place, reply: &[u8]) {
         let state = &mut *self.state.borrow_mut();
         let position = (place - state.first) as usize;
-        let Pending::Request {
-            bytes,
-            is_wanted,
-            is_in_doubt,
-            ..
-        } = state.pending[position]
-        else {
+        let Pending::Request { bytes, is_wanted } = state.pending[position] else {
             panic!("a request was answered twice");
         };
-        if !is_wanted && reply.starts_with(b"-") && self.client.has_given_up.is_set() {
-            state.note_dropped(place);
+        // Any later reply would pass for a sign that this request has run.
+        if !is_wanted && self.is_for_hanging_up(reply) {
+            self.client.kill();
         }
-        let reply = if !is_wanted || self.client.killed.is_set() {
-            &[]
-        } else if place > state.first_dropped && !reply.is_empty() {
-            AFTER_DROPPED
-        } else if is_in_doubt {
-            OVERTAKING
-        } else {
-            reply
+        let reply = match is_wanted && !self.client.killed.is_set() {
+            true => reply,
+            false => &[],
         };
         state.request_bytes -= bytes;
         state.reply_bytes = reply.len().max(state.reply_bytes - state.reply_bytes / 16);
@@ -238,10 +151,12 @@ impl Output {
             };
             state.unsent.extend_from_slice(next);
         }
-        if !state.pending.is_empty() {
-            state.first_since = Instant::now();
-        }
         self.note_progress();
+    }
+
+    fn is_for_hanging_up(&self, reply: &[u8]) -> bool {
+        frames::error(reply)
+            .is_some_and(|text| self.client.is_dismissed.is_set() || text.contains(GIVEN_UP))
     }
 
     /// For a reply that is known at once.
@@ -282,7 +197,7 @@ impl Output {
     }
 
     /// Whether the client must read its replies before any more of its requests begin.
-    pub fn is_left_unread(&self) -> bool {
+    fn is_left_unread(&self) -> bool {
         let state = self.state.borrow();
         state.unsent.len() + state.sending_bytes >= self.client.unread_bytes_max()
     }
@@ -312,31 +227,7 @@ impl Output {
     }
 
     pub fn oldest(&self) -> Place {
-        Place(self.answered())
-    }
-
-    /// How many requests come before the oldest that is unanswered.
-    pub fn answered(&self) -> u64 {
-        self.state.borrow().first
-    }
-
-    pub fn is_excused(&self) -> bool {
-        let state = self.state.borrow();
-        matches!(
-            state.pending.front(),
-            Some(Pending::Request { excuses: 1.., .. })
-        )
-    }
-
-    /// Unlike the silence, this goes on while a command runs alone.
-    pub fn since_progress(&self) -> Duration {
-        self.state.borrow().first_since.elapsed()
-    }
-
-    /// For how long a request has kept all replies back.
-    pub fn whole_silence(&self) -> Duration {
-        let state = self.state.borrow();
-        (state.pending.front()).map_or(Duration::ZERO, |_| state.first_since.elapsed())
+        Place(self.state.borrow().first)
     }
 
     /// Whether the client wants the reply to any request that is under way. If none has a place, that
@@ -359,6 +250,11 @@ impl Output {
     pub fn is_all_sent(&self) -> bool {
         let state = self.state.borrow();
         state.pending.is_empty() && state.unsent.is_empty() && state.sending_bytes == 0
+    }
+
+    pub fn has_sent_all_before(&self, Place(place): Place) -> bool {
+        let state = self.state.borrow();
+        state.first >= place && state.unsent.is_empty() && state.sending_bytes == 0
     }
 
     /// Returns once the condition holds, or the client is killed.
@@ -390,12 +286,11 @@ impl Output {
     pub async fn write_to(
         &self,
         writer: &mut (impl AsyncWrite + Unpin),
-        before_each: impl Fn(),
+        after_each: impl Fn(),
     ) -> io::Result<()> {
         let mut sending = Vec::new();
         loop {
             self.has_unsent.notified().await;
-            before_each();
             {
                 let state = &mut *self.state.borrow_mut();
                 std::mem::swap(&mut sending, &mut state.unsent);
@@ -403,6 +298,9 @@ impl Output {
             }
             writer.write_all(&sending).await?;
             writer.flush().await?;
+            if !sending.is_empty() {
+                after_each();
+            }
             sending.clear();
             sending.shrink_to(SPARE_BYTES / 4);
             let state = &mut *self.state.borrow_mut();
@@ -440,21 +338,6 @@ impl Output {
 }
 
 impl State {
-    fn note_dropped(&mut self, place: u64) {
-        if place >= self.first_dropped {
-            return;
-        }
-        self.first_dropped = place;
-        for later in self.pending.range_mut((place - self.first) as usize..) {
-            if let Pending::Reply(reply) = later
-                && !reply.is_empty()
-            {
-                (self.charge).set(self.charge.bytes() + AFTER_DROPPED.len() - reply.len());
-                *reply = AFTER_DROPPED.to_vec();
-            }
-        }
-    }
-
     fn is_slow(&self) -> bool {
         self.slow_replies.count_ones() >= SLOW_REPLIES_MIN
     }

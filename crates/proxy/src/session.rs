@@ -5,29 +5,22 @@
 //! ones begin after it. A script or a transaction that may publish also waits for the earlier ones, so
 //! that its messages overtake none. If a script does not look as if it did, only its messages wait.
 
-mod waits;
-
 use crate::clients::{Charge, Client};
 use crate::commands::blocking::Blocking;
 use crate::commands::connection::{Identity, NOT_AUTHENTICATED};
-use crate::commands::plan::{self, CROSS_SLOT, Plan, Slots};
+use crate::commands::once::Once;
+use crate::commands::plan::{self, CROSS_SLOT, Plan, Slots, keys_changed};
 use crate::commands::pubsub::{Family, Subscriptions, may_publish};
 use crate::commands::rename::Rename;
 use crate::commands::watch::Watch;
 use crate::commands::{info, queues, whole};
-use crate::hang_up::{
-    HANG_UP_POLL, PATIENCE_MIN, give_up_if_held_up, give_up_once_gone, has_reset_after_long_wait,
-    judge_before_replying, judge_hang_up, look_for_hang_up, note_hang_up, only_ends_input,
-    suspect_late_hang_up,
-};
 use crate::input::Input;
-use crate::left_behind::{Scope, Scopes};
-use crate::look_ahead::Position;
+use crate::machine::{Ask, GIVEN_UP, Host, Keys};
 use crate::output::{Output, Wanted};
-use crate::pipeline::{Pipeline, SILENCE_MIN};
+use crate::pipeline::{OVERHEAD_BYTES, Pipeline};
 use crate::replies::{self, OK, mistake};
 use crate::request::{Kind, Origin, Request};
-use crate::{Proxy, any_node, arrival};
+use crate::{Proxy, any_node};
 use futures_util::FutureExt;
 use futures_util::future::FusedFuture;
 use scatterback_client::routing::Stream;
@@ -37,14 +30,12 @@ use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
-use scatterback_runtime::{has_gone, has_hung_up, unacknowledged_bytes};
-use smallvec::{SmallVec, smallvec};
-use std::os::fd::RawFd;
+use scatterback_runtime::unacknowledged_bytes;
+use smallvec::SmallVec;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 use tokio::io::AsyncWriteExt;
-use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// Until it has authenticated, a client is allowed what a node would allow it.
@@ -55,13 +46,6 @@ pub const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(10);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a connection that has ended is checked for replies that have not arrived.
 const LINGER_POLL: Duration = Duration::from_millis(20);
-/// After so long without a reply, a close that is behind unread requests is looked for. That is done
-/// after [`SILENCE_MIN`] only if the socket is backed up, since the pause can stop a client that half-closes.
-const SILENCE_MAX: Duration = Duration::from_secs(1);
-/// How long a reset may take to come back.
-const RESET_WAIT: Duration = Duration::from_millis(100);
-
-const NOT_READING: &str = "its client has hung up, and held up others by leaving its replies unread, so no later command is run";
 
 /// The reply, or None if the pipeline gives it later.
 type Dispatched = Result<Option<Vec<u8>>, Error>;
@@ -71,15 +55,11 @@ struct Session {
     client: Rc<Client>,
     pipeline: Rc<Pipeline>,
     input: Rc<Input>,
-    socket: RawFd,
-    tcp: Option<RawFd>,
     identity: Identity,
     transaction: Option<Transaction>,
     watch: Option<Watch>,
     subscriptions: Subscriptions,
     requests_as_unauthenticated: u8,
-    /// After a pause of the proxy, for the first write of the last read.
-    pulses_to_wait: u8,
     /// By when it must have authenticated.
     authenticate_by: Instant,
 }
@@ -90,29 +70,20 @@ struct Transaction {
     charge: Charge,
 }
 
-/// Returns when the connection has ended. Commands that have begun are still carried out, unless
-/// the client has given up. `socket` is beneath the stream, and so is `tcp` unless it is a Unix socket.
-pub async fn serve(
-    proxy: Rc<Proxy>,
-    pipeline: Rc<Pipeline>,
-    stream: impl Stream + 'static,
-    socket: RawFd,
-    tcp: Option<RawFd>,
-) {
+/// Returns when the connection has ended. Commands that have begun are still carried out, unless they
+/// turn out to be late.
+pub async fn serve(proxy: Rc<Proxy>, pipeline: Rc<Pipeline>, stream: impl Stream + 'static) {
     let linger_max = proxy.cluster.timeout;
     let (reader, mut writer) = tokio::io::split(stream);
-    let (cluster, client) = (proxy.cluster.clone(), pipeline.output.client().clone());
-    let input = Input::new(reader, &pipeline);
+    let (seat, output) = (&pipeline.host, &pipeline.host.output);
+    let (client, input) = (output.client().clone(), Input::new(reader, &pipeline));
     let mut session = Session {
         input: input.clone(),
-        socket,
-        tcp,
         identity: Identity::new(&proxy.cluster, &client),
         transaction: None,
         watch: None,
         subscriptions: Subscriptions::new(&client, &pipeline),
         requests_as_unauthenticated: 0,
-        pulses_to_wait: 0,
         authenticate_by: Instant::now() + UNAUTHENTICATED_TIMEOUT,
         proxy,
         client: client.clone(),
@@ -120,16 +91,11 @@ pub async fn serve(
     };
     let converse = async {
         session.read_requests().await;
-        if pipeline.is_stopped_for_not_reading.get() {
-            pipeline.output.want(Wanted::All);
-            session.answer(Err(Error::NoEffect(NOT_READING.into())));
-        }
         // That ends its subscriptions and its watch.
         drop(session);
-        input.abandon();
         // A client may read no reply until it has written all of its pipeline.
         let mut hang_up = Box::pin(input.clone().discard().fuse());
-        let all_sent = || pipeline.output.until(Output::is_all_sent);
+        let all_sent = || output.until(Output::is_all_sent);
         tokio::select! {
             biased;
             () = all_sent() => {}
@@ -140,23 +106,17 @@ pub async fn serve(
     let hang_up = tokio::select! {
         biased;
         hang_up = converse => hang_up,
-        _ = pipeline.output.write_to(&mut writer, || judge_before_replying(&pipeline, tcp)) => None,
+        _ = output.write_to(&mut writer, || pipeline.note_replies(!output.has_room())) => None,
         () = client.killed.wait() => None,
-        never = give_up_once_gone(&pipeline, socket, tcp.is_some()) => never,
-        never = input.ignore_unless_writer() => never,
     };
-    input.abandon();
-    pipeline.leave_behind();
-    cluster.closes.forget(client.id);
-    if *client.may_have_left.borrow() || client.is_suspected.is_set() {
-        pipeline.give_up();
-    }
-    pipeline.is_client_gone.set();
+    // The first look dates a close that has come. For the second, the connection has ended.
+    let look = || (!seat.is_idle()).then(|| pipeline.look());
+    look();
+    let tcp = seat.socket.take().filter(|_| seat.is_tcp);
+    look();
+    seat.has_hung_up.set();
     client.kill();
-    pipeline.output.discard();
-    if !pipeline.output.is_all_answered() {
-        spawn_local(give_up_if_held_up(pipeline));
-    }
+    output.discard();
     let _ = timeout(CLOSE_TIMEOUT, writer.shutdown()).await;
     // A closed socket answers further requests with a reset, and drops the replies that it has not
     // yet sent.
@@ -177,29 +137,15 @@ impl Session {
     async fn read_requests(&mut self) {
         let (mut buffer, mut parser) = (Vec::new(), Parser::default());
         let mut charge = Charge::new(&self.client, 0);
-        let (mut idle_since, mut number, input) = (Instant::now(), 0, self.input.clone());
-        let mut last_read = idle_since;
-        while self.read(&mut buffer).await {
+        let input = self.input.clone();
+        while let Some(mut arrived) = self.read(&mut buffer).await {
             self.proxy.has_input.notify_one();
-            let cluster = &self.proxy.cluster;
-            cluster.pauses.look(&cluster.closes);
-            self.pulses_to_wait = cluster.pauses.pulses_to_wait(self.client.id);
             charge.set(buffer.capacity());
-            let (mut arrived, mut start) = (Instant::now(), 0);
-            last_read = arrived;
-            // A read that has waited vouches for when its first request was sent, but not for the rest.
-            let mut requests_before_look = Some(u8::from(input.has_waited.get()));
+            let mut start = 0;
             loop {
-                let may_write = self.identity.role > Some(Role::ReadOnly);
-                if !self.pipeline.output.has_room() {
-                    let room = Box::pin(self.await_output(Output::has_room));
-                    input
-                        .beside(
-                            Position::new(&buffer[start..], &parser, number, may_write),
-                            room,
-                        )
-                        .await;
-                    if self.client.has_given_up.is_set() {
+                if !self.output().has_room() {
+                    (input.beside(Box::pin(self.output().until(Output::has_room)))).await;
+                    if self.client.is_dismissed.is_set() {
                         return;
                     }
                     arrived = Instant::now();
@@ -212,25 +158,13 @@ impl Session {
                 };
                 let held = |client: &Client| client.bytes() - charge.bytes() + request_bytes;
                 if self.proxy.clients.must_wait(held(&self.client)) {
-                    let memory = Box::pin(self.await_memory(held));
-                    input
-                        .beside(
-                            Position::new(&buffer[start..], &parser, number, may_write),
-                            memory,
-                        )
-                        .await;
+                    input.beside(Box::pin(self.await_memory(held))).await;
                 }
                 let is_whole = !matches!(parsed, Ok(Parsed::Incomplete));
                 if self.identity.role.is_none() && !self.admit_unauthenticated(&parser, is_whole) {
                     return self.answer(Err(mistake(
                         "NOAUTH too much was sent before authentication",
                     )));
-                }
-                if is_whole {
-                    if requests_before_look == Some(0) {
-                        self.pipeline.is_ahead_of_poll.set(true);
-                    }
-                    requests_before_look = requests_before_look.and_then(|it| it.checked_sub(1));
                 }
                 match parsed {
                     Ok(Parsed::Incomplete) => break,
@@ -239,9 +173,7 @@ impl Session {
                         let args: SmallVec<[&[u8]; 8]> =
                             ranges.map(|it| &request[it.clone()]).collect();
                         if !args.is_empty() {
-                            let at = Position::new(request, &parser, number, may_write);
-                            let dispatched =
-                                input.beside(at, self.dispatch(&args, &mut arrived)).await;
+                            let dispatched = input.beside(self.dispatch(&args, &mut arrived)).await;
                             self.answer(dispatched);
                         }
                     }
@@ -258,10 +190,7 @@ impl Session {
                             .answer(Err(mistake(format!("ERR Protocol error: {malformed}"))));
                     }
                 }
-                (start, number) = (start + parser.finish(), number + 1);
-                if self.transaction.is_none() {
-                    input.pass(number);
-                }
+                start += parser.finish();
                 if self.client.ending.is_set() {
                     return;
                 }
@@ -271,86 +200,39 @@ impl Session {
                 buffer.shrink_to(crate::link::SPARE_BYTES / 4);
                 charge.set(0);
             }
-            idle_since = Instant::now();
-        }
-        // If the last read had to wait, the close has only just come.
-        if idle_since.elapsed() >= PATIENCE_MIN / 2 {
-            self.pipeline.seen_open_at.set(Some(Instant::now()));
-        }
-        if !self.client.ending.is_set() {
-            if has_reset_after_long_wait(
-                &self.pipeline,
-                self.socket,
-                last_read,
-                input.was_reset.get(),
-            ) {
-                note_hang_up(&self.pipeline, self.socket, true);
-            }
-            self.note_hang_up(self.pipeline.output.whole_silence());
         }
     }
 
-    fn note_hang_up(&self, waited: Duration) {
-        let (sockets, was_reset) = ((self.socket, self.tcp), self.input.was_reset.get());
-        judge_hang_up(&self.pipeline, sockets, waited, was_reset);
+    fn output(&self) -> &Output {
+        &self.pipeline.host.output
     }
 
-    /// Nothing is read meanwhile, so only the kernel can tell of a close. One that is still on the
-    /// client's machine shows only by the reset that the next reply brings.
-    async fn await_output(&self, holds: fn(&Output) -> bool) {
-        let (output, mut answered_before_doubt) = (&self.pipeline.output, None);
-        let mut poll = PATIENCE_MIN;
-        loop {
-            let waited = output.whole_silence();
-            let is_judged = self.pipeline.has_client_left.is_set();
-            let is_over = tokio::select! {
-                biased;
-                waited = timeout(poll, output.until(holds)) => waited.is_ok(),
-                // It must be judged before the next reply, after which more would be taken.
-                () = self.pipeline.has_closed.wait(), if !is_judged => {
-                    self.note_hang_up(output.whole_silence());
-                    false
-                }
-            };
-            poll = HANG_UP_POLL;
-            if answered_before_doubt.is_some_and(|it| is_over || it < output.answered()) {
-                sleep(RESET_WAIT).await;
-                if has_gone(self.socket) {
-                    self.pipeline.give_up();
-                } else if has_hung_up(self.socket) {
-                    self.note_hang_up(output.whole_silence());
-                }
-                // This pause must not count as the next silence.
-                output.restart_silence(output.oldest());
-                self.client.may_have_left.send_replace(false);
-                answered_before_doubt = None;
-            }
-            if is_over {
-                return;
-            }
-            if look_for_hang_up(&self.pipeline, self.socket) {
-                self.note_hang_up(waited);
-            } else if self.tcp.is_some() && !output.has_room() {
-                self.pipeline.list_begun_writes();
-                let silence = output.whole_silence();
-                let is_likely = || output.is_awaited() && arrival::is_backed_up(self.socket);
-                if answered_before_doubt.is_none()
-                    && (silence >= SILENCE_MAX || silence >= SILENCE_MIN && is_likely())
-                {
-                    self.client.may_have_left.send_replace(true);
-                    answered_before_doubt = Some(output.answered());
-                }
+    /// Waits until memory is no longer short, or this client holds little of it.
+    async fn await_memory(&self, held: impl Fn(&Client) -> usize) {
+        let must_wait = || self.proxy.clients.must_wait(held(&self.client));
+        while must_wait() && !self.client.ending.is_set() {
+            tokio::select! {
+                () = self.proxy.clients.await_relief() => {}
+                () = self.output().until(|_| !must_wait()) => {}
+                () = self.client.ending.wait() => {}
             }
         }
     }
 
-    async fn read(&mut self, buffer: &mut Vec<u8>) -> bool {
+    /// Returns when all earlier commands are answered.
+    async fn await_turn(&self) -> Result<(), Error> {
+        self.output().until(Output::is_all_answered).await;
+        match self.client.is_dismissed.is_set() {
+            true => Err(Error::NoEffect("its client has hung up".into())),
+            false => Ok(()),
+        }
+    }
+
+    async fn read(&mut self, buffer: &mut Vec<u8>) -> Option<Instant> {
         let read = self.input.read(buffer, &self.client);
         match self.identity.role {
             Some(_) => read.await,
-            None => timeout_at(self.authenticate_by, read)
-                .await
-                .unwrap_or(false),
+            None => timeout_at(self.authenticate_by, read).await.ok()?,
         }
     }
 
@@ -363,8 +245,7 @@ impl Session {
 
     fn answer(&self, dispatched: Dispatched) {
         if let Some(result) = dispatched.transpose() {
-            self.pipeline
-                .output
+            self.output()
                 .push(&replies::of(result, &self.proxy.cluster));
         }
     }
@@ -375,32 +256,28 @@ impl Session {
         self.proxy.cluster.counters.commands.add(1);
         let entry = self.admit(args).map_err(|error| self.spoil(error))?;
         let (name, mut caller) = (Keyword::new(args[0]), self.identity.caller);
-        if self.pulses_to_wait > 0
-            && (name.as_str() == "exec" || !self.scopes(entry, args).is_empty())
-            && !self.pipeline.has_closed.is_set()
-        {
-            Box::pin(self.await_head_start()).await?;
-        }
-        caller.is_deep = self.pipeline.output.is_deep();
-        let (name, origin) = (
-            name.as_str(),
-            Origin {
-                caller,
-                arrived: *arrived,
-                client: Some(self.client.id),
-            },
-        );
-        let is_plain = self.transaction.is_none()
+        let (name, is_in_transaction) = (name.as_str(), self.transaction.is_some());
+        caller.is_deep = self.output().is_deep();
+        let may_write = entry.writes
+            || is_in_transaction
+            || !entry.fits_transaction()
+            || name.ends_with("publish");
+        let origin = Origin {
+            caller,
+            arrived: *arrived,
+            client: Some(self.pipeline.ask(self.output().next_place(), may_write)),
+        };
+        let is_plain = !is_in_transaction
             && (caller.resp3 || self.subscriptions.is_empty())
             && entry.fits_transaction()
             && entry.timeout.is_none()
             && !name.starts_with("eval")
             && name != "spublish";
         if is_plain && let Slots::One(slot) = Slots::of(entry, args) {
-            let written = entry.keys_in(args).take_while(|_| entry.writes);
-            let scopes = written.map(|key| Scope::key(slot, key)).collect();
-            self.pipeline
-                .submit(slot, scopes, Command::from_words(args), origin);
+            let keys = Keys::of(entry.keys_in(args).take_while(|_| entry.writes));
+            let command = Command::from_words(args);
+            self.output().reserve(command.bytes() + OVERHEAD_BYTES);
+            self.pipeline.submit(slot, keys, command, origin);
             return Ok(None);
         }
         // The rest is rare, and would make every request's future large.
@@ -441,7 +318,7 @@ impl Session {
         origin: Origin,
     ) -> Dispatched {
         if matches!(name, "exec" | "publish" | "spublish") || name.starts_with("eval") {
-            self.pipeline.output.put_messages_behind_next();
+            self.output().put_messages_behind_next();
         }
         let is_subscriber = !origin.caller.resp3 && !self.subscriptions.is_empty();
         let reply = match (name, &args[1..]) {
@@ -459,6 +336,7 @@ impl Session {
                 )));
             }
             ("exec", _) => return self.exec(origin).await,
+            ("once", _) => return self.once(args, origin).await,
             ("discard", _) => {
                 self.transaction
                     .take()
@@ -487,14 +365,14 @@ impl Session {
                     "skip" => Wanted::AfterSkipping(2),
                     _ => return Err(mistake("ERR syntax error")),
                 };
-                self.pipeline.output.want(wanted);
+                self.output().want(wanted);
                 OK.to_vec()
             }
             ("client", _) => self.identity.client(&self.proxy, origin, args).await?,
             ("cluster", _) => {
                 return Err(mistake("ERR This instance has cluster support disabled"));
             }
-            ("once" | "inslots" | "capture", _) => return Err(not_available(name)),
+            ("inslots" | "capture", _) => return Err(not_available(name)),
             ("watch" | "spublish" | "ssubscribe" | "sunsubscribe", _) => {
                 return self.run_alone(entry, name, args, origin).await;
             }
@@ -513,15 +391,11 @@ impl Session {
         let (cluster, splits_writes) =
             (self.proxy.cluster.clone(), self.proxy.config.splits_writes);
         origin.caller.may_publish = may_publish(args);
-        let scopes = self.scopes(entry, args);
         match Slots::of(entry, args) {
             Slots::None => return self.run_alone(entry, name, args, origin).await,
             Slots::One(slot) => {
                 if let Some(blocking) = Blocking::new(entry, slot, args) {
-                    // No older write can undo a pop, but one can replace what was moved.
-                    let moves = entry.split == Some(Split::Move);
-                    self.await_turn_to_write(if moves { &scopes } else { &[] }, origin)
-                        .await?;
+                    self.await_turn().await?;
                     return blocking
                         .run(&cluster, origin, self.input.await_end(&self.client))
                         .await;
@@ -539,25 +413,21 @@ impl Session {
                         .run(&cluster, origin)
                         .await
                 };
-                self.pipeline
-                    .submit_job(vec![(slot, scopes)], (bytes, origin.arrived), false, run);
+                let slots = vec![(slot, keys_changed(entry, args, self.writes(entry)))];
+                (self.pipeline).run_job((ask_of(origin), bytes), slots, false, run);
             }
             Slots::Several if entry.split == Some(Split::Rename) => {
                 splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
                 let (from, to) = (args[1].to_vec(), args[2].to_vec());
-                let slots = [0, 1].map(|at| (Slot::of(args[at + 1]), smallvec![scopes[at]]));
+                let slots = [args[1], args[2]].map(|key| (Slot::of(key), Keys::of([key])));
                 let bytes = from.len() + to.len();
                 let rename = Rename {
                     from,
                     to,
                     replaces: name == "rename",
                 };
-                self.pipeline.submit_job(
-                    slots.into(),
-                    (bytes, origin.arrived),
-                    false,
-                    rename.run(cluster, origin),
-                );
+                let run = rename.run(cluster, origin);
+                (self.pipeline).run_job((ask_of(origin), bytes), slots.into(), false, run);
             }
             Slots::Several
                 if entry.split == Some(Split::PopFirst)
@@ -579,15 +449,14 @@ impl Session {
             }
             Slots::Several if entry.split == Some(Split::Move) => {
                 splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
-                self.await_turn_to_write(&scopes, origin).await?;
+                self.await_turn().await?;
                 let shared = (cluster, &self.proxy.lines);
-                let client = (self.client.clone(), self.pipeline.hold_detached(scopes));
+                let client = self.pipeline.clone();
                 let mut moved = pin!(queues::move_element(entry, args, shared, client, origin)?);
                 return tokio::select! {
                     biased;
                     moved = &mut moved => moved,
                     () = self.input.await_end(&self.client), if entry.timeout.is_some() => moved.await,
-                    never = suspect_late_hang_up(&self.pipeline, self.socket), if entry.timeout.is_none() => never,
                 };
             }
             Slots::Several => {
@@ -606,29 +475,29 @@ impl Session {
         args: Args<'_>,
         origin: Origin,
     ) -> Dispatched {
-        self.await_turn_to_write(&self.scopes(entry, args), origin)
-            .await?;
-        let (pipeline, socket, began) = (self.pipeline.clone(), self.socket, Instant::now());
+        self.await_turn().await?;
+        let (pipeline, client) = (self.pipeline.clone(), self.client.clone());
+        // These cannot go inside `ONCE`, so no master checks whether they are late.
+        let subcommand = Keyword::new(args.get(1).copied().unwrap_or_default());
+        let is_unchecked = matches!(
+            (name, subcommand.as_str()),
+            ("flushall" | "flushdb" | "publish" | "spublish", _)
+                | ("config", "set")
+                | ("script", "flush")
+        );
+        if is_unchecked {
+            pipeline.confirm(ask_of(origin), origin.arrived).await?;
+        }
         tokio::select! {
             biased;
-            dispatched = self.run_in_turn(entry, name, args, origin) => {
-                // The next command must not begin if the client has given up since the last look.
-                if pipeline.seen_open_at.get() > Some(began) && has_hung_up(socket) {
-                    note_hang_up(&pipeline, socket, !only_ends_input(&pipeline, socket, began));
-                    if self.client.is_suspected.is_set() && (self.tcp.is_some() || has_gone(socket)) {
-                        pipeline.give_up();
-                    }
-                }
-                return dispatched;
-            }
-            () = pipeline.output.client().has_given_up.wait() => {}
-            never = suspect_late_hang_up(&pipeline, socket) => never,
+            () = pipeline.await_giving_up(ask_of(origin), origin.arrived), if is_unchecked => {}
+            dispatched = self.run_in_turn(entry, name, args, origin) => return dispatched,
+            () = client.is_dismissed.wait() => {}
         }
-        pipeline.withdraw_abandoned();
         if name.starts_with("flush") {
             whole::stop_flush(&self.proxy.cluster, origin);
         }
-        Err(Error::Unknown("its client has hung up".into()))
+        Err(Error::Unknown(GIVEN_UP.into()))
     }
 
     async fn run_in_turn(
@@ -706,15 +575,8 @@ impl Session {
         entry.writes && self.identity.role > Some(Role::ReadOnly)
     }
 
-    fn scopes(&self, entry: &Entry, args: Args) -> Scopes {
-        match self.writes(entry) {
-            true => Scope::all_of(entry, args),
-            false => Scopes::new(),
-        }
-    }
-
     fn is_all_answered(&self) -> bool {
-        self.pipeline.output.is_all_answered()
+        self.output().is_all_answered()
     }
 
     /// A script whose text is known goes as `EVAL`, so that no node need have seen it.
@@ -756,6 +618,34 @@ impl Session {
             Some(_) => self.queue(entry, name, &words).map(Some),
             None => self.run_on_keys(entry, name, &words, origin).await,
         }
+    }
+
+    /// A client's own `ONCE` is sent under the name that the client has chosen.
+    async fn once(&mut self, args: Args<'_>, mut origin: Origin) -> Dispatched {
+        let (once, wrapped) = Once::parse(args).map_err(|error| self.spoil(error))?;
+        let entry = self.admit(wrapped).map_err(|error| self.spoil(error))?;
+        let (cluster, mut watch) = (self.proxy.cluster.clone(), None);
+        let part = if entry.name().as_str() == "exec" {
+            let Some(plan) = self.take_plan(&mut watch)? else {
+                return Ok(Some(replies::build(origin.caller.resp3, |it| {
+                    it.null_array()
+                })));
+            };
+            plan.into_only_part()?
+        } else if self.transaction.is_some() {
+            return Err(self.spoil(mistake(not_in_transaction(args))));
+        } else {
+            Once::part_for(&self.proxy, entry, wrapped, origin).await?
+        };
+        if part.may_publish() {
+            origin.caller.may_publish = true;
+            self.output().put_messages_behind_next();
+            self.await_turn().await?;
+        }
+        let (slots, bytes) = (vec![(part.slot, part.keys.clone())], part.bytes());
+        let run = once.run(part, cluster, origin, watch);
+        (self.pipeline).run_job((ask_of(origin), bytes), slots, false, run);
+        Ok(None)
     }
 
     async fn watch(
@@ -802,9 +692,7 @@ impl Session {
             charge,
         }) = &mut self.transaction
         {
-            let known = plan.scopes().len();
             let added = plan.add(entry, args, writes);
-            self.input.note_queued(&plan.scopes()[known..]);
             charge.set(plan.bytes());
             let fits = plan.bytes() <= REQUEST_BYTES_MAX;
             let fits = fits
@@ -816,20 +704,29 @@ impl Session {
     }
 
     async fn exec(&mut self, origin: Origin) -> Dispatched {
+        let mut watch = None;
+        match self.take_plan(&mut watch)? {
+            Some(plan) => self.run_plan(plan, watch, origin).await,
+            None => Ok(Some(replies::build(origin.caller.resp3, |it| {
+                it.null_array()
+            }))),
+        }
+    }
+
+    /// Ends the open transaction, and moves its watch. None if that is lost.
+    fn take_plan(&mut self, watch: &mut Option<Watch>) -> Result<Option<Plan>, Error> {
         let transaction = self
             .transaction
             .take()
             .ok_or_else(|| mistake("ERR EXEC without MULTI"))?;
-        let watch = self.watch.take();
+        *watch = self.watch.take();
         let aborted = || mistake("EXECABORT Transaction discarded because of previous errors.");
         let mut plan = transaction.plan.ok_or_else(aborted)?;
         if watch.as_ref().is_some_and(Watch::is_lost) {
-            return Ok(Some(replies::build(origin.caller.resp3, |reply| {
-                reply.null_array()
-            })));
+            return Ok(None);
         }
         plan.seal(watch.as_ref().map(|watch| watch.slot))?;
-        self.run_plan(plan, watch, origin).await
+        Ok(Some(plan))
     }
 
     async fn run_plan(
@@ -845,7 +742,7 @@ impl Session {
         } else if !slots.is_empty() && !self.is_all_answered() {
             plan.run_behind(&self.pipeline);
         }
-        let (is_indivisible, scopes) = (plan.is_indivisible(), Scopes::from(plan.scopes()));
+        let is_indivisible = plan.is_indivisible();
         let run = plan.run(
             self.proxy.cluster.clone(),
             self.proxy.hub.clone(),
@@ -854,11 +751,10 @@ impl Session {
             watch,
         );
         if slots.is_empty() {
-            self.await_turn_to_write(&scopes, origin).await?;
+            self.await_turn().await?;
             return run.await.map(Some);
         }
-        self.pipeline
-            .submit_job(slots, (bytes, origin.arrived), is_indivisible, run);
+        (self.pipeline).run_job((ask_of(origin), bytes), slots, is_indivisible, run);
         Ok(None)
     }
 
@@ -873,9 +769,9 @@ impl Session {
     }
 
     async fn reset(&mut self) -> Vec<u8> {
-        self.await_output(Output::is_all_answered).await;
+        self.output().until(Output::is_all_answered).await;
         self.unwatch();
-        self.pipeline.output.want(Wanted::All);
+        self.output().want(Wanted::All);
         self.transaction = None;
         self.subscriptions = Subscriptions::new(&self.client, &self.pipeline);
         self.identity = Identity::new(&self.proxy.cluster, &self.client);
@@ -893,6 +789,10 @@ fn needs_several_nodes(name: &str, args: Args) -> bool {
         "script" => matches!(Keyword::new(args[1]).as_str(), "exists" | "show" | "flush"),
         _ => false,
     }
+}
+
+fn ask_of(origin: Origin) -> Ask {
+    origin.client.expect("a session's commands have a client")
 }
 
 fn not_available(name: &str) -> Error {

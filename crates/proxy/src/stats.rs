@@ -48,6 +48,10 @@ impl Counter {
         self.0.set(self.get() + amount);
     }
 
+    pub(crate) fn subtract(&self, amount: u64) {
+        self.0.set(self.get() - amount);
+    }
+
     /// Adds one until the result is dropped.
     pub(crate) fn raise(&self) -> Raised<'_> {
         self.add(1);
@@ -59,6 +63,6 @@ pub(crate) struct Raised<'c>(&'c Counter);
 
 impl Drop for Raised<'_> {
     fn drop(&mut self) {
-        self.0.0.update(|count| count - 1);
+        self.0.subtract(1);
     }
 }

@@ -11,7 +11,6 @@ use scatterback_client::Login;
 use scatterback_proxy::{Access, Config, Listener, Proxy};
 use scatterback_resp::frames::Scanner;
 use scatterback_resp::parser::{Parsed, Parser};
-use scatterback_resp::slot::Slot;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
@@ -31,12 +30,9 @@ const RUN: &str = "run";
 const RUN_AND_HANG_UP: &str = "run and hang up";
 /// In a script: the same, but the node is declared dead.
 const RUN_AND_DIE: &str = "run and die";
-/// What a node of release `8b5a952` answers to `SETTLE`.
-const CANNOT_SETTLE: &str = "-ERR seq, acked and sent-ms must be whole numbers";
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// For the tests in which it should never pass.
 const LONG_TIMEOUT: Duration = Duration::from_secs(60);
-const JOB: &str = "$3\r\njob";
 
 #[test]
 fn after_a_lost_answer_only_a_receipt_settles_a_write() {
@@ -131,7 +127,7 @@ fn a_script_whose_slot_may_vary_runs_without_once_and_is_never_repeated() {
 fn a_script_whose_own_error_reads_like_a_refusal_of_once_runs_once() {
     let script = "redis.call('INCR', 'a') return redis.error_reply(ARGV[1])";
     for text in [
-        &CANNOT_SETTLE[1..],
+        "ERR seq, acked and sent-ms must be whole numbers",
         scatterback_commands::UNREPEATABLE,
         "ERR within ONCE, a script must declare a key",
     ] {
@@ -182,37 +178,6 @@ fn a_command_that_needs_several_nodes_fails_its_transaction() {
 }
 
 #[test]
-fn a_script_without_keys_runs_at_an_old_node_without_once_and_is_never_repeated() {
-    for (commands, count) in [("EVAL script 0", 1), ("MULTI;EVAL script 0;EXEC", 3)] {
-        for (answer, expected) in [("*1\r\n:1", "*1 :1"), (HANG_UP, "-INDOUBT")] {
-            let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| match earlier {
-                [] if request.starts_with("ONCE") => CANNOT_SETTLE.into(),
-                [_] => answer.into(),
-                _ => "*1\r\n:2".into(),
-            });
-            let reply = rig.connect().ask(commands, count);
-            assert!(reply.contains(expected), "{commands} got {reply}");
-            // An old node refuses only that word.
-            let names = rig.node.names.lock().unwrap();
-            assert!(names.len() == 1 && names[0][2] == "EARLIER", "{names:?}");
-            assert_eq!(rig.seen().len(), 2);
-        }
-    }
-}
-
-#[test]
-fn a_script_without_keys_that_a_new_node_may_have_run_is_not_run_at_an_old_one() {
-    let rig = Rig::new(LONG_TIMEOUT, |request, earlier| match earlier {
-        [] => HANG_UP.into(),
-        _ if request.starts_with("EVAL") => ":1".into(),
-        _ => CANNOT_SETTLE.into(),
-    });
-    let reply = rig.connect().ask("EVAL script 0", 1);
-    assert!(reply.starts_with("-INDOUBT"), "{reply}");
-    assert_eq!(rig.node.names.lock().unwrap()[1][2], "EARLIER");
-}
-
-#[test]
 fn a_request_rides_out_two_deaths_and_is_not_sent_again_after_a_third() {
     for command in [
         "GET a",
@@ -260,125 +225,6 @@ fn known_bug_an_innocent_request_is_given_up_when_only_its_own_masters_die() {
     });
     let reply = rig.connect().ask("SET a 1", 1);
     assert!(reply == "+OK", "an innocent request is given up");
-}
-
-#[test]
-fn an_old_node_settles_a_write_by_a_script_under_its_name() {
-    for command in ["LSET a 0 1", "BLPOP a 1"] {
-        for (receipt, expected) in [
-            (None, "-ERR no such key"),
-            (Some("-ERR no such key"), "-ERR no such key"),
-            (Some("-ERR another"), "-INDOUBT"),
-            (Some("+OK"), "+OK"),
-            (Some(JOB), "$3 job"),
-            (Some("-NOPERM"), "-INDOUBT"),
-            (Some("-FORGOTTEN it may have run"), "-INDOUBT"),
-        ] {
-            let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| match earlier {
-                _ if request.starts_with("SETTLE") => CANNOT_SETTLE.into(),
-                _ if request.starts_with("ONCE EVAL") => {
-                    let token = request.rsplit(' ').next().unwrap();
-                    receipt.map_or(format!("${}\r\n{token}", token.len()), String::from)
-                }
-                [] => HANG_UP.into(),
-                _ => "-ERR no such key".into(),
-            });
-            let reply = rig.connect().ask(command, 1);
-            assert!(reply.starts_with(expected), "{command} got {reply}");
-            // Only the write's own name, in its own slot, keeps it from running later.
-            let (names, seen) = (rig.node.names.lock().unwrap(), rig.seen());
-            assert_eq!(names[3], names[0]);
-            let key = seen[3].rsplit(' ').nth(1).unwrap();
-            assert_eq!(Slot::of(key.as_bytes()), Slot::of(b"a"));
-        }
-    }
-}
-
-#[test]
-fn an_old_nodes_refusal_is_no_receipt_although_it_comes_twice() {
-    for refusal in [
-        "-NOAUTH Authentication required.",
-        "-NOPERM a read-only user has no permissions to run this 'once' command",
-        "-ERR sent-ms is too far ahead of this node's clock",
-        "-ERR the script ran for too long, and has had no effect",
-        "-ERR the request is too large",
-        "-ERR the request reads or writes too much at once",
-        "-ERR the stored value cannot be decoded",
-        "-ERR max number of clients reached",
-        "-ERR a refusal that nobody has thought of",
-        "-NEWCODE another",
-    ] {
-        let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| match earlier {
-            _ if request.starts_with("SETTLE") => CANNOT_SETTLE.into(),
-            [] => HANG_UP.into(),
-            _ => refusal.into(),
-        });
-        let reply = rig.connect().ask("INCR a", 1);
-        assert!(reply.starts_with("-INDOUBT"), "{reply}");
-    }
-}
-
-#[test]
-fn an_error_that_a_write_has_earned_is_found_in_its_receipt_at_an_old_node() {
-    for command in [
-        "INCR list",
-        "RESTORE list 0 dump",
-        "LSET none 0 a",
-        "LSET list 9 a",
-        "INCR text",
-        "HINCRBY hash field 1",
-        "INCR most",
-        "XADD stream 1-1 a b",
-        "SET text a b",
-        "EVAL error() 1 text",
-    ] {
-        let rig = Rig::new(LONG_TIMEOUT, |request, earlier| match earlier {
-            _ if request.starts_with("SETTLE") => CANNOT_SETTLE.into(),
-            [] => RUN_AND_HANG_UP.into(),
-            _ => RUN.into(),
-        });
-        let port = &rig.node.port;
-        port.ask("RPUSH list a;SET text a;HSET hash field a;XADD stream 1-1 a b");
-        port.ask(&format!("SET most {}", i64::MAX));
-        let error = port.ask(command);
-        assert!(error.starts_with('-'), "{command} got {error}");
-        assert_eq!(rig.connect().ask(command, 1), error);
-        assert_eq!(rig.count("ONCE EVAL return"), 1, "{command}");
-    }
-}
-
-#[test]
-fn a_part_whose_only_key_has_left_with_a_message_is_not_settled_in_that_keys_slot() {
-    const REFUSAL: &str = "-ERR max number of clients reached";
-    // With a key of its own in the channel's slot, the part has its receipt there.
-    for (script, expected) in [("EVAL s 0", "-INDOUBT"), ("EVAL s 1 a", REFUSAL)] {
-        let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| {
-            let word = request.rsplit(' ').next().unwrap();
-            match request {
-                _ if request.starts_with("SETTLE") => CANNOT_SETTLE.into(),
-                _ if request.starts_with("ONCE EVAL return") => format!("$32\r\n{word}"),
-                _ if !request.contains(script) => "*1\r\n$-1".into(),
-                _ if earlier.iter().any(|it| it.contains(script)) => REFUSAL.into(),
-                _ => HANG_UP.into(),
-            }
-        });
-        let commands = format!("MULTI;{script};SPUBLISH a news;GET b;EXEC");
-        let replies = rig.connect().ask(&commands, 5);
-        let reply = replies.rsplit("+QUEUED ").next().unwrap();
-        assert!(reply.starts_with(expected), "{script} got {reply}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "the saved error is not passed on")]
-fn known_bug_an_old_node_cannot_confirm_the_error_of_a_script_without_keys() {
-    let rig = Rig::new(LONG_TIMEOUT, |request, earlier| match earlier {
-        _ if !request.starts_with("EVAL") => CANNOT_SETTLE.into(),
-        [_] => HANG_UP.into(),
-        _ => "-ERR saved".into(),
-    });
-    let reply = rig.connect().ask("EVAL script 0", 1);
-    assert!(reply == "-ERR saved", "the saved error is not passed on");
 }
 
 #[test]

@@ -109,9 +109,15 @@ impl Blocking {
             private.link.allow_silence(wait);
             let command = self.waiting_for(wait);
             let request = Request::new(self.slot, kind, &command);
+            let attempt = async {
+                Ok::<_, Error>(match attempts.clear(node, &private.link).await? {
+                    Ok(()) => attempts.send(&request, &private.link).await,
+                    Err(failure) => Err(failure),
+                })
+            };
             let outcome = tokio::select! {
                 biased;
-                outcome = request.send(&private.link, attempts.retries.ticket.as_ref()) => Some(outcome),
+                outcome = attempt => Some(outcome?),
                 () = cancelled.as_mut() => None,
             };
             let Some(outcome) = outcome else { break };
@@ -120,7 +126,7 @@ impl Blocking {
                 attempts.retries.deadline += wait.min(began.elapsed());
             }
             cluster.give_back(private);
-            match outcome.and_then(|reply| attempts.unless_too_late(reply)) {
+            match outcome {
                 Ok(reply) => return attempts.confirm(&request, reply).await.map(Some),
                 Err(error) => {
                     attempts.note_loss(&error, node);

@@ -6,6 +6,7 @@
 pub mod blocking;
 pub mod connection;
 pub mod info;
+pub mod once;
 pub mod plan;
 pub mod pubsub;
 pub mod queues;

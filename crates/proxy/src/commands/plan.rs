@@ -1,13 +1,13 @@
 //! Transactions, and commands whose keys are in several slots. Both are cut into one part for each
 //! slot, and the parts' replies are put together again. Each part is atomic, and runs exactly once.
 
+use super::once::OnlyPart;
 use super::pubsub::{Family, Hub, may_publish};
 use super::watch::Watch;
 use crate::any_node;
 use crate::clients::{Charge, Client};
 use crate::cluster::Cluster;
-use crate::left_behind::{Scope, Scopes};
-use crate::output::Place;
+use crate::machine::{GIVEN_UP, Keys, Place};
 use crate::pipeline::Pipeline;
 use crate::replies::{self, OK, mistake, unexpected};
 use crate::request::{Body, Kind, Origin, Request};
@@ -48,8 +48,6 @@ pub struct Plan {
     behind: Option<(Rc<Pipeline>, Place)>,
     /// The client has sent just the transaction's one command, and gets that one's reply.
     is_implicit: bool,
-    /// What its commands may change.
-    scopes: Scopes,
     bytes: usize,
     /// Where a transaction without keys goes.
     any_slot: Slot,
@@ -62,6 +60,8 @@ struct Part {
     /// decides where its receipt lies.
     ties: usize,
     commands: Vec<Command>,
+    /// What they may change.
+    keys: Keys,
     /// Each script that may write, and so may publish: its position here, and in the transaction.
     scripts: BTreeMap<usize, usize>,
     has_effect: bool,
@@ -105,6 +105,16 @@ impl Slots {
     }
 }
 
+/// For a command whose keys share a slot.
+pub fn keys_changed(entry: &Entry, args: Args, writes: bool) -> Keys {
+    match Keyword::new(args[0]).as_str() {
+        _ if !writes => Keys::default(),
+        "eval" | "evalsha" => Keys::any(),
+        "spublish" => Keys::default(),
+        _ => Keys::of(entry.keys_in(args)),
+    }
+}
+
 pub fn needs_flag() -> Error {
     mistake(format!("{CROSS_SLOT}{NEEDS_FLAG}"))
 }
@@ -115,7 +125,7 @@ async fn unless_stopped<T>(
     run: impl Future<Output = Result<T, Error>>,
 ) -> Result<T, Error> {
     match can_stop {
-        true => client.unless_given_up(run).await,
+        true => client.unless_dismissed(run).await,
         false => run.await,
     }
 }
@@ -133,7 +143,6 @@ impl Plan {
             withholds: false,
             behind: None,
             is_implicit: false,
-            scopes: Scopes::new(),
             bytes: 0,
             any_slot: Slot::default(),
         }
@@ -150,26 +159,41 @@ impl Plan {
         self.bytes
     }
 
-    pub fn scopes(&self) -> &[Scope] {
-        &self.scopes
-    }
-
     /// The slots that it touches, each with what it may change there. Empty if none of its commands has
     /// a key.
-    pub fn slots(&self) -> Vec<(Slot, Scopes)> {
-        let slots = self.parts.iter().filter_map(|part| part.slot);
-        let mut slots = BTreeMap::from_iter(slots.map(|slot| (slot, Scopes::new())));
-        for &scope in &self.scopes {
-            let (slot, scope) = match (scope, self.parts[0].slot) {
-                (Scope::Key(slot, _) | Scope::Slot(slot), _) => (slot, scope),
-                // A script without keys has joined the first part.
-                (Scope::All, Some(slot)) if self.parts[0].ties > 0 => (slot, Scope::Slot(slot)),
-                (Scope::All, Some(slot)) => (slot, scope),
-                (Scope::All, None) => continue,
-            };
-            slots.entry(slot).or_default().push(scope);
+    pub fn slots(&self) -> Vec<(Slot, Keys)> {
+        let mut slots = BTreeMap::<Slot, Keys>::new();
+        for (slot, part) in self
+            .parts
+            .iter()
+            .filter_map(|part| Some((part.slot?, part)))
+        {
+            slots.entry(slot).or_default().extend(part.keys.clone());
         }
         slots.into_iter().collect()
+    }
+
+    /// For a transaction under its client's own `ONCE`, whose receipt lies in one slot.
+    pub fn into_only_part(mut self) -> Result<OnlyPart, Error> {
+        match (self.parts.pop(), self.parts.is_empty()) {
+            (
+                Some(Part {
+                    slot: Some(slot),
+                    ties: 1..,
+                    commands,
+                    keys,
+                    ..
+                }),
+                true,
+            ) => Ok(OnlyPart {
+                slot,
+                keys,
+                commands,
+                is_transaction: true,
+            }),
+            (_, true) => Err(mistake("ERR within ONCE, a transaction must name a key")),
+            (_, false) => Err(mistake(CROSS_SLOT)),
+        }
     }
 
     /// Whether stopping it could leave a transaction half applied, or a script's messages unsent. A
@@ -194,8 +218,8 @@ impl Plan {
             self.prepare_for_script(slot, publishes);
         }
         let merge = match (slots, entry.split) {
-            (Slots::None, _) => Merge::Whole(self.place(None, args, has_effect)),
-            (Slots::One(slot), _) => Merge::Whole(self.place(Some(slot), args, has_effect)),
+            (Slots::None, _) => Merge::Whole(self.place(None, entry, args, has_effect)),
+            (Slots::One(slot), _) => Merge::Whole(self.place(Some(slot), entry, args, has_effect)),
             (Slots::Several, None | Some(Split::Rename | Split::PopFirst | Split::Move)) => {
                 return Err(mistake(CROSS_SLOT));
             }
@@ -216,9 +240,6 @@ impl Plan {
             self.parts[part].scripts.insert(position, self.merges.len());
         }
         self.merges.push(merge);
-        if has_effect {
-            self.scopes.extend(Scope::all_of(entry, args));
-        }
         Ok(())
     }
 
@@ -283,7 +304,7 @@ impl Plan {
     pub fn run_behind(&mut self, pipeline: &Rc<Pipeline>) {
         if self.parts_with_scripts().next().is_some() {
             self.withhold_messages();
-            self.behind = Some((pipeline.clone(), pipeline.output.next_place()));
+            self.behind = Some((pipeline.clone(), pipeline.host.output.next_place()));
         }
     }
 
@@ -325,6 +346,7 @@ impl Plan {
                 slot: Some(slot),
                 ties: 1,
                 commands: Vec::new(),
+                keys: Keys::default(),
                 scripts: BTreeMap::new(),
                 has_effect: true,
                 may_publish: true,
@@ -384,7 +406,7 @@ impl Plan {
         mut origin: Origin,
         watch: Option<Watch>,
     ) -> Result<Vec<u8>, Error> {
-        let client = pipeline.output.client();
+        let client = pipeline.host.output.client();
         if self.parts.iter().any(|part| part.slot.is_none()) {
             self.any_slot = match self.messages.first() {
                 Some(&(_, channel_slot, _)) => channel_slot,
@@ -392,11 +414,19 @@ impl Plan {
             };
         }
         let (mut withheld, is_split) = (Withheld::new(), self.parts.len() > 1);
+        // Once one part has run, so must the others, however late.
+        let writes = self.parts.iter().any(|part| part.has_effect);
+        if let Some(ask) = origin
+            .client
+            .filter(|_| is_split && self.is_transaction && writes)
+        {
+            pipeline.confirm(ask, origin.arrived).await?;
+        }
         let mut results: Vec<Option<Result<Vec<u8>, Error>>> = vec![None; self.parts.len()];
         if let Some(watch) = watch {
             let part = self.by_slot[&watch.slot];
             let request = self.request(part);
-            let commit = watch.commit(&cluster, origin, &request);
+            let commit = watch.commit(request.attempts(&cluster, origin), &request);
             let Some(reply) = unless_stopped(client, !is_split, commit).await? else {
                 return Ok(replies::build(origin.caller.resp3, |reply| {
                     reply.null_array()
@@ -417,7 +447,7 @@ impl Plan {
                 if let Some((pipeline, place)) = &self.behind
                     && self.parts.len() > results.len()
                 {
-                    pipeline.output.await_earlier(*place).await;
+                    pipeline.host.output.await_earlier(*place).await;
                     origin.caller.may_publish = true;
                 }
                 results.resize(self.parts.len(), None);
@@ -453,7 +483,11 @@ impl Plan {
             }
             must_persist = true;
             for result in &mut results {
-                result.take_if(|result| matches!(result, Err(Error::NoEffect(_))));
+                result.take_if(|result| match result {
+                    Err(Error::NoEffect(_)) => true,
+                    Err(Error::Server(why)) => why.ends_with(GIVEN_UP),
+                    Ok(_) | Err(Error::Unknown(_)) => false,
+                });
             }
         }
         let is_partial = self.may_have_effect(&results);
@@ -467,7 +501,7 @@ impl Plan {
     }
 
     /// The parts of messages have no keys, and may be in slots that the plan does not hold.
-    fn note_written(&self, part: usize, pipeline: &Pipeline) {
+    fn note_written(&self, part: usize, pipeline: &Rc<Pipeline>) {
         let has_keys = |slot: &Slot| self.by_slot.get(slot) == Some(&part);
         if let Some(slot) = self.parts[part].slot.filter(has_keys) {
             pipeline.note_written(slot);
@@ -484,6 +518,7 @@ impl Plan {
         let request = self.request(part);
         let mut attempts = request.attempts(cluster, origin);
         attempts.retries.in_doubt = must_persist;
+        attempts.must_finish = must_persist && self.is_transaction;
         attempts.run(&request).await.and_then(replies::unless_error)
     }
 
@@ -528,8 +563,9 @@ impl Plan {
             keys.push((piece, pieces[piece].1.len() - 1));
             pieces[piece].1.extend(group);
         }
-        let place =
-            |(slot, words): &(Slot, Vec<&[u8]>)| self.place(Some(*slot), words, entry.writes);
+        let place = |(slot, words): &(Slot, Vec<&[u8]>)| {
+            self.place(Some(*slot), entry, words, entry.writes)
+        };
         let pieces = pieces.iter().map(place).collect();
         Ok(match split {
             Split::Values => Merge::Values(pieces, keys),
@@ -538,12 +574,13 @@ impl Plan {
         })
     }
 
-    fn place(&mut self, slot: Option<Slot>, words: Args, has_effect: bool) -> Piece {
+    fn place(&mut self, slot: Option<Slot>, entry: &Entry, words: Args, has_effect: bool) -> Piece {
         let (position, command) = (self.part_for(slot), Command::from_words(words));
         self.bytes += command.bytes() + size_of::<(Command, Merge)>();
         let part = &mut self.parts[position];
         part.has_effect |= has_effect;
         part.ties += usize::from(slot.is_some());
+        part.keys.extend(keys_changed(entry, words, has_effect));
         part.commands.push(command);
         (position, part.commands.len() - 1)
     }
@@ -559,6 +596,7 @@ impl Plan {
                 slot,
                 ties: 0,
                 commands: Vec::new(),
+                keys: Keys::default(),
                 scripts: BTreeMap::new(),
                 has_effect: false,
                 may_publish: false,

@@ -12,6 +12,7 @@ use crate::cluster::{Caller, Cluster, UserId};
 use crate::fence::{self, Fate};
 use crate::last_message::await_all_told;
 use crate::link::{Dial, Link, SILENCE_MAX, encode_all};
+use crate::machine::Link as _;
 use crate::map::Node;
 use crate::pipeline::Pipeline;
 use crate::replies::{self, unless_error};
@@ -402,7 +403,7 @@ impl Hub {
         let [as_array, as_push] = [b'*', b'>'].map(|it| [&[it, b'0' + count as u8], body].concat());
         for listener in topic.listeners.borrow().values() {
             let message = if listener.resp3 { &as_push } else { &as_array };
-            listener.pipeline.output.interject(message);
+            listener.pipeline.host.output.interject(message);
         }
         Some(())
     }
@@ -468,7 +469,7 @@ impl Topic {
     /// As at a node, a closed connection tells a subscriber that it may have missed messages.
     fn dismiss_listeners(&self) {
         for listener in self.listeners.take().into_values() {
-            listener.pipeline.output.client().ending.set();
+            listener.pipeline.host.output.client().ending.set();
         }
     }
 
@@ -588,6 +589,7 @@ impl Subscriptions {
     /// Like a message, it is sent even to a client whose replies are off.
     fn confirm(&self, caller: Caller, family: Family, verb: &str, name: Option<&[u8]>) {
         self.pipeline
+            .host
             .output
             .interject(&replies::build(caller.resp3, |reply| {
                 reply.encoded(if caller.resp3 { b">3\r\n" } else { b"*3\r\n" });

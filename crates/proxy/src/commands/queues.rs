@@ -5,25 +5,28 @@ use super::blocking::Blocking;
 use super::transit::{Steps, Transit};
 use crate::clients::Client;
 use crate::cluster::Cluster;
-use crate::hang_up::{GIVEN_UP_AFTER, PATIENCE_MIN};
-use crate::left_behind::Hold;
+use crate::pipeline::Pipeline;
 use crate::replies::{self, mistake, unexpected, unless_error};
 use crate::request::{Kind, Origin, Request};
 use foldhash::HashMap;
 use futures_util::future::{select_all, try_join_all};
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
+use scatterback_protocol::late::GRACE;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep_until};
 
 /// A client that waits for several lists takes a connection to a node for each.
 pub const LISTS_MAX: usize = 64;
+/// A blocking command whose client has hung up still takes an element that it can get within this time.
+const LAST_CHANCE: Duration = Duration::from_millis(250);
 
 /// The reply, or None if the client hung up first and nothing was popped.
 type Popped = Result<Option<Vec<u8>>, Error>;
@@ -78,8 +81,8 @@ pub async fn pop_first(
 /// client that has hung up at once may still be reading, and so gets some time.
 async fn await_departure(client: &Client, origin: Origin) {
     client.ending.wait().await;
-    if origin.arrived.elapsed() < PATIENCE_MIN {
-        sleep_until(origin.arrived + GIVEN_UP_AFTER).await;
+    if origin.arrived.elapsed() < GRACE {
+        sleep_until(origin.arrived + LAST_CHANCE).await;
     }
 }
 
@@ -141,7 +144,7 @@ pub fn move_element(
     entry: &'static Entry,
     args: Args<'_>,
     (cluster, lines): (Rc<Cluster>, &Lines),
-    (client, hold): (Rc<Client>, Rc<RefCell<Hold>>),
+    pipeline: Rc<Pipeline>,
     origin: Origin,
 ) -> Result<impl Future<Output = Popped> + use<>, Error> {
     let end = |word: &[u8]| {
@@ -162,10 +165,11 @@ pub fn move_element(
         destination: (args[2].to_vec(), to),
         blocks: blocking.is_some(),
         cluster,
-        client,
+        client: pipeline.host.output.client().clone(),
     };
     let task = spawn_local(async move {
-        let _hold = hold;
+        // Its writes are cleared only for as long as that lives.
+        let _pipeline = pipeline;
         match blocking {
             Some((wait, line)) => job.run_when_filled(wait, &line, origin).await,
             None => (job.run(origin).await).map(|moved| {
@@ -245,8 +249,8 @@ impl Move {
     }
 
     fn is_abandoned(&self, origin: Origin) -> bool {
-        let has_stalled = origin.arrived.elapsed() >= GIVEN_UP_AFTER;
-        self.client.has_given_up.is_set()
+        let has_stalled = origin.arrived.elapsed() >= LAST_CHANCE;
+        self.client.is_dismissed.is_set()
             || self.blocks && has_stalled && self.client.ending.is_set()
     }
 

@@ -197,7 +197,10 @@ async fn commit(
         kind: Kind::Write,
         body: Body::Transaction(&[write]),
     };
-    let Some(reply) = watch.commit(cluster, origin, &transaction).await? else {
+    let Some(reply) = watch
+        .commit(transaction.attempts(cluster, origin), &transaction)
+        .await?
+    else {
         return Ok(false);
     };
     let reply = unless_error(reply)?;

@@ -147,6 +147,14 @@ impl<'c> Steps<'c> {
         }
     }
 
+    /// Only the taking of the element can be late. Every other step is made whatever the client does.
+    fn regardless(self) -> Origin {
+        Origin {
+            client: None,
+            ..self.origin
+        }
+    }
+
     pub async fn expect(self) -> Result<(), Error> {
         let to = self.transit.to;
         let note = Command::write("HSET", ledger(to)).arg(self.transit.name());
@@ -178,7 +186,7 @@ impl<'c> Steps<'c> {
         let script = self.script(PUSH, self.transit.to, &[destination]);
         let script = script.arg(push).arg(element);
         let request = Request::new(self.transit.to, Kind::Write, &script);
-        let pushed = request.run(self.cluster, self.origin).await;
+        let pushed = request.run(self.cluster, self.regardless()).await;
         match pushed.and_then(unless_error) {
             Err(Error::Unknown(why)) => match self.stop_expecting().await {
                 Ok(Fate::Arrived) => Ok(true),
@@ -237,7 +245,7 @@ impl<'c> Steps<'c> {
         earlier: Option<Ticket>,
     ) -> Result<Vec<u8>, Error> {
         let request = Request::new(slot, Kind::Write, command);
-        let mut attempts = request.attempts(self.cluster, self.origin);
+        let mut attempts = request.attempts(self.cluster, self.regardless());
         if let Some(mut ticket) = earlier {
             ticket.renew();
             attempts.retries.ticket = Some(ticket);

@@ -84,21 +84,22 @@ impl Watch {
     /// the watch is lost.
     pub async fn commit(
         self,
-        cluster: &Cluster,
-        origin: Origin,
+        mut attempts: Attempts<'_>,
         transaction: &Request<'_>,
     ) -> Result<Option<Vec<u8>>, Error> {
         // The client may have sent `AUTH` or `HELLO` since the watch began.
-        let Some(private) = self.private.filter(|it| it.suits(origin.caller)) else {
+        let Some(private) = self.private.filter(|it| it.suits(attempts.origin.caller)) else {
             return Ok(None);
         };
-        let mut attempts = transaction.attempts(cluster, origin);
-        let sent = transaction.send(&private.link, attempts.retries.ticket.as_ref());
-        let outcome = attempts.in_time(sent).await;
+        // It cannot be sent again, so it gets the stamp that a second attempt would.
+        attempts.is_late = true;
+        let outcome = match attempts.clear(private.node, &private.link).await? {
+            Ok(()) => (attempts.in_time(attempts.send(transaction, &private.link))).await,
+            Err(failure) => Err(failure),
+        };
         if outcome.is_ok() {
-            cluster.give_back(private);
+            attempts.cluster.give_back(private);
         }
-        let outcome = outcome.and_then(|reply| attempts.unless_too_late(reply));
         let outcome = outcome.map_err(|failure| attempts.retries.unless_postdated(failure));
         let reply = match outcome.map_err(|error| transaction.kind.weigh(error)) {
             Ok(reply) => Some(reply),

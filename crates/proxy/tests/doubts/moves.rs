@@ -387,10 +387,9 @@ fn the_look_at_the_transit_list_keeps_a_lost_attempt_from_running_later() {
 }
 
 #[test]
-fn an_element_is_put_back_although_an_old_node_cannot_settle_its_push() {
+fn an_element_is_put_back_if_the_error_of_its_push_is_lost() {
     let rig = Rig::new(LONG_TIMEOUT, |request, earlier| {
         match count(earlier, PUSH) {
-            _ if request.starts_with("SETTLE") => CANNOT_SETTLE,
             0 if request.contains(PUSH) => RUN_AND_HANG_UP,
             _ => RUN,
         }

@@ -4,12 +4,13 @@
 #[path = "../../../commands/tests/port/rig.rs"]
 mod rig;
 
+use scatterback_protocol::Time;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_resp::frames;
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{Sender, channel};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 pub struct Port {
     requests: Sender<(usize, Vec<u8>, Sender<Option<String>>)>,
@@ -21,11 +22,13 @@ impl Port {
     pub fn start() -> Port {
         let (port, requests) = channel::<(usize, Vec<u8>, Sender<_>)>();
         std::thread::spawn(move || {
+            let began = Instant::now();
             let (mut rig, mut open) = (None, HashSet::from([0]));
             for (client, bytes, answer) in requests {
                 let rig = rig.get_or_insert_with(rig::Rig::new);
                 let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
                 rig.clock.wall_ms = now.as_millis() as u64;
+                rig.clock.now = Time(0) + began.elapsed();
                 if open.insert(client) {
                     rig.clients.open(ClientId(client));
                 }

@@ -1,11 +1,12 @@
-//! Clients that hang up, and then write newer values over another connection.
+//! Clients that hang up. These nodes take no stamps, so the proxy sends nothing more for a client that has
+//! given up, and the requests that they see show how it has judged each client.
 
 use crate::rig::{Connection, Request, Rig};
 use scatterback_proxy::Config;
 use socket2::SockRef;
 use std::net::{Shutdown, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Barrier, Mutex};
+use std::sync::{Arc, Barrier};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
@@ -109,33 +110,6 @@ fn a_pipelined_script_that_has_not_run_stops_when_its_client_has_given_up() {
 #[test]
 fn a_split_mset_stops_when_its_client_has_given_up() {
     assert_eq!(requests_after_giving_up("MSET slow old a 1", "old"), 0);
-}
-
-#[test]
-fn a_renaming_stops_when_its_client_has_given_up() {
-    assert_eq!(requests_after_giving_up("RENAME slow a", "slow"), 0);
-}
-
-#[test]
-fn the_writes_of_a_client_that_is_known_to_have_closed_at_once_do_not_outlast_an_outage() {
-    // The first reply brings a reset.
-    for commands in [
-        "PING;SET slow old",
-        "PING;WATCH slow;MULTI;SET slow old;EXEC",
-        "PING;GET slow;PUBLISH news 1;SET k old",
-        // The proxy fails to write one of the first replies, and so ends the connection itself.
-        "PING;SET a 1;SET a 2;SET slow old",
-    ] {
-        let (rig, is_over) = with_outage();
-        rig.connect().ask(commands, 0);
-        rig.await_request("slow", 0);
-        await_clients(&rig, 0, 4);
-        sleep(PATIENCE / 2);
-        let before = rig.seen("old").len();
-        is_over.store(true, SeqCst);
-        assert!(await_clients(&rig, 0, 60));
-        assert_eq!(rig.seen("old").len(), before, "{commands}");
-    }
 }
 
 #[test]
@@ -292,114 +266,10 @@ fn the_farewell_of_tls_is_not_taken_for_a_last_request() {
     assert!(await_clients(&rig, 0, 20), "its write goes on");
 }
 
-/// A node that holds back the requests with `old` in them, and notes each write of `k` that it runs.
-struct Overwriting {
-    rig: Rig,
-    is_over: Arc<AtomicBool>,
-    writes: Arc<Mutex<Vec<String>>>,
-}
-
-impl Overwriting {
-    /// It refuses them, unless they are `delayed` on their way, as withdrawals then are too.
-    fn new(are_delayed: bool) -> Overwriting {
-        let (is_over, writes) = (Arc::new(AtomicBool::new(false)), Arc::<Mutex<_>>::default());
-        let (is_ready, noted): (_, Arc<Mutex<Vec<_>>>) = (is_over.clone(), writes.clone());
-        let patient = |it: &mut Config| it.timeout *= 10;
-        let rig = Rig::with(1, patient, move |it| {
-            let is_held = it.command.contains("old") || it.command.contains("WITHDRAW");
-            while is_held && !is_ready.load(SeqCst) {
-                if !are_delayed {
-                    return Some("-TRYAGAIN later".into());
-                }
-                sleep(Duration::from_millis(1));
-            }
-            if it.command.contains("SET k ") {
-                noted.lock().unwrap().push(it.command.clone());
-            }
-            None
-        });
-        Overwriting {
-            rig,
-            is_over,
-            writes,
-        }
-    }
-
-    /// Returns when the proxy has seen the close.
-    fn send_and_close(&self, commands: &str, patience: Duration) {
-        let (mut client, mut other) = (self.rig.connect(), self.rig.connect());
-        client.ask("PING", 1);
-        client.ask(commands, 0);
-        if !patience.is_zero() {
-            self.rig.await_request("old", 0);
-            sleep(patience);
-        }
-        drop(client);
-        other.ask("GET other", 1);
-        other.ask("GET other", 1);
-    }
-
-    /// `newer` has sent its write. If that does not wait, it is answered before the fault ends.
-    fn assert_newer_value_stays(&self, mut newer: Connection, wait: Duration) {
-        newer.0.set_read_timeout(Some(wait)).unwrap();
-        let _ = newer.0.peek(&mut [0]);
-        newer.0.set_read_timeout(Some(PATIENCE * 20)).unwrap();
-        self.is_over.store(true, SeqCst);
-        assert_eq!(newer.read(1), "+OK");
-        drop(newer);
-        assert!(await_clients(&self.rig, 0, 60));
-        let last = self.writes.lock().unwrap().pop().unwrap();
-        assert!(last.contains("new"), "an older value has come back");
-    }
-}
-
 fn write_newer_value(rig: &Rig) -> Connection {
     let mut newer = rig.connect();
     newer.ask("SET k new", 0);
     newer
-}
-
-#[test]
-fn no_write_overtakes_those_of_a_client_that_has_closed_at_once() {
-    for older in ["SET k old", "MSET k old a 1", "GET old;MSET k old old 1"] {
-        let node = Overwriting::new(false);
-        node.send_and_close(older, Duration::ZERO);
-        node.assert_newer_value_stays(write_newer_value(&node.rig), PATIENCE / 20);
-    }
-}
-
-#[test]
-fn no_write_overtakes_those_of_a_client_that_has_closed_while_it_was_not_being_read() {
-    let deep = ["SET a 1"; 2000].join(";");
-    for (rest, is_pooled) in [("WATCH a", false), (&deep, false), (&deep, true)] {
-        let node = Overwriting::new(false);
-        let (mut client, pooled) = (node.rig.connect(), is_pooled.then(|| node.rig.connect()));
-        // The writes of a client that wants no replies are never stopped.
-        client.ask(&format!("CLIENT REPLY OFF;SET k old;{rest}"), 0);
-        node.rig.await_request("old", 0);
-        sleep(PATIENCE / 10);
-        drop(client);
-        let mut newer = pooled.unwrap_or_else(|| node.rig.connect());
-        newer.ask("SET k new", 0);
-        node.assert_newer_value_stays(newer, PATIENCE / 5);
-    }
-}
-
-#[test]
-fn no_write_overtakes_those_of_a_client_whose_close_a_busy_proxy_has_yet_to_read() {
-    let node = Overwriting::new(false);
-    let (mut client, mut pooled) = (node.rig.connect(), node.rig.connect());
-    pooled.ask("PING", 1);
-    client.ask("CLIENT REPLY OFF;SET k old", 0);
-    node.rig.await_request("old", 0);
-    node.rig.while_paused(|| {
-        // This gives its connection the first turn.
-        pooled.ask("CLIENT REPLY SKIP;PING", 0);
-        drop(client);
-        pooled.0.set_nodelay(true).unwrap();
-        pooled.ask("SET k new", 0);
-    });
-    node.assert_newer_value_stays(pooled, PATIENCE / 5);
 }
 
 /// The node answers `GET k` as soon as the client has left and its newer write has been acknowledged.
@@ -447,174 +317,10 @@ fn a_loader_that_has_hung_up_does_not_hold_up_the_other_keys_of_its_slot() {
     assert!(has_run, "it waits for all of the loader's input");
 }
 
-#[test]
-fn a_crowd_that_has_left_does_not_hold_up_the_other_keys_of_its_slot() {
-    let node = Overwriting::new(false);
-    // Their writes are refused meanwhile, and stand for a backlog of any size.
-    for _ in 0..8 {
-        node.send_and_close("CLIENT REPLY OFF;SET k old", PATIENCE / 20);
-    }
-    let mut other = node.rig.connect();
-    other.ask("SET {k}b newer", 0);
-    sleep(PATIENCE * 2);
-    let has_run = !node.rig.seen("newer").is_empty();
-    node.is_over.store(true, SeqCst);
-    assert_eq!(other.read(1), "+OK");
-    assert!(has_run, "it waits for all of the crowd's writes");
-}
-
-#[test]
-fn no_write_overtakes_one_that_has_begun_if_its_clients_close_may_be_stuck() {
-    for commands in ["SET k old", "MULTI;SET k old;EXEC"] {
-        let node = Overwriting::new(false);
-        let mut client = node.rig.connect();
-        client.ask(commands, 0);
-        node.rig.await_request("old", 0);
-        client.0.set_write_timeout(Some(PATIENCE)).unwrap();
-        let more = b"SET k later\r\n".repeat(10_000);
-        while std::io::Write::write_all(&mut client.0, &more).is_ok() {}
-        // Unread replies would turn the close into a reset.
-        client.read(commands.matches(';').count());
-        drop(client);
-        assert_eq!(node.rig.connect().ask("SET {k}b 1", 1), "+OK");
-        node.assert_newer_value_stays(write_newer_value(&node.rig), PATIENCE / 2);
-    }
-}
-
-/// While the proxy is paused, a client sends more than the sockets take, closes, and writes a newer value.
-/// `first` comes before the rest of its pipeline, and the node refuses it if it is `old`.
-fn assert_newer_value_stays_after_a_pause(first: &str, end: impl FnOnce(&TcpStream)) {
-    let node = Overwriting::new(false);
-    let (mut client, mut newer) = (node.rig.connect(), node.rig.connect());
-    client.ask("PING", 1);
-    newer.ask("PING", 1);
-    node.rig.while_paused(|| {
-        // On a busy machine, the pause may begin late. A reply would turn the close into a reset.
-        sleep(PATIENCE / 2);
-        client.ask(first, 0);
-        client.0.set_write_timeout(Some(PATIENCE / 5)).unwrap();
-        let more = b"SET k later\r\n".repeat(10_000);
-        while std::io::Write::write_all(&mut client.0, &more).is_ok() {}
-        drop(client);
-        newer.ask("SET k new", 0);
-        end(&newer.0);
-    });
-    node.assert_newer_value_stays(newer, PATIENCE / 2);
-}
-
-#[test]
-fn no_write_overtakes_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused() {
-    for first in ["SET k later", "SET k old"] {
-        assert_newer_value_stays_after_a_pause(first, |_| {});
-    }
-}
-
-#[test]
-#[should_panic(expected = "an older value has come back")]
-fn known_bug_a_half_closed_write_overtakes_a_close_that_got_stuck_behind_a_paused_proxy() {
-    assert_newer_value_stays_after_a_pause("SET k later", |it| {
-        it.shutdown(Shutdown::Write).unwrap()
-    });
-}
-
-/// The close must come during the loader's head start, which a busy machine can miss in any one round.
-#[test]
-#[should_panic(expected = "a client is stopped although no node has kept it waiting")]
-fn known_bug_a_client_that_shuts_down_its_sending_side_just_after_a_pause_of_the_proxy_gets_errors()
-{
-    for delay_ms in [50, 100, 150, 200].repeat(5) {
-        let rig = Rig::new(1, |_| None);
-        let (mut loader, mut client) = (rig.connect(), rig.connect());
-        loader.ask("PING", 1);
-        client.ask("PING", 1);
-        rig.while_paused(|| {
-            loader.0.set_write_timeout(Some(PATIENCE / 5)).unwrap();
-            let more = format!("SET other {}\r\n", "v".repeat(10_000));
-            while std::io::Write::write_all(&mut loader.0, more.as_bytes()).is_ok() {}
-            client.ask("PING;SET k 1", 0);
-        });
-        client.read(1);
-        sleep(Duration::from_millis(delay_ms));
-        client.0.shutdown(Shutdown::Write).unwrap();
-        let reply = client.read(1);
-        let is_stopped = reply.starts_with("-UNAVAILABLE") && rig.seen("SET k").is_empty();
-        assert!(
-            !is_stopped,
-            "a client is stopped although no node has kept it waiting"
-        );
-    }
-}
-
-#[test]
-fn a_client_with_a_short_timeout_can_go_on_at_another_proxy() {
-    let node = Overwriting::new(false);
-    let other = node.rig.other_proxy();
-    node.send_and_close("SET k old", PATIENCE / 20);
-    // An attempt may still be on its way to the node.
-    await_clients(&node.rig, 0, 4);
-    sleep(PATIENCE / 2);
-    node.assert_newer_value_stays(write_newer_value(&other), PATIENCE * 20);
-}
-
-#[test]
-fn a_write_waits_for_a_split_transactions_part_in_its_own_slot_and_for_no_other() {
-    let node = Overwriting::new(false);
-    let commands = "MULTI;SET k old;SET a 1;GET b;EXEC;SET a queued;MSET c 1 k old";
-    node.send_and_close(commands, PATIENCE);
-    let replies = node.rig.connect().ask("SET a 2;SET b 2;SET c 2;GET k", 4);
-    assert_eq!(replies, "+OK +OK +OK +OK");
-    node.assert_newer_value_stays(write_newer_value(&node.rig), PATIENCE);
-    assert_eq!(node.writes.lock().unwrap().len(), 1, "it is finished");
-}
-
-#[test]
-fn a_client_that_has_closed_at_once_loses_no_write_by_waiting_for_another() {
-    let node = Overwriting::new(false);
-    node.send_and_close("CLIENT REPLY OFF;SET k old", PATIENCE / 10);
-    // On a busy machine, some may take so long that they are given up.
-    for _ in 0..5 {
-        node.rig.connect().ask("SET k unanswered", 0);
-        await_clients(&node.rig, 1, 1);
-    }
-    assert!(!node.rig.seen("unanswered").is_empty());
-}
-
-#[test]
-fn a_pipeline_that_waits_for_a_departed_client_still_goes_in_batches() {
-    let node = Overwriting::new(false);
-    node.send_and_close("CLIENT REPLY OFF;SET k old", PATIENCE / 10);
-    let mut client = node.rig.connect();
-    client.ask(&["SET k new"; 100].join(";"), 0);
-    sleep(PATIENCE / 2);
-    node.is_over.store(true, SeqCst);
-    client.read(100);
-    assert!(node.rig.seen("new").len() < 10);
-}
-
-#[test]
-#[should_panic(expected = "an older value has come back")]
-fn known_bug_a_split_transaction_replaces_what_its_client_has_since_written_at_another_proxy() {
-    let node = Overwriting::new(false);
-    let other = node.rig.other_proxy();
-    node.send_and_close("MULTI;SET k old;SET a 1;EXEC", PATIENCE);
-    node.assert_newer_value_stays(write_newer_value(&other), PATIENCE * 20);
-}
-
-#[test]
-#[should_panic(expected = "an older value has come back")]
-fn known_bug_a_write_that_is_on_its_way_replaces_one_through_another_proxy() {
-    let node = Overwriting::new(true);
-    let other = node.rig.other_proxy();
-    // The link is then open.
-    node.rig.connect().ask("SET k first", 1);
-    node.send_and_close("SET k old", PATIENCE / 20);
-    node.assert_newer_value_stays(write_newer_value(&other), PATIENCE * 20);
-}
-
-/// The client closes as soon as its first reply has come, after a long wait. It may have read that reply.
+/// The client closes as soon as its first reply has come, after a long wait.
 /// Returns how often the proxy sends the write after that. On a busy machine, the close
 /// may take so long that the wait for the write counts by itself.
-fn attempts_after_a_late_reply(is_read: bool) -> usize {
+fn attempts_after_a_late_reply() -> usize {
     let (barrier, refusals) = (Arc::new(Barrier::new(2)), Arc::new(Barrier::new(2)));
     let (passed, refused, is_first) = (barrier.clone(), refusals.clone(), AtomicBool::new(true));
     let rig = Rig::new(1, move |it| {
@@ -631,7 +337,6 @@ fn attempts_after_a_late_reply(is_read: bool) -> usize {
     sleep(PATIENCE / 4);
     barrier.wait();
     client.0.peek(&mut [0]).unwrap();
-    is_read.then(|| client.read(1));
     rig.await_request("old", 0);
     drop(client);
     // The proxy has judged the close by the time that it answers.
@@ -644,80 +349,9 @@ fn attempts_after_a_late_reply(is_read: bool) -> usize {
 #[test]
 fn a_client_that_closes_with_a_late_reply_unread_has_given_up() {
     for _ in 0..3 {
-        let attempts = attempts_after_a_late_reply(false);
+        let attempts = attempts_after_a_late_reply();
         assert_eq!(attempts, 0, "its write was sent again");
     }
-}
-
-#[test]
-#[should_panic(expected = "its write was sent again")]
-fn known_bug_a_write_is_sent_again_if_its_client_closes_just_after_reading_a_late_reply() {
-    for _ in 0..200 {
-        let attempts = attempts_after_a_late_reply(true);
-        assert_eq!(attempts, 0, "its write was sent again");
-    }
-}
-
-#[test]
-#[should_panic(expected = "an older value has come back")]
-fn known_bug_a_client_that_has_closed_at_once_cannot_go_on_at_another_proxy() {
-    let node = Overwriting::new(false);
-    let other = node.rig.other_proxy();
-    // On a busy machine, some may take so long to close that they have given up.
-    (0..3).for_each(|_| node.send_and_close("SET k old", Duration::ZERO));
-    sleep(PATIENCE);
-    node.assert_newer_value_stays(write_newer_value(&other), PATIENCE * 20);
-}
-
-#[test]
-fn a_client_that_has_half_closed_gets_no_ok_by_overtaking_a_crowd_that_has_left() {
-    for (commands, count) in [("SET k new", 1), ("MULTI;SET k new;EXEC", 3)] {
-        let node = Overwriting::new(false);
-        for _ in 0..4 {
-            node.send_and_close("CLIENT REPLY OFF;SET k old", PATIENCE / 20);
-        }
-        let replies = half_close(node.rig.connect(), commands).read(count);
-        assert!(replies.contains("-INDOUBT"), "{replies}");
-    }
-}
-
-/// The crowd is held up until the write has overtaken it, or has waited for five seconds.
-#[test]
-#[should_panic(expected = "a write behind a crowd is in doubt")]
-fn known_bug_a_client_that_has_half_closed_gets_indoubt_behind_a_crowd_on_its_key() {
-    let node = Overwriting::new(false);
-    for _ in 0..8 {
-        node.send_and_close("CLIENT REPLY OFF;SET k old", PATIENCE / 20);
-    }
-    let (mut client, began) = (half_close(node.rig.connect(), "SET k new"), Instant::now());
-    while node.rig.seen("new").is_empty() && began.elapsed() < PATIENCE * 5 {
-        sleep(PATIENCE / 100);
-    }
-    node.is_over.store(true, SeqCst);
-    let reply = client.read(1);
-    assert!(
-        !reply.starts_with("-INDOUBT"),
-        "a write behind a crowd is in doubt"
-    );
-    assert_eq!(reply, "+OK");
-}
-
-#[test]
-fn a_client_that_has_half_closed_gets_no_indoubt_behind_a_crowd_on_other_keys() {
-    let node = Overwriting::new(false);
-    // Their writes are refused meanwhile, and stand for a backlog of any size.
-    for _ in 0..4 {
-        node.send_and_close("CLIENT REPLY OFF;SET k old", PATIENCE / 20);
-    }
-    let mut client = half_close(node.rig.connect(), "SET {k}b newer");
-    node.rig.await_request("newer", 0);
-    node.is_over.store(true, SeqCst);
-    let reply = client.read(1);
-    assert!(
-        !reply.starts_with("-INDOUBT"),
-        "a write that nothing can replace is in doubt"
-    );
-    assert_eq!(reply, "+OK");
 }
 
 pub fn half_close(mut client: Connection, commands: &str) -> Connection {
@@ -754,28 +388,6 @@ fn a_client_that_half_closes_at_once_gets_every_reply_after_an_outage_and_nothin
 }
 
 #[test]
-#[should_panic(expected = "a client that still reads has not ridden out the outage")]
-fn known_bug_a_client_that_shuts_down_its_sending_side_during_an_outage_gets_errors() {
-    let deep = ["SET slow 1"; 3000].join(";");
-    for (commands, count) in [("SET slow 1", 1), ("EVAL slow 0", 1), (&deep, 3000)] {
-        let (rig, is_over) = with_outage();
-        let mut client = rig.connect();
-        client.ask(commands, 0);
-        rig.await_request("slow", 0);
-        sleep(PATIENCE * 3 / 2);
-        client.0.shutdown(Shutdown::Write).unwrap();
-        sleep(PATIENCE / 2);
-        is_over.store(true, SeqCst);
-        let replies = client.read(count);
-        assert!(
-            replies.split(' ').all(|it| matches!(it, "+OK" | ":1")),
-            "a client that still reads has not ridden out the outage"
-        );
-        assert!(client.is_closed_by_the_proxy());
-    }
-}
-
-#[test]
 fn a_client_that_half_closes_does_not_give_up_by_waiting_behind_another_such_client() {
     let (rig, is_over) = with_outage();
     let clients = [(); 3].map(|()| {
@@ -785,20 +397,6 @@ fn a_client_that_half_closes_does_not_give_up_by_waiting_behind_another_such_cli
     });
     is_over.store(true, SeqCst);
     assert_eq!(clients.map(|mut it| it.read(1)), ["+OK"; 3]);
-}
-
-#[test]
-fn a_client_that_writes_and_closes_at_once_rides_out_an_outage() {
-    let node = Overwriting::new(false);
-    let mut client = node.rig.connect();
-    SockRef::from(&client.0).set_tcp_cork(true).unwrap();
-    client.ask("SET k old", 0);
-    drop(client);
-    node.rig.await_request("old", 0);
-    sleep(PATIENCE);
-    node.is_over.store(true, SeqCst);
-    assert!(await_clients(&node.rig, 0, 60));
-    assert_eq!(node.writes.lock().unwrap().len(), 1);
 }
 
 #[test]

@@ -2,8 +2,12 @@
 //! against several scripted nodes.
 
 mod giving_up;
+mod late;
 mod left_behind;
 mod limits;
 mod messages;
+#[expect(dead_code, reason = "the tests of doubts use the rest")]
+#[path = "../doubts/port.rs"]
+mod port;
 mod rig;
 mod stopping;

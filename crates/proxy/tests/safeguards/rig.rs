@@ -1,5 +1,6 @@
 //! A proxy in front of scripted nodes, which share the slots evenly.
 
+use crate::port::Port;
 use scatterback_client::Login;
 use scatterback_proxy::{Access, Config, Listener, Proxy, Stats};
 use scatterback_resp::frames::Scanner;
@@ -28,6 +29,8 @@ type Script = dyn Fn(&Request) -> Option<String> + Send + Sync;
 pub struct Nodes {
     addrs: Vec<SocketAddr>,
     script: Box<Script>,
+    /// It runs what the script lets pass. Without one, the nodes take no stamps, like those of release 0.1.
+    port: Option<Port>,
     /// Those that have left the map. The slots of each go to the next.
     dead: Mutex<Vec<usize>>,
     /// This node shows the first map, whoever has died.
@@ -61,10 +64,28 @@ impl Rig {
         adjust: impl FnOnce(&mut Config),
         script: impl Fn(&Request) -> Option<String> + Send + Sync + 'static,
     ) -> Rig {
+        Rig::start(nodes, None, adjust, script)
+    }
+
+    /// One node with a real client port, which refuses late writes.
+    pub fn real(
+        adjust: impl FnOnce(&mut Config),
+        script: impl Fn(&Request) -> Option<String> + Send + Sync + 'static,
+    ) -> Rig {
+        Rig::start(1, Some(Port::start()), adjust, script)
+    }
+
+    fn start(
+        nodes: usize,
+        port: Option<Port>,
+        adjust: impl FnOnce(&mut Config),
+        script: impl Fn(&Request) -> Option<String> + Send + Sync + 'static,
+    ) -> Rig {
         let listeners = Vec::from_iter((0..nodes).map(|_| bind()));
         let nodes = Arc::new(Nodes {
             addrs: Vec::from_iter(listeners.iter().map(|it| it.local_addr().unwrap())),
             script: Box::new(script),
+            port,
             dead: Mutex::default(),
             behind: Mutex::default(),
             seen: Mutex::default(),
@@ -221,6 +242,7 @@ impl Nodes {
     fn converse(&self, node: usize, socket: Arc<TcpStream>) -> Option<()> {
         let (mut bytes, mut parser, mut queued) = (Vec::new(), Parser::default(), None::<String>);
         socket.set_nodelay(true).ok()?;
+        let (client, mut unrun) = (self.port.as_ref().map_or(0, Port::connect), Vec::new());
         loop {
             while parser.parse(&mut bytes).unwrap() != Parsed::Request {
                 read_more(&socket, &mut bytes)?;
@@ -228,33 +250,46 @@ impl Nodes {
             let words = parser.arguments().iter().map(|it| &bytes[it.clone()]);
             let words = Vec::from_iter(words.map(String::from_utf8_lossy));
             let command = words[if words[0] == "ONCE" { 5 } else { 0 }..].join(" ");
-            bytes.drain(..parser.finish());
+            if queued.is_none() {
+                unrun.clear();
+            }
+            unrun.extend(bytes.drain(..parser.finish()));
+            let run = || self.port.as_ref().map(|port| port.run(client, &unrun));
             let answer = match (&*command, &mut queued) {
                 ("MULTI", _) => {
                     queued = Some(String::new());
                     "+OK".into()
                 }
-                ("EXEC", _) => self.answer(node, queued.take()? + "EXEC", &socket),
+                ("EXEC", _) => self.answer(node, queued.take()? + "EXEC", &socket, run),
                 (_, Some(queued)) => {
                     *queued += &format!("{command},");
                     "+QUEUED".into()
                 }
+                ("CLIENT CLOCK", None) => run().unwrap_or("-ERR unknown subcommand".into()),
                 (read, None) if read.ends_with("-moving-") => "*0".into(),
                 (_, None) => match command.strip_prefix("CLUSTER NEXTMAP ") {
                     Some("-1") if *self.behind.lock().unwrap() == Some(node) => {
                         self.map_without(&[])
                     }
                     Some(digest) => self.next_map(digest.parse().unwrap()),
-                    None => self.answer(node, command, &socket),
+                    None => self.answer(node, command, &socket, run),
                 },
             };
             (&*socket)
-                .write_all(format!("{answer}\r\n").as_bytes())
+                .write_all(&Vec::from_iter(
+                    (answer + "\r\n").chars().map(|it| it as u8),
+                ))
                 .ok()?;
         }
     }
 
-    fn answer(&self, node: usize, command: String, socket: &Arc<TcpStream>) -> String {
+    fn answer(
+        &self,
+        node: usize,
+        command: String,
+        socket: &Arc<TcpStream>,
+        run: impl Fn() -> Option<String>,
+    ) -> String {
         let mut seen = self.seen.lock().unwrap();
         let request = Request {
             node,
@@ -265,11 +300,13 @@ impl Nodes {
         seen.push(request.clone());
         drop(seen);
         let queued = request.command.matches(',').count();
-        (self.script)(&request).unwrap_or_else(|| match &request.command {
-            it if it.contains("subscribe ") => ">1\r\n+subscribe".into(),
-            it if it.ends_with("EXEC") => format!("*{queued}{}", "\r\n:1".repeat(queued)),
-            _ => "+OK".into(),
-        })
+        (self.script)(&request)
+            .or_else(run)
+            .unwrap_or_else(|| match &request.command {
+                it if it.contains("subscribe ") => ">1\r\n+subscribe".into(),
+                it if it.ends_with("EXEC") => format!("*{queued}{}", "\r\n:1".repeat(queued)),
+                _ => "+OK".into(),
+            })
     }
 
     /// Like a real node, it answers after more than a second if nothing changes.

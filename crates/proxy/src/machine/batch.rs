@@ -1,0 +1,182 @@
+//! The commands of one client to one slot that go as one request. Several writes go as a transaction,
+//! so they keep their order through retries, and share one receipt and one wait for the backups.
+
+use super::order::Claim;
+use super::request::unless_refused;
+use super::{Ask, Body, Course, Host, Kind, Node, Origin, Outcome, Request, Routes};
+use crate::replies;
+use scatterback_client::routing::{Losses, is_lasting};
+use scatterback_client::{Command, Error};
+use scatterback_commands::END_OF_BATCH;
+use scatterback_resp::frames;
+use scatterback_resp::slot::Slot;
+use smallvec::SmallVec;
+use tokio::time::Instant;
+
+const COMMANDS_MAX: usize = 256;
+const BYTES_MAX: usize = 32 << 10;
+
+/// One command that can be part of a transaction.
+pub(super) struct Single {
+    pub ask: Ask,
+    pub origin: Origin,
+    pub command: Command,
+    /// Those of a read's attempts on the quick path.
+    pub losses: Losses<Node>,
+}
+
+pub(super) struct Batch {
+    pub course: Course,
+    pub kind: Kind,
+    /// One for each write.
+    pub claims: SmallVec<[Claim; 1]>,
+    asks: SmallVec<[Ask; 1]>,
+    /// One for each ask. Several are followed by [`END_OF_BATCH`], whose reply is dropped.
+    commands: SmallVec<[Command; 1]>,
+    bytes: usize,
+    /// A harmless command that goes under the ticket of a transaction which is in doubt. It either finds
+    /// the saved reply, or takes the transaction's place, so that that can never run.
+    probe: Option<Command>,
+}
+
+/// What follows an attempt.
+pub(super) enum Next {
+    AttemptAt(Instant),
+    Answered,
+    /// The writes have had no effect and never will, but may fare better one by one: together they may be
+    /// too much, a deletion may pass where the rest gets `-OOM`, and only one of them may be late.
+    OneByOne,
+}
+
+impl Batch {
+    pub fn new(routes: &impl Routes, slot: Slot, kind: Kind, mut first: Single) -> Batch {
+        let mut course = Course::new(routes, slot, first.origin);
+        course.retries.ticket = kind.writes().then(|| routes.ticket(slot));
+        course.losses = std::mem::take(&mut first.losses);
+        let mut batch = Batch {
+            course,
+            kind,
+            claims: SmallVec::new(),
+            asks: SmallVec::new(),
+            commands: SmallVec::new(),
+            bytes: 0,
+            probe: None,
+        };
+        batch.add(first);
+        batch
+    }
+
+    pub fn has_room_for(&self, command: &Command) -> bool {
+        self.asks.len() < COMMANDS_MAX && self.bytes + command.bytes() <= BYTES_MAX
+    }
+
+    pub fn add(&mut self, single: Single) {
+        self.bytes += single.command.bytes();
+        self.commands.insert(self.asks.len(), single.command);
+        self.asks.push(single.ask);
+        if self.asks.len() == 2 {
+            self.commands.push(Command::from_words(&END_OF_BATCH));
+        }
+    }
+
+    /// Whether its next attempt may change a key.
+    pub fn writes(&self) -> bool {
+        self.kind.writes() && self.probe.is_none()
+    }
+
+    pub fn encode(&self, wire: &mut Vec<u8>) -> usize {
+        (self.request()).encode(self.course.retries.ticket.as_ref(), wire)
+    }
+
+    /// The reply of an attempt, unless that has failed.
+    pub fn reply_in<'r>(&self, outcome: Outcome<'r>) -> Outcome<'r> {
+        let reply = unless_refused(self.request().reply_in(outcome?))?;
+        self.course.unless_postdated(reply)
+    }
+
+    /// `outcome` is what [`Self::reply_in`] has made of an attempt at this node.
+    pub fn take(&mut self, host: &impl Host, node: Node, outcome: Outcome) -> Next {
+        let next = match outcome {
+            Ok(reply) => self.take_reply(host, reply),
+            Err(failure) => {
+                self.course.note_loss(&failure, node);
+                let failure = self.kind.weigh(failure);
+                (self.course.after(host.routes(), failure, node)).map(Next::AttemptAt)
+            }
+        };
+        next.unwrap_or_else(|error| self.fail(host, error))
+    }
+
+    /// No further attempt is made at the whole.
+    pub fn fail(&self, host: &impl Host, error: Error) -> Next {
+        match error {
+            Error::NoEffect(why) if self.asks.len() > 1 && is_lasting(&why, false) => {
+                Next::OneByOne
+            }
+            Error::Server(_) if self.asks.len() > 1 => Next::OneByOne,
+            error => {
+                (self.asks.iter()).for_each(|ask| host.answer(ask.place, Err(error.clone())));
+                Next::Answered
+            }
+        }
+    }
+
+    pub fn into_writes(self) -> impl DoubleEndedIterator<Item = (Single, Claim)> {
+        let origin = self.course.origin;
+        let single = move |(ask, command)| Single {
+            ask,
+            origin: Origin {
+                client: Some(ask),
+                ..origin
+            },
+            command,
+            losses: Losses::default(),
+        };
+        let singles = self.asks.into_iter().zip(self.commands).map(single);
+        singles.zip(self.claims)
+    }
+
+    fn take_reply(&mut self, host: &impl Host, reply: &[u8]) -> Result<Next, Error> {
+        let (is_error, is_whole) = (frames::error(reply).is_some(), self.probe.is_none());
+        if is_error && is_whole && self.asks.len() > 1 {
+            if !self.course.retries.in_doubt {
+                return Ok(Next::OneByOne);
+            }
+            self.probe = Some(Command::read("EXISTS", self.course.slot.some_key()));
+            return Ok(Next::AttemptAt(host.routes().now()));
+        }
+        if !is_error && is_whole && !self.course.retries.in_doubt {
+            return self.answer(host, reply);
+        }
+        match self.course.conclude(reply.to_vec())? {
+            None => Ok(Next::AttemptAt(host.routes().now())),
+            Some(reply) if !is_whole && frames::items(&reply).is_none() => Ok(Next::OneByOne),
+            Some(reply) => self.answer(host, &reply),
+        }
+    }
+
+    fn answer(&self, host: &impl Host, reply: &[u8]) -> Result<Next, Error> {
+        if let [ask] = self.asks[..] {
+            host.answer(ask.place, Ok(reply));
+            return Ok(Next::Answered);
+        }
+        let unexpected = || Error::Unknown(replies::unexpected().to_string());
+        let mut items = frames::items(reply).ok_or_else(unexpected)?;
+        for ask in &self.asks {
+            host.answer(ask.place, items.next().ok_or_else(unexpected));
+        }
+        Ok(Next::Answered)
+    }
+
+    fn request(&self) -> Request<'_> {
+        let body = match (&self.probe, &self.commands[..]) {
+            (Some(command), _) | (None, [command]) => Body::Command(command),
+            (None, commands) => Body::Transaction(commands),
+        };
+        Request {
+            slot: self.course.slot,
+            kind: self.kind,
+            body,
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! What follows each attempt at one request: where the next goes, when, and with what question.
+//!
+//! The rules are the Rust client's, in [`Retries`]. A write goes inside `ONCE`, so it may be sent
+//! again even if an earlier attempt has taken effect.
+
+use super::{Node, Origin, Routes};
+use scatterback_client::Error;
+use scatterback_client::routing::{Losses, Retries};
+use scatterback_protocol::late::NodeClock;
+use scatterback_resp::frames;
+use scatterback_resp::slot::Slot;
+use std::net::SocketAddr;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// An attempt gets at least this long, even if its request has used up its time in a queue.
+const ATTEMPT_MIN: Duration = Duration::from_millis(500);
+
+pub struct Course {
+    pub slot: Slot,
+    pub origin: Origin,
+    pub retries: Retries,
+    pub losses: Losses<Node>,
+    /// It is the rest of a transaction that has begun, and runs even if its client has given up.
+    pub must_finish: bool,
+    /// The next attempt is made only if the client still wants it.
+    pub is_late: bool,
+    /// How often it has been late before.
+    pub(super) lates: u32,
+    /// It has waited for the write of a client that has hung up.
+    pub(super) has_queued: bool,
+    /// It has failed, and counts among the requests that wait.
+    pub(super) is_waiting: bool,
+    /// Where the next attempt goes, unless the slot's owner is no longer this one. A redirection never
+    /// changes the map. So a node with an old map cannot send later requests to a dead one.
+    redirected: Option<(SocketAddr, Option<Node>)>,
+    /// An error that may concern only the last attempt, while the node is asked for the receipt.
+    unconfirmed: Option<Vec<u8>>,
+}
+
+impl Course {
+    pub fn new(routes: &impl Routes, slot: Slot, origin: Origin) -> Course {
+        Course {
+            slot,
+            origin,
+            retries: Retries::new(origin.arrived, routes.timeout()),
+            losses: Losses::default(),
+            must_finish: false,
+            is_late: false,
+            lates: 0,
+            has_queued: false,
+            is_waiting: false,
+            redirected: None,
+            unconfirmed: None,
+        }
+    }
+
+    /// Where the next attempt goes. None while the slot has no owner, which may last until the deadline.
+    pub fn next_node(&mut self, routes: &impl Routes) -> Result<Option<Node>, Error> {
+        if let Some(ticket) = &mut self.retries.ticket {
+            ticket.stamp = None;
+        }
+        let owner = routes.owner(self.slot);
+        let redirected = self.redirected.take().filter(|it| it.1 == owner);
+        let Some(node) = redirected.and_then(|it| routes.node_at(it.0)).or(owner) else {
+            let failure = Error::NoEffect(format!("slot {} has no owner", self.slot));
+            self.become_waiter(routes);
+            return (self.retries.after(failure, None, 0, routes.now())).map(|_| None);
+        };
+        let permitted = self.losses.permit(&node, &routes.departures().borrow());
+        permitted.map(|()| Some(node))
+    }
+
+    /// Sends the next attempt where the last was meant to go, since that was never made.
+    pub(super) fn stay_at(&mut self, routes: &impl Routes, node: Node) {
+        self.redirected = Some((node.addr, routes.owner(self.slot)));
+    }
+
+    /// When an attempt that begins now is given up.
+    pub fn end_of_attempt(&self, now: Instant) -> Instant {
+        self.retries.deadline.max(now + ATTEMPT_MIN)
+    }
+
+    /// `failure` must not have been weighed.
+    pub fn note_loss(&mut self, failure: &Error, node: Node) {
+        if let Error::Unknown(_) = failure {
+            self.losses.note(node);
+        }
+    }
+
+    /// Returns the time for the next attempt, or fails if there is to be none. News of another owner
+    /// ends the pause early.
+    pub fn after(
+        &mut self,
+        routes: &impl Routes,
+        failure: Error,
+        node: Node,
+    ) -> Result<Instant, Error> {
+        self.is_late |=
+            matches!(&failure, Error::NoEffect(why) if NodeClock::reading_in(why).is_some());
+        self.become_waiter(routes);
+        let (now, waiters) = (routes.now(), routes.counters().waiting.get() as usize);
+        let retry = (self.retries).after(failure, Some(node.addr), waiters, now)?;
+        routes.counters().retries.add(1);
+        if self.is_late {
+            self.stay_at(routes, node);
+            return Ok(now);
+        }
+        self.redirected = (retry.redirection).map(|it| (it.to, routes.owner(self.slot)));
+        Ok(retry.at)
+    }
+
+    /// Fails if the write is to be sent again with the present time in place of a later one.
+    pub fn unless_postdated<R: AsRef<[u8]>>(&self, reply: R) -> Result<R, Error> {
+        let ticket = (self.retries.ticket.as_ref()).filter(|_| !self.retries.in_doubt);
+        match frames::error(reply.as_ref()).zip(ticket) {
+            Some((why, ticket)) if ticket.is_too_late(&why) => Err(Error::Server(why.into())),
+            _ => Ok(reply),
+        }
+    }
+
+    /// Takes a reply that is no refusal. Returns the one that holds for all attempts, or None if the
+    /// request must first be sent once more.
+    ///
+    /// While an earlier attempt is in doubt, only a receipt settles the request. Any reply but an
+    /// error is one. After an error, the node is asked for the receipt.
+    pub fn conclude(&mut self, reply: Vec<u8>) -> Result<Option<Vec<u8>>, Error> {
+        let doubt = |error: &[u8]| Error::Unknown(frames::error(error).unwrap_or_default().into());
+        if let Some(error) = self.unconfirmed.take() {
+            let saved = frames::items(&reply).ok_or_else(|| doubt(&error))?.next();
+            return Ok(Some(saved.map_or(error, <[u8]>::to_vec)));
+        }
+        let Some(why) = frames::error(&reply) else {
+            return Ok(Some(reply));
+        };
+        if !self.retries.in_doubt {
+            // A node runs a script whose slot may vary only outside `ONCE`, so it cannot be repeated.
+            let unusable = self.retries.ticket.take_if(|it| it.is_unusable(&why));
+            return Ok(unusable.is_none().then_some(reply));
+        }
+        let ticket = self.retries.ticket.as_mut().filter(|it| !it.is_settling);
+        ticket.ok_or_else(|| doubt(&reply))?.is_settling = true;
+        self.unconfirmed = Some(reply);
+        Ok(None)
+    }
+
+    /// What the client is told if no further attempt is made, for this reason.
+    pub(super) fn abandon(&self, why: Error) -> Error {
+        match why {
+            Error::NoEffect(why) | Error::Server(why) if self.retries.in_doubt => {
+                Error::Unknown(why)
+            }
+            why => why,
+        }
+    }
+
+    /// It must be called when the request ends, in whatever way.
+    pub fn end(&mut self, routes: &impl Routes) {
+        if std::mem::take(&mut self.is_waiting) {
+            routes.counters().waiting.subtract(1);
+        }
+    }
+
+    fn become_waiter(&mut self, routes: &impl Routes) {
+        if !std::mem::replace(&mut self.is_waiting, true) {
+            routes.counters().waiting.add(1);
+        }
+    }
+}

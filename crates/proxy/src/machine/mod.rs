@@ -1,0 +1,118 @@
+//! The proxy's core: in which order a client's commands go to the nodes, when they are sent again, and
+//! for how long the proxy vouches for the client.
+//!
+//! Nothing here reads a clock, touches a socket or starts a task. All of that is behind [`Host`], which
+//! the proxy implements with tokio, and the simulator with its own world.
+//!
+//! | file | concept |
+//! |---|---|
+//! | `request` | a request to one slot, and its form on the wire |
+//! | `course` | what follows each attempt at a request |
+//! | `batch` | writes to one slot that go together |
+//! | `pipeline` | one client's line for each slot |
+//! | `voucher` | until when a client wanted its writes, and whether it has given up |
+//! | `link_clock` | a master's clock, in which stamps are written |
+//! | `order` | the writes of clients that have hung up, which later ones must not overtake |
+
+mod batch;
+mod course;
+mod link_clock;
+mod order;
+mod pipeline;
+mod request;
+mod voucher;
+
+pub use crate::cluster::{Caller, Lane};
+pub use crate::map::Node;
+pub use course::Course;
+pub use link_clock::LinkClock;
+pub use order::{Keys, Order};
+pub use pipeline::{Clearance, Pipeline};
+pub use request::{Ask, Body, Kind, Origin, Place, Request, unless_refused};
+pub use voucher::{GIVEN_UP, given_up};
+
+use crate::stats::Counters;
+use scatterback_client::Error;
+use scatterback_client::routing::{Departures, Ticket};
+use scatterback_protocol::Time;
+use scatterback_protocol::late::Sighting;
+use scatterback_resp::slot::Slot;
+use std::cell::RefCell;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// The replies to one request, back to back. Without them the error is `NoEffect` if the request
+/// was never sent, `Unknown` if it may have been, and `Server` if the node does not let us in.
+pub type Outcome<'a> = Result<&'a [u8], Error>;
+
+/// What all of a proxy's requests share.
+pub trait Routes {
+    fn now(&self) -> Instant;
+    /// The same instant, counted from the proxy's start.
+    fn time_of(&self, instant: Instant) -> Time;
+    /// How long a request is tried.
+    fn timeout(&self) -> Duration;
+    fn owner(&self, slot: Slot) -> Option<Node>;
+    fn node_at(&self, addr: SocketAddr) -> Option<Node>;
+    fn departures(&self) -> &RefCell<Departures<Node>>;
+    fn counters(&self) -> &Counters;
+    fn ticket(&self, slot: Slot) -> Ticket;
+
+    fn time(&self) -> Time {
+        self.time_of(self.now())
+    }
+}
+
+/// A pipelined connection to a node.
+pub trait Link {
+    /// `encode` appends a request's commands, and returns how many. `then` gets the request back with
+    /// its outcome. It is called once, and never from within this call.
+    fn send<T: 'static>(
+        &self,
+        request: T,
+        encode: impl FnOnce(&T, &mut Vec<u8>) -> usize,
+        then: impl FnOnce(T, Outcome) + 'static,
+    );
+
+    fn clock(&self) -> &Rc<LinkClock>;
+}
+
+/// The surroundings of one client's [`Pipeline`]. No method may call back into a pipeline.
+pub trait Host: 'static {
+    type Link: Link;
+    /// Dropping it cancels it.
+    type Alarm;
+
+    fn routes(&self) -> &impl Routes;
+    fn link(&self, node: Node, caller: Caller, lane: Lane) -> Rc<Self::Link>;
+    /// It rings at that time, or as soon as the slot, if one is given, has another owner.
+    fn alarm(&self, at: Instant, slot: Option<Slot>, ring: impl FnOnce() + 'static) -> Self::Alarm;
+
+    /// Looks at the client's socket.
+    fn sight(&self) -> Sighting;
+    /// Has the client's input read ahead of its turn, since a close may be stuck behind it. False if there
+    /// is no room for more.
+    fn read_on(&self) -> bool;
+    /// Whether its socket holds replies that its machine has not taken.
+    fn has_replies_in_socket(&self) -> bool;
+    /// Whether all that has been read from the client is answered.
+    fn is_idle(&self) -> bool;
+    /// For a client that has hung up. False if it wants none of the replies that are due, or is known to
+    /// be reading.
+    fn may_have_given_up(&self) -> bool;
+    /// Whether the replies to all earlier requests have gone to the socket.
+    fn has_sent_all_before(&self, place: Place) -> bool;
+
+    fn answer(&self, place: Place, result: Result<&[u8], Error>);
+
+    /// For a read whose first attempt has succeeded on that link.
+    fn answer_read(&self, place: Place, reply: &[u8], _: &Self::Link, _: Lane) {
+        self.answer(place, Ok(reply));
+    }
+
+    fn kind_of_reads(&self) -> Kind {
+        Kind::Read
+    }
+}

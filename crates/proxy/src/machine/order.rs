@@ -1,0 +1,172 @@
+//! Keeps the writes to a key in the order of their arrival, once the client of the earlier one has
+//! hung up.
+//!
+//! A client that closes without waiting has not given up, so no master refuses its writes. But it may go
+//! on over another connection, and retries would then let the two run in either order. A write waits only
+//! for ones that arrived before it, so no two can wait for each other.
+
+use super::{Caller, Node};
+use scatterback_resp::slot::Slot;
+use smallvec::{SmallVec, smallvec};
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
+use std::rc::Rc;
+
+/// In place of a key's hash.
+const ANY_KEY: u32 = 0;
+
+/// The hashes of the keys that a write may change in one slot. A collision only makes a write wait
+/// needlessly.
+#[derive(Clone, Default)]
+pub struct Keys(SmallVec<[u32; 2]>);
+
+/// Names a link. A node runs the requests of each in order.
+pub(super) type Way = (Node, Caller);
+
+type Waiter = Box<dyn FnOnce()>;
+
+/// One for all of a proxy's clients.
+#[derive(Default)]
+pub struct Order {
+    arrivals: Cell<u64>,
+    /// By slot, key and number.
+    listed: RefCell<BTreeMap<(Slot, u32, u64), Rc<Listed>>>,
+    /// They are called only when no pipeline is in the middle of a change.
+    woken: RefCell<VecDeque<Waiter>>,
+    is_waking: Cell<bool>,
+}
+
+/// A write that later ones wait for.
+pub struct Listed {
+    client: u64,
+    /// Where its first attempt is, until that fails.
+    way: Cell<Option<Way>>,
+    waiters: RefCell<Vec<Waiter>>,
+}
+
+/// What one command may change in one slot. Once it is listed, others wait until it is dropped.
+pub(super) struct Claim {
+    pub number: u64,
+    pub keys: Keys,
+    listing: Option<(Rc<Order>, Slot, Rc<Listed>)>,
+}
+
+impl Keys {
+    /// Those of a script, which may use any key of its slot.
+    pub fn any() -> Keys {
+        Keys(smallvec![ANY_KEY])
+    }
+
+    pub fn of<'k>(keys: impl IntoIterator<Item = &'k [u8]>) -> Keys {
+        let hash = |key| foldhash::quality::FixedState::default().hash_one(key) as u32;
+        Keys(keys.into_iter().map(hash).collect())
+    }
+
+    pub fn extend(&mut self, more: Keys) {
+        self.0.extend(more.0);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl Order {
+    pub(super) fn next_number(&self) -> u64 {
+        self.arrivals.replace(self.arrivals.get() + 1)
+    }
+
+    /// Another client's write to one of these keys, with a number below `before`, that must end first.
+    ///
+    /// One that is ahead on this `way` need not. That is for clients that have hung up themselves, since a
+    /// crowd of them would otherwise go one at a time, and fall ever further behind.
+    pub(super) fn obstacle(
+        &self,
+        (client, before): (u64, u64),
+        slot: Slot,
+        keys: &Keys,
+        way: Option<Way>,
+    ) -> Option<Rc<Listed>> {
+        let listed = self.listed.borrow();
+        listed.first_key_value()?;
+        let at_key = |key: u32| {
+            let writes = listed.range((slot, key, 0)..(slot, key, before));
+            let mut others = writes.map(|it| it.1).filter(|it| it.client != client);
+            // Those in between have gone the way of the first, or the last would not have followed.
+            let mut ends = [others.next_back(), others.next()].into_iter().flatten();
+            (ends.find(|it| way.is_none() || it.way.get() != way)).cloned()
+        };
+        if !keys.0.contains(&ANY_KEY) {
+            return keys.0.iter().copied().chain([ANY_KEY]).find_map(at_key);
+        }
+        let next_key = |&key: &u32| {
+            let mut rest = listed.range((slot, key, u64::MAX)..=(slot, u32::MAX, u64::MAX));
+            rest.next().map(|(&(_, next, _), _)| next)
+        };
+        std::iter::successors(Some(ANY_KEY), next_key).find_map(at_key)
+    }
+
+    /// Lets the writes go on whose obstacles have moved.
+    pub(super) fn wake(&self) {
+        if self.woken.borrow().is_empty() || self.is_waking.replace(true) {
+            return;
+        }
+        let next = || self.woken.borrow_mut().pop_front();
+        std::iter::from_fn(next).for_each(|waiter| waiter());
+        self.is_waking.set(false);
+    }
+}
+
+impl Listed {
+    /// `then` is called when this write has been sent or has ended.
+    pub fn on_progress(&self, then: impl FnOnce() + 'static) {
+        self.waiters.borrow_mut().push(Box::new(then));
+    }
+}
+
+impl Claim {
+    pub fn new(number: u64, keys: Keys) -> Claim {
+        Claim {
+            number,
+            keys,
+            listing: None,
+        }
+    }
+
+    pub fn list(&mut self, order: &Rc<Order>, slot: Slot, client: u64) {
+        let listed = Rc::new(Listed {
+            client,
+            way: Cell::new(None),
+            waiters: RefCell::default(),
+        });
+        self.unlist();
+        let entry = |&key: &u32| ((slot, key, self.number), listed.clone());
+        (order.listed.borrow_mut()).extend(self.keys.0.iter().map(entry));
+        self.listing = Some((order.clone(), slot, listed));
+    }
+
+    pub fn set_way(&self, way: Option<Way>) {
+        if let Some((order, _, listed)) = &self.listing {
+            listed.way.set(way);
+            if way.is_some() {
+                order.woken.borrow_mut().extend(listed.waiters.take());
+            }
+        }
+    }
+
+    pub fn unlist(&mut self) {
+        if let Some((order, slot, listed)) = self.listing.take() {
+            for &key in &self.keys.0 {
+                order.listed.borrow_mut().remove(&(slot, key, self.number));
+            }
+            order.woken.borrow_mut().extend(listed.waiters.take());
+        }
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.unlist();
+    }
+}

@@ -1,0 +1,691 @@
+//! Runs one client's commands side by side, and keeps those of each slot in order.
+//!
+//! Nodes keep the order of a connection, but a retry would not: a later command can succeed while
+//! an earlier one is refused. So for each slot, only one of these is under way at a time.
+//!
+//! - **Reads**, any number, on one link. If one fails, the replies behind it are dropped, and those
+//!   reads are made again after it.
+//! - **One batch.** The writes that queue behind it go next, together, as one transaction. So a
+//!   pipeline to one key shares its waits for the backups, and its receipts.
+//! - **One job**, such as a transaction or a split command. It begins when it has all its slots.
+//!
+//! Every attempt at a write, also by a job, is first [cleared](Pipeline::clear).
+
+use super::batch::{Batch, Next, Single};
+use super::order::{Claim, Keys, Listed, Order, Way};
+use super::request::unless_refused;
+use super::voucher::{Voucher, given_up};
+use super::{Ask, Course, Host, Kind, Lane, Link, Node, Origin, Outcome, Place, Routes};
+use foldhash::HashMap;
+use scatterback_client::routing::{Losses, pause};
+use scatterback_client::{Command, Error};
+use scatterback_protocol::Time;
+use scatterback_protocol::late::{Stamp, Verdict};
+use scatterback_resp::slot::Slot;
+use std::cell::{Cell, RefCell};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use tokio::time::Instant;
+
+pub struct Pipeline<H: Host> {
+    pub host: H,
+    /// Names the client to the masters, among those of all proxies.
+    id: u64,
+    order: Rc<Order>,
+    voucher: Voucher,
+    standing: Cell<Standing>,
+    /// Only the slots on which something is under way.
+    lines: RefCell<HashMap<Slot, Line<H>>>,
+    waits: Cell<u64>,
+    /// For each slot, what withdraws the last attempt at a node that takes no stamps.
+    unstamped: RefCell<BTreeMap<Slot, (Way, Command)>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Connected,
+    /// It has hung up without waiting. All its writes run, so they are listed in the [`Order`].
+    Patient,
+    /// It has hung up after a wait, and the masters refuse those of its writes that could do harm.
+    Impatient,
+    /// None of its commands is sent any more.
+    Dismissed,
+}
+
+/// One slot of one client.
+struct Line<H: Host> {
+    turn: Turn<H>,
+    waiting: VecDeque<Work>,
+}
+
+/// What has the slot.
+enum Turn<H: Host> {
+    Nothing,
+    Reads(Reads<H>),
+    Batch(Box<Batch>, Wait<H>),
+    Job(Claim),
+}
+
+struct Reads<H: Host> {
+    node: Node,
+    link: Rc<H::Link>,
+    lane: Lane,
+    unanswered: usize,
+    /// The first that failed, and all that were sent after it.
+    to_repeat: Vec<Single>,
+}
+
+/// What a batch waits for. Only an event with the same number ends the wait.
+struct Wait<H: Host> {
+    number: u64,
+    /// Where an attempt is under way.
+    way: Option<Way>,
+    _alarm: Option<H::Alarm>,
+}
+
+enum Work {
+    Read(Single),
+    /// A read that has failed, and is tried alone until it succeeds.
+    Reread(Single),
+    Write(Single, Claim),
+    /// A write whose batch has failed.
+    Rewrite(Single, Claim),
+    /// Each slot that it waits for holds a reference to it, and the last to come free starts it.
+    Job(Rc<Box<dyn FnOnce()>>, Claim),
+}
+
+/// Whether an attempt at a write may be made now. If not, it is to be cleared again later.
+pub enum Clearance {
+    /// Its ticket has its stamp.
+    Go,
+    /// The link must first [ask for the node's clock](Pipeline::ask_clock).
+    NeedsClock,
+    Behind(Rc<Listed>),
+    /// It is not yet known whether the client has given up.
+    NotBefore(Instant),
+}
+
+impl<H: Host> Pipeline<H> {
+    pub fn new(host: H, id: u64, order: Rc<Order>, connected_at: Instant) -> Rc<Pipeline<H>> {
+        let voucher = Voucher::new(host.routes().time_of(connected_at));
+        Rc::new(Pipeline {
+            host,
+            id,
+            order,
+            voucher,
+            standing: Cell::new(Standing::Connected),
+            lines: RefCell::default(),
+            waits: Cell::new(0),
+            unstamped: RefCell::default(),
+        })
+    }
+
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    /// Input has been read. `drained_at` is when that read began, if it has left nothing in the socket.
+    pub fn note_input(&self, now: Instant, drained_at: Option<Instant>) {
+        let time_of = |it| self.host.routes().time_of(it);
+        (self.voucher).note_input(time_of(now), drained_at.map(time_of), self.host.is_idle());
+    }
+
+    /// Replies have gone to the socket, and if it `is_deep`, many more are due.
+    pub fn note_replies(&self, is_deep: bool) {
+        (self.voucher).note_replies(self.host.routes().time(), is_deep);
+    }
+
+    /// It must be called as soon as the client's socket reports a hang-up.
+    pub fn look(&self) {
+        self.voucher.look(&self.host);
+        self.tidy();
+    }
+
+    /// For the next command of the last input.
+    #[inline]
+    pub fn ask(&self, place: Place, may_write: bool) -> Ask {
+        Ask {
+            client: self.id,
+            place,
+            number: self.order.next_number(),
+            sent_after: match may_write {
+                true => self.voucher.date_input(&self.host),
+                false => Time(0),
+            },
+        }
+    }
+
+    /// For a command on one slot that can be part of a transaction. A read has no keys to change.
+    pub fn submit(self: &Rc<Self>, slot: Slot, keys: Keys, command: Command, origin: Origin) {
+        let single = Single {
+            ask: origin.client.expect("a pipeline's commands have a client"),
+            origin,
+            command,
+            losses: Losses::default(),
+        };
+        let work = match keys.is_empty() {
+            true => Work::Read(single),
+            false => {
+                let claim = self.claim(single.ask, slot, keys);
+                Work::Write(single, claim)
+            }
+        };
+        self.enqueue(slot, work);
+    }
+
+    /// For anything else. `slots` must not be empty or name a slot twice, and says of each what the job may
+    /// change there. `start` must not call back at once, and each slot must later be [released](Self::release).
+    pub fn submit_job(
+        self: &Rc<Self>,
+        ask: Ask,
+        slots: Vec<(Slot, Keys)>,
+        start: impl FnOnce() + 'static,
+    ) {
+        let job: Rc<Box<dyn FnOnce()>> = Rc::new(Box::new(start));
+        for (job, (slot, keys)) in std::iter::repeat_n(job, slots.len()).zip(slots) {
+            self.enqueue(slot, Work::Job(job, self.claim(ask, slot, keys)));
+        }
+    }
+
+    /// The job that has this slot writes no more to it, although it may still wait for other masters.
+    pub fn note_written(self: &Rc<Self>, slot: Slot) {
+        self.change(slot, |line| {
+            if let Turn::Job(claim) = &mut line.turn {
+                *claim = Claim::new(claim.number, Keys::default());
+            }
+        });
+    }
+
+    /// The job that has this slot has ended.
+    pub fn release(self: &Rc<Self>, slot: Slot) {
+        self.change(slot, |line| {
+            assert!(matches!(line.turn, Turn::Job(_)), "no job has slot {slot}");
+            line.turn = Turn::Nothing;
+        });
+    }
+
+    /// Fails all the client's commands that have not been answered, except for jobs.
+    pub fn dismiss(self: &Rc<Self>) {
+        self.standing.set(Standing::Dismissed);
+        let mut slots = Vec::from_iter(self.lines.borrow().keys().copied());
+        slots.sort_unstable();
+        for slot in slots {
+            self.change(slot, |line| {
+                if let Turn::Batch(batch, wait) = &mut line.turn {
+                    batch.course.retries.in_doubt |= wait.way.is_some() && batch.kind.writes();
+                    self.go_on(line, Next::AttemptAt(self.host.routes().now()));
+                }
+            });
+        }
+    }
+
+    /// Whether a command is so young that its client cannot have given it up.
+    pub fn is_vouched_for(&self, ask: Ask) -> bool {
+        let now = self.host.routes().time();
+        let until = self.voucher.vouch(&self.host, ask, now);
+        self.tidy();
+        until > now
+    }
+
+    /// Whether the client still wants a command for which it is not vouched.
+    pub fn judge(&self, ask: Ask) -> Verdict {
+        let verdict = self.voucher.judge(&self.host, ask, 0);
+        self.tidy();
+        verdict
+    }
+
+    /// For an attempt at a write that is not one of the pipeline's own batches.
+    pub fn clear(
+        self: &Rc<Self>,
+        course: &mut Course,
+        node: Node,
+        link: &H::Link,
+    ) -> Result<Clearance, Error> {
+        let number = course.origin.client.map_or(0, |ask| ask.number);
+        let cleared = match self.lines.borrow().get(&course.slot).map(|it| &it.turn) {
+            Some(Turn::Job(claim)) if claim.number == number => {
+                self.clear_claims(course, std::slice::from_ref(claim), node, link)
+            }
+            _ => self.clear_claims(course, &[Claim::new(number, Keys::any())], node, link),
+        };
+        self.tidy();
+        cleared
+    }
+
+    /// Such an attempt has failed, so no later write may count on following it.
+    pub fn note_failure(&self, slot: Slot) {
+        if let Some(Turn::Job(claim)) = self.lines.borrow().get(&slot).map(|it| &it.turn) {
+            claim.set_way(None);
+        }
+    }
+
+    /// A failure says nothing of any write, so it is never `Unknown`.
+    pub fn ask_clock(
+        self: &Rc<Self>,
+        link: &H::Link,
+        then: impl FnOnce(Result<(), Error>) + 'static,
+    ) {
+        let (this, clock, asked) = (
+            self.clone(),
+            link.clock().clone(),
+            self.host.routes().time(),
+        );
+        clock.note_question(asked);
+        let question = Command::keyless("CLIENT").arg("CLOCK");
+        link.send(question, encode_one, move |_, outcome| {
+            let now = this.host.routes().time();
+            let learnt = outcome.and_then(|answer| clock.note_answer(answer, asked, now));
+            then(learnt.map_err(|error| Kind::Question.weigh(error)))
+        });
+    }
+
+    /// The one rule for every write.
+    fn clear_claims(
+        self: &Rc<Self>,
+        course: &mut Course,
+        claims: &[Claim],
+        node: Node,
+        link: &H::Link,
+    ) -> Result<Clearance, Error> {
+        let is_settling = (course.retries.ticket.as_ref()).is_some_and(|it| it.is_settling);
+        let Some(ask) = course.origin.client.filter(|_| !is_settling) else {
+            return Ok(Clearance::Go);
+        };
+        let (routes, clock) = (self.host.routes(), link.clock());
+        let (now, way) = (routes.now(), (node, course.origin.caller));
+        let (time, has_time) = (routes.time_of(now), now < course.retries.deadline);
+        if course.has_queued && !has_time {
+            let why = "it waited for the writes of a client that has hung up";
+            return Err(course.abandon(Error::NoEffect(why.into())));
+        }
+        let obstacle = |claim: &Claim| self.obstacle(ask.number, course.slot, claim, way);
+        if let Some(earlier) = claims.iter().find_map(obstacle) {
+            course.has_queued = true;
+            return Ok(Clearance::Behind(earlier));
+        }
+        if !clock.is_known() {
+            return Ok(Clearance::NeedsClock);
+        }
+        let (mut until, mut finishes) = (self.voucher.vouch(&self.host, ask, time), false);
+        // Where no master checks the stamp, any that has expired is taken for late.
+        let is_checked = course.retries.ticket.is_some() && clock.translate(time).is_some();
+        if course.is_late || !is_checked && until <= time {
+            match self.voucher.judge(&self.host, ask, course.lates) {
+                Verdict::Again(later) => until = later,
+                Verdict::Undecided if has_time => {
+                    let waiters = routes.counters().waiting.get() as usize;
+                    let pause = pause(now - course.origin.arrived, waiters);
+                    return Ok(Clearance::NotBefore(now + pause));
+                }
+                _ if course.must_finish => finishes = true,
+                _ => return Err(course.abandon(given_up())),
+            }
+            course.lates += u32::from(std::mem::take(&mut course.is_late));
+        }
+        if clock.is_due(time) {
+            self.ask_clock(link, drop);
+        }
+        if let Some(ticket) = &mut course.retries.ticket {
+            ticket.stamp = clock.translate(until).map(|until| Stamp {
+                until,
+                writer: self.id,
+                finishes,
+            });
+            if ticket.stamp.is_none() && !course.must_finish {
+                (self.unstamped.borrow_mut()).insert(course.slot, (way, ticket.withdrawal()));
+            }
+        }
+        (claims.iter()).for_each(|claim| claim.set_way((!course.is_waiting).then_some(way)));
+        Ok(Clearance::Go)
+    }
+
+    #[inline]
+    fn obstacle(&self, before: u64, slot: Slot, claim: &Claim, way: Way) -> Option<Rc<Listed>> {
+        let way = (self.standing.get() != Standing::Connected).then_some(way);
+        (self.order).obstacle((self.id, before), slot, &claim.keys, way)
+    }
+
+    fn claim(&self, ask: Ask, slot: Slot, keys: Keys) -> Claim {
+        let mut claim = Claim::new(ask.number, keys);
+        if self.standing.get() == Standing::Patient {
+            claim.list(&self.order, slot, self.id);
+        }
+        claim
+    }
+
+    /// It ends every call that may have seen a hang-up, or ended a write.
+    #[inline]
+    fn tidy(&self) {
+        if self.standing.get() == Standing::Connected && self.voucher.has_hung_up() {
+            self.list_writes();
+        }
+        self.order.wake();
+    }
+
+    /// Of a client that has waited, only the attempts that are under way are listed. Their stamps may
+    /// reach beyond its close.
+    fn list_writes(&self) {
+        let is_patient = self.voucher.is_patient(&self.host);
+        self.standing.set(match is_patient {
+            true => Standing::Patient,
+            false => Standing::Impatient,
+        });
+        for (slot, ((node, caller), withdrawal)) in self.unstamped.take() {
+            if !is_patient && self.host.routes().owner(slot) == Some(node) {
+                (self.host.link(node, caller, Lane::Other)).send(withdrawal, encode_one, |_, _| {});
+            }
+        }
+        for (&slot, line) in self.lines.borrow_mut().iter_mut() {
+            let list = |claim: &mut Claim, way| {
+                if is_patient || Option::is_some(&way) {
+                    claim.list(&self.order, slot, self.id);
+                }
+            };
+            match &mut line.turn {
+                Turn::Batch(batch, wait) => {
+                    for claim in &mut batch.claims {
+                        list(claim, wait.way);
+                        claim.set_way(wait.way.filter(|_| !batch.course.is_waiting));
+                    }
+                }
+                Turn::Job(claim) => list(claim, None),
+                Turn::Nothing | Turn::Reads(_) => {}
+            }
+            for work in &mut line.waiting {
+                if let Work::Write(_, claim) | Work::Rewrite(_, claim) | Work::Job(_, claim) = work
+                {
+                    list(claim, None);
+                }
+            }
+        }
+    }
+
+    fn enqueue(self: &Rc<Self>, slot: Slot, work: Work) {
+        match self.lines.borrow_mut().entry(slot) {
+            Entry::Vacant(free) => {
+                let mut line = Line {
+                    turn: Turn::Nothing,
+                    waiting: VecDeque::new(),
+                };
+                self.begin(slot, &mut line, work);
+                if self.advance(slot, &mut line) {
+                    free.insert(line);
+                }
+            }
+            Entry::Occupied(mut busy) => match (busy.get_mut(), work) {
+                (
+                    Line {
+                        turn: Turn::Reads(reads),
+                        waiting,
+                    },
+                    Work::Read(read),
+                ) if waiting.is_empty() && reads.to_repeat.is_empty() => {
+                    self.send_read(slot, reads, read)
+                }
+                (line, work) => line.waiting.push_back(work),
+            },
+        }
+        self.tidy();
+    }
+
+    #[inline]
+    fn change(self: &Rc<Self>, slot: Slot, change: impl FnOnce(&mut Line<H>)) {
+        if let Entry::Occupied(mut line) = self.lines.borrow_mut().entry(slot) {
+            change(line.get_mut());
+            if !self.advance(slot, line.get_mut()) {
+                line.remove();
+                self.unstamped.borrow_mut().remove(&slot);
+            }
+        }
+        self.tidy();
+    }
+
+    /// Begins what is next until something is under way. False if nothing is left.
+    #[inline]
+    fn advance(self: &Rc<Self>, slot: Slot, line: &mut Line<H>) -> bool {
+        while let Turn::Nothing = line.turn {
+            let Some(work) = line.waiting.pop_front() else {
+                return false;
+            };
+            self.begin(slot, line, work);
+        }
+        true
+    }
+
+    fn begin(self: &Rc<Self>, slot: Slot, line: &mut Line<H>, work: Work) {
+        let routes = self.host.routes();
+        let owner = (routes.owner(slot)).filter(|_| self.standing.get() != Standing::Dismissed);
+        let gathers = matches!(work, Work::Write(..));
+        let batch = match (work, owner) {
+            (Work::Read(first), Some(node)) => return self.begin_reads(slot, line, node, first),
+            (Work::Read(read) | Work::Reread(read), _) => {
+                Box::new(Batch::new(routes, slot, self.host.kind_of_reads(), read))
+            }
+            (Work::Write(first, claim) | Work::Rewrite(first, claim), _) => {
+                let way = owner.map(|node| (node, first.origin.caller));
+                let mut batch = Box::new(Batch::new(routes, slot, Kind::Write, first));
+                batch.claims.push(claim);
+                // The batch waits only for what arrived before its first write.
+                let is_free = |claim: &Claim| match way {
+                    Some(way) => self.obstacle(claim.number, slot, claim, way).is_none(),
+                    None => false,
+                };
+                while let Some(Work::Write(next, claim)) = line.waiting.pop_front_if(|work| {
+                    matches!(work, Work::Write(next, claim)
+                        if gathers && batch.has_room_for(&next.command) && is_free(claim))
+                }) {
+                    batch.add(next);
+                    batch.claims.push(claim);
+                }
+                batch
+            }
+            (Work::Job(job, claim), _) => {
+                line.turn = Turn::Job(claim);
+                return Rc::into_inner(job).into_iter().for_each(|start| start());
+            }
+        };
+        self.attempt(line, batch);
+    }
+
+    fn begin_reads(self: &Rc<Self>, slot: Slot, line: &mut Line<H>, node: Node, first: Single) {
+        let lane = self.host.kind_of_reads().lane();
+        let mut reads = Reads {
+            node,
+            link: self.host.link(node, first.origin.caller, lane),
+            lane,
+            unanswered: 0,
+            to_repeat: Vec::new(),
+        };
+        self.send_read(slot, &mut reads, first);
+        let is_read = |work: &mut Work| matches!(work, Work::Read(_));
+        while let Some(Work::Read(read)) = line.waiting.pop_front_if(is_read) {
+            self.send_read(slot, &mut reads, read);
+        }
+        line.turn = Turn::Reads(reads);
+    }
+
+    fn send_read(self: &Rc<Self>, slot: Slot, reads: &mut Reads<H>, read: Single) {
+        reads.unanswered += 1;
+        let this = self.clone();
+        reads.link.send(
+            read,
+            |read, wire| encode_one(&read.command, wire),
+            move |read, outcome| this.change(slot, |line| this.end_read(line, read, outcome)),
+        );
+    }
+
+    fn end_read(&self, line: &mut Line<H>, mut read: Single, outcome: Outcome) {
+        let Turn::Reads(reads) = &mut line.turn else {
+            panic!("a read was answered while its slot had none under way");
+        };
+        if let Err(Error::Unknown(_)) = outcome {
+            read.losses.note(reads.node);
+        }
+        match outcome.and_then(unless_refused) {
+            Ok(reply) if reads.to_repeat.is_empty() => {
+                (self.host).answer_read(read.ask.place, reply, &reads.link, reads.lane)
+            }
+            _ => reads.to_repeat.push(read),
+        }
+        reads.unanswered -= 1;
+        if reads.unanswered > 0 {
+            return;
+        }
+        while let Some(read) = reads.to_repeat.pop() {
+            // If one of them kills masters, it must not take the others along to their end.
+            let goes_alone = reads.to_repeat.is_empty() || read.losses.is_last_chance();
+            line.waiting.push_front(match goes_alone {
+                true => Work::Reread(read),
+                false => Work::Read(read),
+            });
+        }
+        line.turn = Turn::Nothing;
+    }
+
+    /// The line must have no turn.
+    fn attempt(self: &Rc<Self>, line: &mut Line<H>, mut batch: Box<Batch>) {
+        match self.try_attempt(&mut batch) {
+            Ok(wait) => line.turn = Turn::Batch(batch, wait),
+            Err(error) => {
+                let next = batch.fail(&self.host, error);
+                self.follow(line, batch, next);
+            }
+        }
+    }
+
+    fn try_attempt(self: &Rc<Self>, batch: &mut Batch) -> Result<Wait<H>, Error> {
+        let (routes, slot) = (self.host.routes(), batch.course.slot);
+        if self.standing.get() == Standing::Dismissed {
+            let why = Error::NoEffect("its client has hung up".into());
+            return Err(batch.course.abandon(why));
+        }
+        let Some(node) = batch.course.next_node(routes)? else {
+            return Ok(self.pause_until(slot, batch.course.retries.deadline));
+        };
+        let caller = batch.course.origin.caller;
+        let link = self.host.link(node, caller, batch.kind.lane());
+        let cleared = match batch.writes() {
+            true => self.clear_claims(&mut batch.course, &batch.claims, node, &link)?,
+            false => Clearance::Go,
+        };
+        let (this, mut wait) = (self.clone(), self.new_wait());
+        let number = wait.number;
+        if !matches!(cleared, Clearance::Go) {
+            batch.course.stay_at(routes, node);
+        }
+        match cleared {
+            Clearance::NotBefore(at) => return Ok(self.pause_until(slot, at)),
+            Clearance::Behind(earlier) => {
+                earlier.on_progress(move || this.resume(slot, number));
+                return Ok(wait);
+            }
+            Clearance::NeedsClock => self.ask_clock(&link, move |learnt| match learnt {
+                Ok(()) => this.resume(slot, number),
+                Err(error) => this.end_attempt((slot, number), node, Err(error), |_| {}),
+            }),
+            Clearance::Go => {
+                let clock = link.clock().clone();
+                wait.way = Some((node, caller));
+                let encode = |_: &(), wire: &mut Vec<u8>| batch.encode(wire);
+                link.send((), encode, move |(), outcome| {
+                    let hear =
+                        |failure: &Error| clock.note_failure(failure, this.host.routes().time());
+                    this.end_attempt((slot, number), node, outcome, hear)
+                });
+            }
+        }
+        // A first attempt costs no alarm, since a link that is silent closes.
+        if batch.course.is_waiting {
+            let (this, end) = (self.clone(), batch.course.end_of_attempt(routes.now()));
+            let silence = match wait.way {
+                Some(_) => Error::Unknown,
+                None => Error::NoEffect,
+            };
+            wait._alarm = Some(self.host.alarm(end, None, move || {
+                let silence = silence("the node did not answer".into());
+                this.end_attempt((slot, number), node, Err(silence), |_| {})
+            }));
+        }
+        Ok(wait)
+    }
+
+    fn end_attempt(
+        self: &Rc<Self>,
+        (slot, number): (Slot, u64),
+        node: Node,
+        outcome: Outcome,
+        hear: impl FnOnce(&Error),
+    ) {
+        self.change(slot, |line| match &mut line.turn {
+            Turn::Batch(batch, wait) if wait.number == number => {
+                let outcome = batch.reply_in(outcome).inspect_err(hear);
+                let next = batch.take(&self.host, node, outcome);
+                self.go_on(line, next);
+            }
+            _ => {}
+        });
+    }
+
+    fn resume(self: &Rc<Self>, slot: Slot, number: u64) {
+        self.change(slot, |line| {
+            if matches!(&line.turn, Turn::Batch(_, wait) if wait.number == number) {
+                self.go_on(line, Next::AttemptAt(self.host.routes().now()));
+            }
+        });
+    }
+
+    /// Ends the wait of the line's batch.
+    fn go_on(self: &Rc<Self>, line: &mut Line<H>, next: Next) {
+        let Turn::Batch(batch, _) = std::mem::replace(&mut line.turn, Turn::Nothing) else {
+            panic!("no batch was waiting");
+        };
+        self.follow(line, batch, next);
+    }
+
+    fn follow(self: &Rc<Self>, line: &mut Line<H>, mut batch: Box<Batch>, next: Next) {
+        let routes = self.host.routes();
+        for claim in &mut batch.claims {
+            match self.standing.get() {
+                Standing::Patient => claim.set_way(None),
+                _ => claim.unlist(),
+            }
+        }
+        match next {
+            Next::AttemptAt(at) if at <= routes.now() => self.attempt(line, batch),
+            Next::AttemptAt(at) => {
+                let wait = self.pause_until(batch.course.slot, at);
+                line.turn = Turn::Batch(batch, wait);
+            }
+            Next::Answered => batch.course.end(routes),
+            Next::OneByOne => {
+                batch.course.end(routes);
+                for (write, claim) in batch.into_writes().rev() {
+                    line.waiting.push_front(Work::Rewrite(write, claim));
+                }
+            }
+        }
+    }
+
+    fn pause_until(self: &Rc<Self>, slot: Slot, at: Instant) -> Wait<H> {
+        let (this, wait) = (self.clone(), self.new_wait());
+        let ring = move || this.resume(slot, wait.number);
+        Wait {
+            _alarm: Some(self.host.alarm(at, Some(slot), ring)),
+            ..wait
+        }
+    }
+
+    fn new_wait(&self) -> Wait<H> {
+        Wait {
+            number: self.waits.replace(self.waits.get() + 1),
+            way: None,
+            _alarm: None,
+        }
+    }
+}
+
+fn encode_one(command: &Command, wire: &mut Vec<u8>) -> usize {
+    command.encode(wire);
+    1
+}

@@ -1,0 +1,135 @@
+//! Says until when one client wanted its writes. A master refuses a write only if someone else has
+//! written one of its keys since then, and only then does it matter whether the client has given up.
+//!
+//! The judgement of the client's socket is [`Presence`], as at a node. This decides when to look.
+
+use super::{Ask, Host, Routes};
+use scatterback_client::Error;
+use scatterback_protocol::Time;
+use scatterback_protocol::late::{GRACE, LATE, Presence, Sighting, Socket, Verdict};
+use std::cell::Cell;
+use std::time::Duration;
+
+/// The writes of a deep pipeline share a look for this long. An older look only makes stamps earlier.
+const LOOK_LASTS: Duration = Duration::from_millis(1);
+
+pub const GIVEN_UP: &str =
+    "the write could replace a newer one, and its client has hung up while it waited";
+
+pub(super) struct Voucher {
+    presence: Cell<Presence>,
+    looked_at: Cell<Time>,
+    /// Whatever is read from now on has arrived after this.
+    drained_at: Cell<Time>,
+    /// The input of the last read has arrived between these times.
+    input: Cell<(Time, Time)>,
+}
+
+/// For a write that is not sent again.
+pub fn given_up() -> Error {
+    Error::Server(format!("{LATE} {GIVEN_UP}"))
+}
+
+impl Voucher {
+    pub fn new(connected_at: Time) -> Voucher {
+        Voucher {
+            presence: Cell::new(Presence::new(connected_at)),
+            looked_at: Cell::default(),
+            drained_at: Cell::default(),
+            input: Cell::default(),
+        }
+    }
+
+    /// `drained_at` is when the read began, if it has left nothing in the socket.
+    pub fn note_input(&self, now: Time, drained_at: Option<Time>, begins_wait: bool) {
+        self.input.set((self.drained_at.get(), now));
+        self.drained_at.update(|it| drained_at.unwrap_or(it));
+        // This read has made room, and what comes now may have waited on the client's machine.
+        if drained_at.is_none() && now - self.drained_at.get() > GRACE / 2 {
+            self.change(Presence::note_full);
+        }
+        if begins_wait {
+            self.change(|it| it.note_request(now));
+        }
+    }
+
+    pub fn note_replies(&self, now: Time, is_deep: bool) {
+        self.change(|it| it.note_reply(now, is_deep));
+    }
+
+    /// A time before which the client did not send the last input. If the socket has not been read for a
+    /// while, the proxy may have stood still, so the kernel is asked. Its clock is coarse.
+    pub fn date_input(&self, host: &impl Host) -> Time {
+        let (mut after, read_at) = self.input.get();
+        if read_at - after > GRACE / 2 {
+            let (now, sighting) = self.look(host);
+            let data_at = read_at.min(earlier(now, sighting.since_data));
+            after = after.max(earlier(data_at, GRACE / 2));
+            self.input.set((after, after));
+        }
+        after
+    }
+
+    pub fn look(&self, host: &impl Host) -> (Time, Sighting) {
+        // A pause after the look must not lengthen what the look vouches for.
+        let now = host.routes().time();
+        let sighting = host.sight();
+        if host.is_idle() {
+            self.change(|it| it.note_request(Time::NEVER));
+        }
+        self.change(|it| it.observe(now, sighting));
+        self.looked_at.set(now);
+        (now, sighting)
+    }
+
+    pub fn has_hung_up(&self) -> bool {
+        self.presence.get().has_hung_up()
+    }
+
+    /// For a client that has hung up: whether all its writes are to run, however late.
+    pub fn is_patient(&self, host: &impl Host) -> bool {
+        self.presence.get().vouch(Time(0)) == Time::NEVER || !host.may_have_given_up()
+    }
+
+    /// The time for the stamp of an attempt that is made `now`.
+    #[inline]
+    pub fn vouch(&self, host: &impl Host, ask: Ask, now: Time) -> Time {
+        let until = || self.presence.get().vouch(ask.sent_after);
+        if until() - now < GRACE / 4 && now - self.looked_at.get() >= LOOK_LASTS {
+            self.look(host);
+        }
+        until()
+    }
+
+    /// Whether the client still wants a command that has been late so many `tries` before.
+    pub fn judge(&self, host: &impl Host, ask: Ask, tries: u32) -> Verdict {
+        let (now, sighting) = self.look(host);
+        let (is_reset, is_next) = (
+            sighting.socket == Socket::Reset,
+            host.has_sent_all_before(ask.place),
+        );
+        let as_if_open = || Presence::new(now).after_late(now, tries);
+        match self.presence.get().after_late(now, tries) {
+            again @ Verdict::Again(_) => again,
+            _ if self.has_hung_up() && self.is_patient(host) => Verdict::Again(Time::NEVER),
+            verdict if is_reset => verdict,
+            _ if sighting.has_unacknowledged => Verdict::Undecided,
+            // It has no room for them. A close with replies unread would have been a reset.
+            _ if host.has_replies_in_socket() => as_if_open(),
+            _ if !self.has_hung_up() && host.read_on() || !is_next => Verdict::Undecided,
+            // Only the reply to this command can show whether a close is stuck.
+            _ if !self.has_hung_up() => as_if_open(),
+            verdict => verdict,
+        }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Presence)) {
+        let mut presence = self.presence.get();
+        change(&mut presence);
+        self.presence.set(presence);
+    }
+}
+
+fn earlier(time: Time, by: Duration) -> Time {
+    Time(time.0.saturating_sub(by.as_nanos() as u64))
+}

@@ -1,0 +1,523 @@
+//! Clients that hang up, and then write newer values over another connection. A real client port runs the
+//! writes, so these tests look at what the keys hold.
+
+use crate::giving_up::{await_clients, half_close};
+use crate::rig::{Connection, Rig};
+use scatterback_proxy::Config;
+use socket2::SockRef;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread::sleep;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+/// Far longer than the wait after which a close counts as giving up.
+const PATIENCE: Duration = Duration::from_millis(200);
+const NEW: &str = "$3 new";
+
+/// A node that holds back the requests with `old` in them, until its fault ends.
+struct Node {
+    rig: Rig,
+    is_over: Arc<AtomicBool>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    Refuses,
+    /// They are on their way for that long.
+    Delays,
+}
+
+impl Node {
+    fn new(fault: Fault) -> Node {
+        Node::with(fault, |_| {})
+    }
+
+    fn with(fault: Fault, adjust: impl FnOnce(&mut Config)) -> Node {
+        let is_over = Arc::new(AtomicBool::new(false));
+        let is_ready = is_over.clone();
+        let adjust = |it: &mut Config| {
+            (it.timeout, it.buffer_bytes_max) = (it.timeout * 10, 512 << 20);
+            adjust(it)
+        };
+        let rig = Rig::real(adjust, move |it| {
+            while it.command.contains("old") && !is_ready.load(SeqCst) {
+                if fault == Fault::Refuses {
+                    return Some("-TRYAGAIN later".into());
+                }
+                sleep(Duration::from_millis(1));
+            }
+            None
+        });
+        Node { rig, is_over }
+    }
+
+    /// A client that has sent these commands, and has read what is answered at once.
+    fn waiting(&self, commands: &str) -> Connection {
+        let (mut client, earlier) = (self.rig.connect(), self.rig.seen("old").len());
+        client.ask(commands, 0);
+        self.rig.await_request("old", earlier);
+        sleep(PATIENCE);
+        // An unread reply would turn a close into a reset, which is easier to judge.
+        client.0.set_nonblocking(true).unwrap();
+        let _ = client.0.read(&mut [0; 1 << 16]);
+        client.0.set_nonblocking(false).unwrap();
+        client
+    }
+
+    /// The close leaves with the requests, even on a busy machine.
+    fn close_at_once(&self, commands: &str) {
+        let mut client = self.rig.connect();
+        SockRef::from(&client.0).set_tcp_cork(true).unwrap();
+        client.ask(commands, 0);
+        drop(client);
+        self.rig.await_request("old", 0);
+        // The proxy has seen the close by the time that it answers.
+        self.rig.connect().ask("GET other", 1);
+    }
+
+    fn write_elsewhere(&self, commands: &str) {
+        let other = self.rig.other_proxy();
+        let replies = other.connect().ask(commands, commands.split(';').count());
+        assert!(!replies.contains('-'), "{replies}");
+    }
+
+    /// Ends the fault, and asks once the proxy has done all that its clients have left.
+    fn finally(&self, command: &str) -> String {
+        self.is_over.store(true, SeqCst);
+        assert!(await_clients(&self.rig, 0, 60));
+        self.rig.connect().ask(command, 1)
+    }
+
+    /// `newer` has sent its write. If that does not wait, it is answered before the fault ends.
+    fn assert_newer_value_stays(&self, mut newer: Connection) {
+        sleep(PATIENCE);
+        self.is_over.store(true, SeqCst);
+        assert_eq!(newer.read(1), "+OK");
+        drop(newer);
+        assert_eq!(self.finally("GET k"), NEW, "an older value has come back");
+    }
+
+    fn write_newer_value(&self) -> Connection {
+        let mut newer = self.rig.connect();
+        newer.ask("SET k new", 0);
+        newer
+    }
+}
+
+/// Sends until the sockets are full, so that a close cannot leave the client's machine.
+fn fill(client: &mut Connection) {
+    client.0.set_write_timeout(Some(PATIENCE)).unwrap();
+    let more = format!("SET k {}\r\n", "later".repeat(200)).repeat(100);
+    while client.0.write_all(more.as_bytes()).is_ok() {}
+}
+
+fn once(seq: u64, command: &str) -> String {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
+    format!("ONCE me {seq} {} {} {command}", seq - 1, now.as_millis())
+}
+
+#[test]
+fn no_kind_of_write_replaces_what_its_client_has_since_written_at_another_proxy() {
+    let script = "\"return redis.call('SET', ARGV[1], ARGV[2])\"";
+    let cases = [
+        "SET k old".into(),
+        "GET old;SET k 1;SET k 2".into(),
+        "MSET k old a 1".into(),
+        "DEL k {k}old".into(),
+        "MULTI;SET k old;EXEC".into(),
+        "WATCH {k}old;MULTI;SET k 1;EXEC".into(),
+        "KEYS old;SET k 1".into(),
+        "GET old;FLUSHALL".into(),
+        "SET a 1;GET old;DBSIZE;RENAME a k".into(),
+        format!("EVAL {script} 1 k k old"),
+        format!("EVAL {script} 0 k old"),
+        format!("MULTI;EVAL {script} 0 k old;EXEC"),
+        once(1, "SET k old"),
+    ];
+    std::thread::scope(|scope| {
+        for (commands, fault) in cases
+            .iter()
+            .flat_map(|it| [(it, Fault::Refuses), (it, Fault::Delays)])
+        {
+            scope.spawn(move || {
+                let node = Node::new(fault);
+                drop(node.waiting(&commands.replace("GET old", "GET {k}old")));
+                node.write_elsewhere("SET k new");
+                assert_eq!(node.finally("GET k"), NEW, "{commands}");
+            });
+        }
+    });
+}
+
+#[test]
+fn nor_does_one_whose_client_has_said_quit_or_whose_proxy_is_stopping() {
+    let node = Node::new(Fault::Refuses);
+    node.waiting("SET k old").ask("QUIT", 0);
+    sleep(PATIENCE / 10);
+    node.write_elsewhere("SET k new");
+    assert_eq!(node.finally("GET k"), NEW);
+
+    let mut node = Node::new(Fault::Refuses);
+    let (client, other) = (node.waiting("SET k old"), node.rig.other_proxy());
+    node.rig.stop();
+    sleep(PATIENCE);
+    drop(client);
+    other.connect().ask("SET k new", 1);
+    node.is_over.store(true, SeqCst);
+    sleep(PATIENCE * 5);
+    assert_eq!(other.connect().ask("GET k", 1), NEW);
+}
+
+#[test]
+fn nor_does_one_whose_client_has_timed_out_while_the_proxy_was_paused() {
+    for is_accepted in [true, false] {
+        let node = Node::new(Fault::Refuses);
+        node.is_over.store(true, SeqCst);
+        let mut accepted = is_accepted.then(|| node.rig.connect());
+        accepted.as_mut().map(|it| it.ask("SET k first", 1));
+        node.rig.while_paused(|| {
+            let mut client = accepted.unwrap_or_else(|| node.rig.connect());
+            client.ask("SET k old", 0);
+            sleep(PATIENCE);
+            drop(client);
+            node.write_elsewhere("SET k new");
+        });
+        node.rig.await_request("old", 0);
+        assert_eq!(node.finally("GET k"), NEW);
+    }
+}
+
+#[test]
+fn nor_does_one_whose_client_closes_just_after_reading_a_late_reply() {
+    let (has_read, is_over) = (
+        Arc::new(AtomicBool::new(false)),
+        Arc::new(AtomicBool::new(false)),
+    );
+    let flags = [("GET k", has_read.clone()), ("SET k old", is_over.clone())];
+    let rig = Rig::real(
+        |_| {},
+        move |it| {
+            let is_held = flags
+                .iter()
+                .any(|(held, flag)| it.command == *held && !flag.load(SeqCst));
+            is_held.then(|| "-TRYAGAIN later".into())
+        },
+    );
+    let (node, mut client) = (Node { rig, is_over }, None);
+    client.insert(node.rig.connect()).ask("GET k;SET k old", 0);
+    sleep(PATIENCE);
+    has_read.store(true, SeqCst);
+    client.take().unwrap().read(1);
+    node.write_elsewhere("SET k new");
+    assert_eq!(node.finally("GET k"), NEW);
+}
+
+#[test]
+fn nor_does_one_whose_close_is_still_on_the_clients_machine() {
+    for commands in ["SET k old", "MULTI;SET k old;EXEC"] {
+        let node = Node::new(Fault::Refuses);
+        let mut client = node.waiting(commands);
+        fill(&mut client);
+        drop(client);
+        assert_eq!(node.rig.connect().ask("SET {k}b 1", 1), "+OK");
+        node.assert_newer_value_stays(node.write_newer_value());
+    }
+}
+
+#[test]
+fn nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused() {
+    let ends: [fn(&TcpStream); 2] = [|_| {}, |it| it.shutdown(Shutdown::Write).unwrap()];
+    for (first, end) in [
+        ("SET k later", ends[0]),
+        ("SET k old", ends[0]),
+        ("SET k later", ends[1]),
+    ] {
+        let node = Node::new(Fault::Refuses);
+        let (mut client, mut newer) = (node.rig.connect(), node.rig.connect());
+        client.ask("PING", 1);
+        newer.ask("PING", 1);
+        node.rig.while_paused(|| {
+            // On a busy machine, the pause may begin late. A reply would turn the close into a reset.
+            sleep(PATIENCE * 2);
+            client.ask(first, 0);
+            fill(&mut client);
+            drop(client);
+            newer.ask("SET k new", 0);
+            end(&newer.0);
+        });
+        node.assert_newer_value_stays(newer);
+    }
+}
+
+#[test]
+fn a_late_part_of_a_split_transaction_is_finished_and_replaces_no_newer_value() {
+    let node = Node::new(Fault::Refuses);
+    drop(node.waiting("MULTI;SET k old;SET {k}b 1;INCR {k}c;SET a 1;EXEC"));
+    node.write_elsewhere("SET k new");
+    assert_eq!(
+        node.finally("MGET k {k}b {k}c a"),
+        "*4 $3 new $1 1 $1 1 $1 1"
+    );
+}
+
+#[test]
+fn a_split_transaction_whose_every_part_is_late_has_no_effect() {
+    let node = Node::new(Fault::Refuses);
+    drop(node.waiting("MULTI;HSET k f old;HSET a f old;EXEC"));
+    node.write_elsewhere("HSET k f new;HSET a f new");
+    assert_eq!(
+        ["HGET k f", "HGET a f"].map(|it| node.finally(it)),
+        [NEW; 2]
+    );
+}
+
+#[test]
+fn a_split_transaction_holds_up_no_write_to_a_slot_that_it_has_written() {
+    let node = Node::new(Fault::Refuses);
+    node.close_at_once("CLIENT REPLY OFF;MULTI;SET k old;SET a 1;GET b;EXEC");
+    assert_eq!(node.rig.connect().ask("SET a 2;SET b 2", 2), "+OK +OK");
+    node.assert_newer_value_stays(node.write_newer_value());
+    assert_eq!(node.finally("GET a"), "$1 2");
+}
+
+#[test]
+fn no_write_overtakes_those_of_a_client_that_has_closed_at_once() {
+    let script = "EVAL \"return redis.call('SET', 'k', ARGV[1])\" 1 {k}other";
+    let olders = [
+        "SET k old".into(),
+        "MSET k old a 1".into(),
+        "GET old;MSET k old old 1".into(),
+        "GET {k}old;SET k 1".into(),
+        "CLIENT REPLY OFF;MULTI;SET k old;EXEC".into(),
+        format!("{script} old"),
+    ];
+    let newers = [
+        "SET k new".into(),
+        "MSET a 2 k new".into(),
+        format!("{script} new"),
+    ];
+    std::thread::scope(|scope| {
+        for (older, newer) in olders
+            .iter()
+            .flat_map(|older| newers.iter().map(move |it| (older, it)))
+        {
+            scope.spawn(move || {
+                let node = Node::new(Fault::Refuses);
+                node.close_at_once(older);
+                let mut client = node.rig.connect();
+                client.ask(newer, 0);
+                node.assert_newer_value_stays(client);
+            });
+        }
+    });
+}
+
+#[test]
+fn no_write_overtakes_those_of_a_client_that_has_closed_while_it_was_not_being_read() {
+    let deep = ["SET a 1"; 2000].join(";");
+    for (rest, is_pooled) in [("WATCH a", false), (&deep, false), (&deep, true)] {
+        let node = Node::new(Fault::Refuses);
+        let pooled = is_pooled.then(|| node.rig.connect());
+        // The writes of a client that wants no replies are never refused.
+        drop(node.waiting(&format!("CLIENT REPLY OFF;SET k old;{rest}")));
+        let mut newer = pooled.unwrap_or_else(|| node.rig.connect());
+        newer.ask("SET k new", 0);
+        node.assert_newer_value_stays(newer);
+    }
+}
+
+#[test]
+fn no_write_overtakes_those_of_a_client_whose_close_a_busy_proxy_has_yet_to_read() {
+    let node = Node::new(Fault::Refuses);
+    let mut pooled = node.rig.connect();
+    pooled.ask("PING", 1);
+    let client = node.waiting("CLIENT REPLY OFF;SET k old");
+    node.rig.while_paused(|| {
+        // This gives its connection the first turn.
+        pooled.ask("CLIENT REPLY SKIP;PING", 0);
+        drop(client);
+        pooled.0.set_nodelay(true).unwrap();
+        pooled.ask("SET k new", 0);
+    });
+    node.assert_newer_value_stays(pooled);
+}
+
+#[test]
+fn a_crowd_that_has_left_keeps_its_order_loses_no_write_and_holds_up_no_other_key() {
+    let node = Node::new(Fault::Refuses);
+    node.close_at_once("SET k old");
+    (0..8).for_each(|number| node.close_at_once(&format!("APPEND k {number}")));
+    assert_eq!(half_close(node.rig.connect(), "SET {k}b 1").read(1), "+OK");
+    let mut last = half_close(node.rig.connect(), "APPEND k !");
+    sleep(PATIENCE * 5);
+    assert_eq!(
+        last.0
+            .set_nonblocking(true)
+            .and_then(|()| last.0.peek(&mut [0]))
+            .ok(),
+        None
+    );
+    last.0.set_nonblocking(false).unwrap();
+    node.is_over.store(true, SeqCst);
+    assert_eq!(last.read(1), ":12");
+    assert_eq!(node.finally("GET k"), "$12 old01234567!");
+}
+
+#[test]
+fn a_pipeline_that_waits_for_a_departed_client_still_goes_in_batches() {
+    let node = Node::new(Fault::Refuses);
+    node.close_at_once("SET k old");
+    let mut client = node.rig.connect();
+    client.ask(&["SET k new"; 100].join(";"), 0);
+    sleep(PATIENCE);
+    node.is_over.store(true, SeqCst);
+    client.read(100);
+    assert!(node.rig.seen("new").len() < 10);
+}
+
+#[test]
+fn a_client_that_writes_and_closes_at_once_rides_out_an_outage_even_on_a_contested_key() {
+    let node = Node::new(Fault::Refuses);
+    node.close_at_once("APPEND k old");
+    sleep(PATIENCE * 5);
+    node.write_elsewhere("SET k new");
+    assert_eq!(node.finally("GET k"), "$6 newold");
+}
+
+/// The packets of the client above are also those of one that needs the opposite. It must say so.
+#[test]
+fn a_client_that_has_closed_at_once_can_go_on_at_another_proxy_with_once() {
+    for fault in [Fault::Refuses, Fault::Delays] {
+        for older in [
+            once(1, "SET k old"),
+            format!("CLIENT REPLY OFF;MULTI;SET k old;{}", once(1, "EXEC")),
+        ] {
+            let node = Node::new(fault);
+            node.close_at_once(&older);
+            node.write_elsewhere(&once(2, "SET k new"));
+            assert_eq!(node.finally("GET k"), NEW);
+        }
+    }
+}
+
+#[test]
+fn a_clients_own_once_runs_once_through_any_proxy() {
+    let node = Node::new(Fault::Refuses);
+    let (other, first, second) = (node.rig.other_proxy(), once(1, "INCR k"), once(2, "EXEC"));
+    for rig in [&node.rig, &other] {
+        assert_eq!(rig.connect().ask(&first, 1), ":1");
+    }
+    for (rig, watch) in [(&other, "WATCH k"), (&node.rig, "UNWATCH")] {
+        let replies = rig
+            .connect()
+            .ask(&format!("{watch};MULTI;INCR k;{second}"), 4);
+        assert_eq!(replies, "+OK +OK +QUEUED *1 :2");
+    }
+    for (commands, error) in [
+        (first.clone(), "-FORGOTTEN"),
+        (
+            "ONCE me 3 2 1:x INCR k".into(),
+            "-ERR seq, acked and sent-ms",
+        ),
+        (once(3, "BLPOP k 0"), "-ERR through the proxy"),
+        (once(3, "PING"), "-ERR through the proxy"),
+        (once(3, "DEL k a"), "-CROSSSLOT"),
+        (
+            format!("MULTI;INCR k;INCR a;{}", once(3, "EXEC")),
+            "-CROSSSLOT",
+        ),
+        (format!("MULTI;{};EXEC", once(3, "INCR k")), "-EXECABORT"),
+        ("ONCE me 3 2".into(), "-ERR wrong number"),
+    ] {
+        let replies = (node.rig.connect()).ask(&commands, commands.split(';').count());
+        assert!(replies.contains(error), "{commands} got {replies}");
+    }
+    assert_eq!(node.finally("GET k"), "$1 2");
+}
+
+#[test]
+fn a_client_that_shuts_down_its_sending_side_during_an_outage_gets_its_replies() {
+    let deep = ["SET k old"; 3000].join(";");
+    let script = "EVAL \"return redis.call('SET', 'k', 'old')\" 0";
+    for (commands, count) in [("SET k old", 1), (script, 1), (&deep, 3000)] {
+        let node = Node::new(Fault::Refuses);
+        let mut client = node.waiting(commands);
+        client.0.shutdown(Shutdown::Write).unwrap();
+        sleep(PATIENCE * 2);
+        node.is_over.store(true, SeqCst);
+        assert_eq!(client.read(count), vec!["+OK"; count].join(" "));
+        assert!(client.is_closed_by_the_proxy());
+    }
+}
+
+/// Until a reply is sent, it cannot be told from a client that has timed out.
+#[test]
+fn on_a_contested_key_it_is_refused_only_until_it_has_taken_a_reply() {
+    let node = Node::new(Fault::Refuses);
+    let mut client = node.waiting("APPEND k old;APPEND k 1;APPEND k 2");
+    client.0.shutdown(Shutdown::Write).unwrap();
+    sleep(PATIENCE);
+    node.write_elsewhere("SET k new");
+    node.is_over.store(true, SeqCst);
+    let replies = client.read(3);
+    assert!(
+        replies.starts_with("-LATE") && replies.ends_with(" :4 :5"),
+        "{replies}"
+    );
+}
+
+#[test]
+fn a_client_that_is_still_connected_is_never_refused() {
+    for is_full in [false, true] {
+        let node = Node::new(Fault::Delays);
+        let mut client = node.waiting("SET k old");
+        is_full.then(|| fill(&mut client));
+        node.write_elsewhere("SET k new");
+        node.is_over.store(true, SeqCst);
+        assert!(client.read(1).starts_with("+OK"));
+        assert_eq!(node.rig.seen("SET k old").len(), 2, "it was late once");
+    }
+}
+
+#[test]
+fn no_reply_follows_a_refused_write_whose_own_reply_was_off() {
+    for commands in [
+        "CLIENT REPLY OFF;SET k old;CLIENT REPLY ON",
+        "CLIENT REPLY SKIP;SET k old;PING",
+    ] {
+        let node = Node::new(Fault::Refuses);
+        let mut client = node.waiting(commands);
+        client.0.shutdown(Shutdown::Write).unwrap();
+        sleep(PATIENCE);
+        node.write_elsewhere("SET k new");
+        assert_eq!(node.finally("GET k"), NEW);
+        assert!(client.is_closed_by_the_proxy(), "{commands}");
+    }
+}
+
+#[test]
+fn clients_that_time_out_in_a_long_outage_do_not_take_every_seat() {
+    let node = Node::with(Fault::Refuses, |it| it.clients_max = 8);
+    for _ in 0..12 {
+        drop(node.waiting("SET k old"));
+        assert!(await_clients(&node.rig, 4, 20));
+    }
+    assert_eq!(node.rig.connect().ask("SET a 1", 1), "+OK");
+}
+
+#[test]
+fn a_worker_that_has_timed_out_takes_no_later_job() {
+    for command in [
+        "LPOP old",
+        "LMOVE old taken LEFT RIGHT",
+        "LMOVE old {old}taken LEFT RIGHT",
+    ] {
+        let node = Node::new(Fault::Delays);
+        drop(node.waiting(command));
+        let push = "EVAL \"return redis.call('RPUSH', 'ol' .. 'd', 1)\" 0";
+        node.write_elsewhere(push);
+        assert_eq!(node.finally("LLEN old"), ":1", "{command}");
+    }
+}
