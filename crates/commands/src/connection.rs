@@ -242,7 +242,7 @@ impl Connection {
             work += self.look_ahead(slot, tally, context);
         }
         if let Err(stop) = outcome
-            && let Some(step) = self.wait_or_answer(stop, tally.slot, work, context)
+            && let Some(step) = self.wait_or_answer(stop, tally, work, context)
         {
             return step;
         }
@@ -257,14 +257,14 @@ impl Connection {
     fn wait_or_answer(
         &mut self,
         stop: Stop,
-        slot: Option<Slot>,
+        tally: Tally,
         work: usize,
         context: &mut Context,
     ) -> Option<Step> {
         let now = context.clock.now;
         match stop {
             Stop::Error(text) => self.output.reply.error(&text),
-            Stop::Refused(text) => self.refuse(&text, slot, context),
+            Stop::Refused(text) => self.refuse(&text, tally, context),
             Stop::Unfinished => {
                 self.session.began.get_or_insert(now);
                 return Some(Step::Worked(work));
@@ -280,7 +280,7 @@ impl Connection {
             Stop::Held(_, Cause::Late)
                 if self.output.is_empty() && self.sender.has_given_up(now) =>
             {
-                self.refuse(&request::late(now), slot, context)
+                self.refuse(&request::late(now), tally, context)
             }
             Stop::Held(slot, cause) => {
                 if let Some(until) = self.hold_until(cause, now) {
@@ -304,7 +304,7 @@ impl Connection {
                     },
                     _ => "TRYAGAIN writes are backed up",
                 };
-                self.refuse(text, Some(slot), context);
+                self.refuse(text, tally, context);
             }
         }
         None
@@ -593,7 +593,7 @@ impl Connection {
 
     /// Says that the front request had no effect. Of a `FLUSHALL` that has begun, that would be a
     /// lie.
-    fn refuse(&mut self, text: &str, slot: Option<Slot>, context: &mut Context) {
+    fn refuse(&mut self, mut text: &str, tally: Tally, context: &mut Context) {
         if self.session.flush_cursor.is_some() {
             return self.abort();
         }
@@ -602,12 +602,17 @@ impl Connection {
             &mut self.session,
             context.shared,
         );
-        self.output.reply.error(text);
         if Refusals::are_needed_after(text) && !self.session.no_hold {
             let refusals = self.refusals.get_or_insert_default();
-            refusals.add(slot, text);
-            (refusals.input_end, refusals.output_end) = (self.input.ends().1, self.output.ends().1);
+            let may_write = tally
+                .command
+                .is_some_and(|it| it.writes || !it.fits_transaction());
+            text = refusals.add(tally.slot, may_write, text);
+            // The client may act as soon as the error has begun to arrive.
+            (refusals.input_end, refusals.output_end) =
+                (self.input.ends().1, self.output.ends().1 + 1);
         }
+        self.output.reply.error(text);
     }
 
     /// When to run the front request again at the latest. None if it has been held for long enough.

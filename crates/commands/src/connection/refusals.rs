@@ -3,6 +3,9 @@
 //! Client libraries send a refused request again by themselves, and some send its whole batch. So what a
 //! client has sent before it can have seen the refusal is refused too, if it is for the same slot. After
 //! `-TRYAGAIN`, so is any write. A client that has sent `CLIENT NO-HOLD ON` keeps its own order.
+//!
+//! Some libraries send each command that got `-TRYAGAIN` through a random node. So of those whose order
+//! matters, only a slot's first gets that error.
 
 use crate::outcome::{Outcome, Stop};
 use scatterback_protocol::Slot;
@@ -11,10 +14,12 @@ use std::collections::BTreeMap;
 /// The errors that say that the same request may succeed later.
 const CODES: [&str; 5] = ["LATE ", "MOVED ", "OOM ", TRY_AGAIN, "UNAVAILABLE "];
 const TRY_AGAIN: &str = "TRYAGAIN ";
+const BEHIND: &str = "UNAVAILABLE an earlier command for this slot was refused, and must go first";
 
 #[derive(Default)]
 pub struct Refusals {
-    by_slot: BTreeMap<Slot, Box<str>>,
+    /// Each slot's first error, and whether any of its refused requests may write.
+    by_slot: BTreeMap<Slot, (Box<str>, bool)>,
     /// The first `-TRYAGAIN`.
     of_writes: Option<Box<str>>,
     /// They stand for the requests that begin before this offset of the input.
@@ -28,17 +33,25 @@ impl Refusals {
         CODES.iter().any(|code| error.starts_with(code))
     }
 
-    pub fn add(&mut self, slot: Option<Slot>, error: &str) {
-        if let Some(slot) = slot {
-            self.by_slot.entry(slot).or_insert_with(|| error.into());
-        }
-        if error.starts_with(TRY_AGAIN) {
+    /// Returns the error that the request is to get.
+    pub fn add<'a>(&mut self, slot: Option<Slot>, may_write: bool, error: &'a str) -> &'a str {
+        let is_try_again = error.starts_with(TRY_AGAIN);
+        if is_try_again {
             self.of_writes.get_or_insert_with(|| error.into());
+        }
+        let Some(slot) = slot else { return error };
+        let is_first = !self.by_slot.contains_key(&slot);
+        let (_, has_write) = self.by_slot.entry(slot).or_insert((error.into(), false));
+        *has_write |= may_write;
+        if is_try_again && *has_write && !is_first {
+            BEHIND
+        } else {
+            error
         }
     }
 
     pub fn admit(&self, slot: Slot) -> Outcome {
-        repeat(self.by_slot.get(&slot).map(|it| &**it))
+        repeat(self.by_slot.get(&slot).map(|it| &*it.0))
     }
 
     pub fn admit_write(&self) -> Outcome {

@@ -7,6 +7,7 @@ use scatterback_protocol::late::{Sighting, Socket};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 
 const TRY_AGAIN: &str = "-TRYAGAIN slot 15495 is not ready yet";
+const BEHIND: &str = "-UNAVAILABLE an earlier command for this slot was refused, and must go first";
 
 fn restore(rig: &mut Rig, blocked: Option<&'static str>) {
     rig.ask("SET old 1");
@@ -116,8 +117,11 @@ fn after_tryagain_no_write_runs_that_was_sent_before_the_client_could_know() {
     rig.wait_ms(2000);
     rig.host.access = Access::Open;
     rig.send(0, "GET a");
-    let replies = rig.read(0).replace(TRY_AGAIN, "-");
-    assert_eq!(replies, "- - - - +OK +QUEUED - -");
+    let replies = rig
+        .read(0)
+        .replace(TRY_AGAIN, "again")
+        .replace(BEHIND, "no");
+    assert_eq!(replies, "again no again no +OK +QUEUED again no");
     assert_eq!(rig.ask("GET a; GET b; GET c; SET a 1"), "$-1 $1 1 $-1 +OK");
 }
 
@@ -148,7 +152,12 @@ fn no_refusal_is_overtaken_in_its_slot_although_its_cause_has_passed() {
         cause(&mut rig);
         rig.send(0, "SET a new");
         (rig.host.access, rig.host.writes) = (Access::Open, Writes::Open);
-        let expected = format!("{error} {error} {error} $7 healthy");
+        let behind = if error.starts_with("-TRY") {
+            BEHIND
+        } else {
+            error
+        };
+        let expected = format!("{error} {behind} {behind} $7 healthy");
         assert_eq!(rig.ask("DEL a; GET a; GET b"), expected);
         assert_eq!(rig.ask("GET a; DEL a"), "$3 old :1");
     }
@@ -173,7 +182,7 @@ fn nor_by_the_part_of_a_long_pipeline_that_is_still_in_the_socket() {
     rig.host.writes = Writes::Open;
     rig.sockets.clear();
     rig.send_bytes(0, &batch);
-    assert_eq!(rig.read(0).matches("-TRYAGAIN").count(), 5000);
+    assert_eq!(rig.read(0).matches(BEHIND).count(), 5000);
     // The socket is empty now, so what comes next was sent after the refusals.
     rig.send_bytes(0, &batch);
     assert!(rig.ask("PING").ends_with(":5000 +PONG"));
