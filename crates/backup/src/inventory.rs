@@ -87,7 +87,11 @@ pub fn take(
     seals: &Seals,
     catalog: &mut Catalog,
 ) -> Inventory {
-    let lease_left = catalog.lease_until(log).unwrap_or(now) - now;
+    // Of a replica that it has found on its disk, this process knows only that its lease is over.
+    let lease_until = catalog
+        .lease_until(log)
+        .filter(|&it| it > Time(0))
+        .unwrap_or(now);
     let stamp = catalog.next_stamp();
     let replicas = catalog.of_log(log).filter_map(|(_, it)| it.replica());
     Inventory {
@@ -95,7 +99,8 @@ pub fn take(
         backup: me.node(),
         incarnation: me.incarnation(),
         stamp,
-        sealed: seals.is_sealed(log).then_some(lease_left),
+        sealed: seals.is_sealed(log).then_some(lease_until - now),
+        since_lease: now - lease_until,
         replicas: replicas.cloned().collect(),
     }
 }

@@ -104,7 +104,7 @@ impl Master {
             migrating: Default::default(),
             overload: Default::default(),
             early_manifests: BTreeMap::new(),
-            inherited_until: now,
+            inherited_until: Time(0),
             takeovers: takeover::Takeovers::new(
                 me.log,
                 memory_bytes,
@@ -338,6 +338,7 @@ impl Master {
                 sizes,
                 counter,
                 is_giving_up,
+                silence,
                 ..
             } => {
                 self.replication.rely_on(counter);
@@ -351,7 +352,7 @@ impl Master {
                     sizes,
                     counter,
                 };
-                self.inherited_until = turn.now;
+                self.inherited_until = self.inherited_until.max(turn.now.back_by(silence));
                 self.early_manifests.insert(source, manifest);
                 self.take_manifests(turn);
             }

@@ -323,6 +323,9 @@ pub enum ToMaster {
         /// See [`Message::heard_inquiry`].
         #[n(8)]
         heard_inquiry: InquiryId,
+        /// It has saved no write that it ran in the last so much time (rule: no-late-writes).
+        #[cbor(n(9), default)]
+        silence: Duration,
     },
     /// A dead log's end cannot be found yet, for this reason.
     #[n(9)]

@@ -138,6 +138,9 @@ pub struct Inventory {
     pub sealed: Option<Duration>,
     #[n(5)]
     pub replicas: Vec<Replica>,
+    /// How long ago the last lease that it granted has ended, if it has (rule: no-late-writes).
+    #[cbor(n(6), default)]
+    pub since_lease: Duration,
 }
 
 /// One of a backup's files. It may have several of one segment.

@@ -16,6 +16,11 @@ pub struct Clock {
 
 impl Time {
     pub const NEVER: Time = Time(u64::MAX);
+
+    /// The latest time that another machine can mean by so long before this one.
+    pub fn back_by(self, duration: Duration) -> Time {
+        Time((self.0).saturating_sub((duration - drift(duration)).as_nanos() as u64))
+    }
 }
 
 impl Add<Duration> for Time {

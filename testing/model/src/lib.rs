@@ -8,9 +8,12 @@
 //! counterexample for them.
 //!
 //! [`leases`] shows in the same way that no read is stale although a master's clock stands still.
+//!
+//! [`late`] does the same for the write of a client that has given up.
 
 pub mod clocks;
 pub mod fencing;
+pub mod late;
 pub mod leases;
 pub mod quorum;
 pub mod recording;

@@ -585,7 +585,7 @@ impl Recovery {
             }
         }
         self.repair(end, view, turn);
-        self.tell_recovery_masters(is_early, view.state.counter, turn);
+        self.tell_recovery_masters(end, is_early, view.state.counter, turn);
         None
     }
 
@@ -645,7 +645,7 @@ impl Recovery {
     }
 
     /// Sends the manifest, with which the new owners may serve once the fence has passed.
-    fn tell_recovery_masters(&mut self, is_early: bool, counter: u64, turn: &mut Turn) {
+    fn tell_recovery_masters(&mut self, end: &End, is_early: bool, counter: u64, turn: &mut Turn) {
         let (&Phase::Locating { lease_until, .. }, Some(located)) =
             (&self.phase, self.phase.located())
         else {
@@ -658,12 +658,19 @@ impl Recovery {
             return;
         }
         let fence = lease_until.min(self.exited.unwrap_or(Time::NEVER));
+        // Saving a later write would have renewed the lease (rule: no-late-writes).
+        let wrote_at = fence.min(lease_until.back_by(end.lease));
         self.report.fenced = Some(fence - self.declared);
         self.report.backups_read = self.report.backups_read.max(located.readers);
         let size_of = |slot| self.digests.size_of(slot);
         let is_giving_up = self.is_giving_up();
-        self.recovery_masters
-            .tell(located, (fence, counter), is_giving_up, size_of, turn);
+        self.recovery_masters.tell(
+            located,
+            (wrote_at, fence, counter),
+            is_giving_up,
+            size_of,
+            turn,
+        );
     }
 
     /// The end is slow to be proven, and the slots will soon be divided without it. The newest

@@ -83,6 +83,7 @@ mod tests {
             incarnation: LogId(incarnation),
             stamp,
             sealed: Some(Duration::ZERO),
+            since_lease: Duration::ZERO,
             replicas: Vec::new(),
         }
     }

@@ -394,6 +394,7 @@ mod tests {
                 incarnation: LogId(node.into()),
                 stamp: 1,
                 sealed: Some(Duration::ZERO),
+                since_lease: Duration::ZERO,
                 replicas: Vec::from_iter(held.map(replica)),
             };
             replica_map.take(inventory, View::new(&store, &detector), &driver.turn());

@@ -147,12 +147,12 @@ impl RecoveryMasters {
         self.untold = self.owners();
     }
 
-    /// Sends the manifest to those who lack it. The dead master may answer until `fence`, and the
-    /// store has its end at `counter`.
+    /// Sends the manifest to those who lack it. The dead master last `wrote_at` that time at the latest,
+    /// and may answer until `fence`. The store has its end at `counter`.
     pub fn tell(
         &mut self,
         located: &Located,
-        (fence, counter): (Time, u64),
+        (wrote_at, fence, counter): (Time, Time, u64),
         is_giving_up: bool,
         size_of: impl Fn(Slot) -> Option<Size>,
         turn: &mut Turn,
@@ -167,6 +167,7 @@ impl RecoveryMasters {
                 source: self.log,
                 manifest: located.manifest.clone(),
                 fence: fence - turn.now,
+                silence: turn.now - wrote_at,
                 counter,
                 is_giving_up,
                 heard_inquiry: Default::default(),

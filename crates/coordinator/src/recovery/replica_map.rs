@@ -185,6 +185,7 @@ impl ReplicaMap {
             incarnation,
             stamp,
             mut replicas,
+            since_lease,
             ..
         } = inventory;
         let (Some(member), Some(lease_left)) =
@@ -208,8 +209,8 @@ impl ReplicaMap {
                 .or_default()
                 .insert(node);
         }
-        let lease_until =
-            turn.now + lease_left.saturating_add(scatterback_protocol::time::drift(lease_left));
+        let lease_until = turn.now.back_by(since_lease)
+            + lease_left.saturating_add(scatterback_protocol::time::drift(lease_left));
         self.answers.insert(
             node,
             Answer {

@@ -90,6 +90,7 @@ fn the_end_of_a_log_is_taken_only_from_a_coordinator_that_has_heard_of_the_last_
     node.inquiries.answer(last);
     for (heard, counter) in [(InquiryId::NONE, 1), (InquiryId(6), 1), (last, 9)] {
         let manifest = ToMaster::Manifest {
+            silence: Default::default(),
             source: LogId(2),
             manifest: Default::default(),
             fence: Duration::ZERO,

@@ -29,12 +29,14 @@ impl Listener {
         }
     }
 
-    /// Sends a command whose words are separated by spaces.
-    pub fn say(&self, around: &mut Surroundings, command: &str) {
-        let words: Vec<_> = command.split(' ').map(str::as_bytes).collect();
+    pub fn say(&self, around: &mut Surroundings, words: &[&[u8]]) {
         let mut bytes = Vec::new();
-        resp::encode(&words, &mut bytes);
+        resp::encode(words, &mut bytes);
         around.send(self.socket, SocketEvent::ToNode(bytes));
+    }
+
+    pub fn hang_up(&self, around: &mut Surroundings) {
+        around.send(self.socket, SocketEvent::InputEnds);
     }
 
     pub fn heard(&self) -> &[Reply] {

@@ -115,6 +115,7 @@ impl Backup {
                     incarnation,
                     stamp: self.stamp,
                     sealed: Some(dead.logs[&log].lease_until - now),
+                    since_lease: Duration::ZERO,
                     replicas: self.replicas.get(&log).cloned().unwrap_or_default(),
                 };
                 out.send(from, ToCoordinator::Inventory(inventory));

@@ -19,6 +19,7 @@ mod halves;
 mod handovers;
 mod hidden_pauses;
 mod history;
+mod late;
 mod limits;
 mod losses;
 mod messages;

@@ -1,0 +1,60 @@
+# Late writes: one rule at the master
+
+## The problem
+
+A client sends a write, gives up, closes, and writes the key again. The first write must not run last. An audit saw that happen at the end of a failover, and a script then replaced 121 of 576 newer values.
+
+Up to 72ec694d, nodes and proxies each tried to keep such writes in order, with claims that lapsed, waits for resets, and the kernel's dates of packets ([the history](bugs/precedence.md)).
+That took about 3,400 lines and 18 timers. Each fix bred new cases, 24 tests were expected to fail, and healthy loaders were refused.
+
+## What no server can do
+
+Linearizability lets an unanswered write take effect once, at any later time, so none of these cases breaks it. Valkey 9.1 brought back the older value in 20 of 20 tries behind 40 kB of pipeline.
+
+A server sees only packets and their times. In each row, two clients cause the same packets at the same times, and need opposite results. So any server fails one of them.
+
+| the packets | one client | the other | we serve |
+|---|---|---|---|
+| `SET k new`, and later `SET k old` and a close on another connection | It sent `old` first, and the network delayed it. | A stranger who writes last, and wants no reply. | the stranger |
+| `SET k old` and a close at one proxy, and then `SET k new` at another, which runs first | It closed at once, and wrote again. | One who wants no reply, and a stranger. With `INCR`, dropping the first would lose a count. | the one who wants no reply |
+| A write, 100 ms of silence, and a close. Then another's write of the key. | It timed out, and wrote again. | It has only ended its input, and still reads. | the first, unless a reply's acknowledgement tells them apart |
+
+`ONCE` makes the packets differ, and so closes the first two rows exactly: a name's later write bars its earlier ones in that slot.
+
+## The options
+
+| option | result |
+|---|---|
+| Keep the order of all departed clients' writes (72ec694d) | 121 of 576 replaced at a failover, and 60 of 60 at a paused proxy. It cannot reach across proxies. |
+| Nothing | 259 of 578. |
+| A deadline on each write | Its whole length is a window, and every write in a backlog is refused. The model's `DeadlineAlone` shows the second. |
+| A fence by the client's name | A pool's connections share a name, and would fence each other. |
+| **A stamp that counts only in a conflict** | 0 of 525 and 0 of 60, in a prototype with one clock. It lost the client that closes at once and writes again at the same proxy (41 of 60). |
+| **That, and a line of departed clients** (602549fa) | This is the choice. |
+
+## The design at the node
+
+[The rule](../docs/rules.md#no-late-writes) has three parts, and [a model](../testing/model/src/late.rs) with nine planted flaws.
+
+- **The ring** has the hashes of the last 131,072 keys that write commands have named. A prompt write adds to it and compares one time. Only an expired stamp has the ring indexed, from that stamp on.
+- **Its start at a change of owner.** Saving a write renews the lease, so a dead master ran no saved write later than one lease before its lease ended. Backups now say how long ago that was, and the manifest passes it on.
+  With the manifest's own arrival as the start, a client that half-closed during an outage lost the write to its own key. A move starts the ring at its first chunk.
+  The start is one time for the whole node, since a needless conflict costs only a round trip. Beside a backup or a coordinator of release 0.1.0 it is merely later.
+- **The node as a sender.** The driver tells of each hang-up before a turn, so an open socket that is not full needs no stamp and no system call. Only a loader's socket is looked at.
+- **The line.** A client that hangs up gets a number, and later writes wait for it. The bound is 20,000 small requests' work and no time, so a pause cannot use it up. While it waits for a key, only its own slots wait.
+
+The stamp travels in a word of `ONCE`. A command of its own would cost a parse for each write, and a stamp in the sender's clock would become *later* with each delay, which is the unsafe side.
+
+## Wrong guesses
+
+- **That only the slot of the held request need wait.** Random clients in `departures.rs` showed a write passing one that lay behind the held request, for another slot. The line now parses ahead for those slots.
+- **That a client which awaits an acknowledgement may leave the line.** It was then passed, proved alive, and ran last.
+- **That a client still in line needs no check.** That would spare some half-closed clients their `-LATE`. But a close and a newer write can both come between one poll and its reads, so it was not built.
+- **That a stuck close is best found by reading on.** That alone would keep 16 MiB for each loader of a hot key. An acknowledged reply vouches for a full socket for nothing, so reading on is the last resort.
+
+## What is left
+
+- After a `-LATE`, an open client gets 20 ms more, or a hot key could starve it. A client that gives up and writes again within those can be overtaken. The model states that exception.
+- A client that closes at once is not ordered if it is behind over 128 connections in the listener's queue, or has more than the line's bound to do. Keeping the first made every write wait for a flood of connections.
+- A node that is short of buffer memory stops reading on, and runs the write.
+- A relay that acknowledges data for a closed client makes it look alive.
