@@ -187,9 +187,10 @@ impl ClockPanel {
 
     fn begin_round(&mut self, now: Time, own: Vote, (me, map): (&Member, &ClusterMap)) {
         // When all nodes start together, the first few take a census and the rest learn from them.
-        let rounds_to_wait = match own.kept {
-            Some(_) => 1,
-            None => (map.up().filter(|it| it.log < me.log).count() / CENSUSES_PER_ROUND) as u32,
+        let mut votes = self.seats.values().filter_map(|it| it.vote).chain([own]);
+        let rounds_to_wait = match votes.any(|it| it.kept.is_some()) {
+            true => 1,
+            false => (map.up().filter(|it| it.log < me.log).count() / CENSUSES_PER_ROUND) as u32,
         };
         let wait = self.timing.heartbeat() * rounds_to_wait;
         let is_stuck = (self.doubt.as_ref()).is_some_and(|it| now >= it.since + wait);
@@ -348,6 +349,25 @@ mod tests {
         assert!(cluster.all_keep(0));
         let questions = cluster.run(200, &[0]);
         assert!(questions <= 250 * 2 * PANEL_SEATS, "{questions}");
+    }
+
+    /// It has joined last, and most of its panel has not joined at all.
+    #[test]
+    fn a_node_whose_panel_cannot_give_it_the_time_soon_asks_everyone() {
+        let (mut cluster, last) = (Cluster::new(|_| 0), NODES - 1);
+        cluster.run(1, &[0]);
+        for log in cluster.panels[last].seats.keys().skip(1) {
+            let node = log.0 as usize;
+            cluster.votes[node] = Vote {
+                wall: HOUR_MS,
+                kept: None,
+            };
+            cluster.due[node] = Time::NEVER;
+        }
+        (cluster.votes[last].kept, cluster.due[last]) = (None, cluster.now);
+        cluster.panels[last].begin_incarnation(cluster.now);
+        cluster.run(2, &[0]);
+        assert_eq!(cluster.votes[last].kept, Some(0));
     }
 
     #[test]
