@@ -20,19 +20,16 @@
 
 mod clock_panel;
 mod cluster_time;
+mod coordinator_link;
 mod early_opens;
 mod expiry;
-mod fences;
 #[cfg(test)]
 mod fixtures;
-mod gossip;
 mod halves;
 mod host;
 mod indirect_probes;
-mod inquiries;
 mod joining;
 mod leaving;
-mod map;
 mod neighbours;
 mod node;
 mod offer;

@@ -8,7 +8,7 @@
 //! Either side of a move may also be cut off from the coordinators alone, and would take seconds to
 //! notice. So each passes the news of the move to the other at once.
 
-use crate::map::Update;
+use super::map::Update;
 use scatterback_probes::Mark;
 use scatterback_protocol::fence::InquiryId;
 use scatterback_protocol::machine::Outbox;
