@@ -9,8 +9,7 @@
 //! | module | what it owns |
 //! |---|---|
 //! | `joining`, `leaving` | asking to join the cluster, and stopping cleanly |
-//! | `map` | the node's copy of the cluster map |
-//! | `gossip` | getting the map from other nodes, and passing it on |
+//! | `coordinator_link` | the node's copy of the map, and the fences, inquiries and gossip that decide its versions |
 //! | `halves` | the way to the backup, which may run on a thread of its own |
 //! | `host` | what commands see of the node |
 //! | `expiry`, `cluster_time`, `clock_panel` | the wall clock by which keys expire |

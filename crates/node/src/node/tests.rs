@@ -36,7 +36,7 @@ fn an_ordinary_turn_does_not_search_all_members() {
     for _ in 0..10 {
         node.poll(Clock { now, wall_ms }, &mut Outbox::default());
     }
-    assert_eq!(node.map.searches.get(), 0);
+    assert_eq!(node.link.searches(), 0);
 }
 
 /// Takes turns, on an empty disk that does all that it is told, until the node is idle. Returns
@@ -87,7 +87,7 @@ fn joined_node() -> Node {
 #[test]
 fn the_end_of_a_log_is_taken_only_from_a_coordinator_that_has_heard_of_the_last_inquiry() {
     let (node, now, last) = (&mut joined_node(), Time(0), InquiryId(7));
-    node.inquiries.answer(last);
+    node.link.answer_inquiry(last);
     for (heard, counter) in [(InquiryId::NONE, 1), (InquiryId(6), 1), (last, 9)] {
         let manifest = ToMaster::Manifest {
             silence: Default::default(),
