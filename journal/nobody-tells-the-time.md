@@ -50,6 +50,13 @@ We had hoped to delete the telling outright, but `can_tell_time` does not help: 
 
 [`clocks.rs`](../testing/model/src/clocks.rs) runs the real ballot for seven machines, with any three clocks wrong, any machines down, any panel and any answers lost. It finds no wrong time in 7,008 states, and finds each of six planted flaws.
 
+## What it gains and costs
+
+This landed as ab3e9d19. On real processes, none of the 5,000 keys is lost in any of the three scenes, or with the nodes returning 8 s apart. The simulator passed 2,000 ordinary seeds, 200 quiet ones and 400 wide ones.
+
+Sixty nodes on three busy cores were ready after 0.58 and 0.65 s, against 0.46 and 0.47 s before. The new build was a development build, so that overstates the cost of learning the time through panels.
+Each node sends 16 small messages in a heartbeat where it sent one, and the coordinator none where it sent one to each node.
+
 ## Wrong guesses
 
 - We thought that one paused machine could mislead nobody. The model found that it can, if a joining node's clock is slow by the length of the pause and the two are most of three machines that are up. That is the second limit below.
