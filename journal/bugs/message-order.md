@@ -14,7 +14,7 @@
 
 **Late messages.** A node stops waiting after 600 ms, since one broken link would otherwise stop every transaction that publishes through it. A batch that was delayed for longer was overtaken. Now each batch says until when its sender waits,
 by the receiver's own monotonic clock, which the sender reads from the confirmations. If the receiver has delivered another node's message in the channel's slot after that time, it closes the late message's subscribers instead
-([`order.rs`](../../crates/commands/src/pubsub/order.rs)). A late message that nothing has passed is delivered. Each batch also names the dead nodes of its sender's map, whose last batches are then dropped. All this is only for the proxy's messages.
+([`order.rs`](../../crates/pubsub/src/order.rs)). A late message that nothing has passed is delivered. Each batch also names the dead nodes of its sender's map, whose last batches are then dropped. All this is only for the proxy's messages.
 The tests are `a_subscriber_is_closed_rather_than_given_a_message_that_was_overtaken` and the three after it.
 
 That costs three more fields, and one more round trip for the first message to a node after 4 s without any. If a subscriber's node stalls for over 600 ms while several nodes publish in one slot, its subscribers can be closed although no order was at stake.

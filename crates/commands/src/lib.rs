@@ -28,11 +28,10 @@
 //! | `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
 //! | `walks` | keeping moves from cutting scans and flushes short |
 //! | `next_map` | pushing the map to proxies |
-//! | `pubsub` | subscribers, and how messages reach them from any node |
 //! | `script_cache`, `stats` | compiled scripts, and the counters of `INFO` |
 //! | `latency` | how long requests take, for the metrics |
 //! | `watches`, `users` | what `WATCH` and `AUTH` check |
-//! | `arguments`, `decimal`, `score`, `glob` | Redis's numbers and patterns |
+//! | `arguments`, `decimal`, `score` | Redis's numbers |
 
 #![warn(missing_docs)]
 
@@ -43,7 +42,6 @@ mod connection;
 mod decimal;
 mod departed;
 mod families;
-pub mod glob;
 mod hold;
 mod host;
 mod input;
@@ -52,7 +50,6 @@ mod lookahead;
 mod new_keys;
 mod next_map;
 mod output;
-mod pubsub;
 mod receipts;
 mod request;
 mod score;
@@ -68,6 +65,7 @@ mod watches;
 mod written;
 
 use scatterback_keyspace::{outcome, view};
+use scatterback_pubsub as pubsub;
 use scatterback_resp::{parser, reply};
 
 pub use clients::{ClientStats, Clients};
@@ -79,6 +77,7 @@ pub use families::transactions::{END_OF_BATCH, not_in_transaction};
 pub use host::{Access, Host, Writes};
 pub use latency::{CommandLatency, Latencies};
 pub use pubsub::Peers;
+pub use scatterback_keyspace::glob;
 pub use shared::Config;
 pub use table::{Command, reference};
 pub use timer::TimeLimit;

@@ -17,6 +17,7 @@
 //! | `read_ahead` | overlapping the cache misses of pipelined requests |
 //! | `contents` | reading and writing a whole value of any type |
 //! | `captured` | the same from a copy of a slot's entries, away from the log |
+//! | `glob` | the patterns that match keys and channels |
 //! | `ties` | which keys were written together |
 //! | `check` | finding the collections and transactions that an accepted loss has torn |
 
@@ -26,6 +27,7 @@ pub mod captured;
 pub mod check;
 pub mod collection;
 pub mod contents;
+pub mod glob;
 mod item;
 mod order;
 pub mod outcome;

@@ -1,13 +1,13 @@
 //! Which of this node's clients are subscribed to what.
 
 use super::publication::{Publication, channel_id};
-use crate::glob::Budget;
-use crate::reply::Reply;
-use crate::view::STEP_WORK;
 use bytes::Bytes;
+use scatterback_keyspace::glob::Budget;
+use scatterback_keyspace::view::STEP_WORK;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::pubsub::Topic;
 use scatterback_protocol::{ClusterId, Slot};
+use scatterback_resp::reply::Reply;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 

@@ -4,8 +4,8 @@
 
 use super::Peers;
 use super::subscriptions::MATCHING_WORK_MAX;
-use crate::glob::Budget;
 use bytes::Bytes;
+use scatterback_keyspace::glob::Budget;
 use scatterback_probes::Mutant;
 use scatterback_protocol::pubsub::{ChannelId, Topic};
 use scatterback_protocol::{LogId, NodeId, SlotRange, Time};
