@@ -119,6 +119,7 @@ master's keys waited until its whole log had been replayed.
 - [telling-things-apart.md](telling-things-apart.md): another cluster's nodes, one machine under two names, a folder's other files, and the store's saved logs
 - [tagged-formats.md](tagged-formats.md): messages and files that can change, and feature levels
 - [changes-up-to-0.1.0.md](changes-up-to-0.1.0.md): every change and fix from before releases had numbers
+- [old-releases.md](old-releases.md): refusing the processes of old releases without a bridge, and showing versions
 - [releases.md](releases.md): the commits from which a cluster can be upgraded
 
 ## Checking

@@ -35,4 +35,4 @@ The simulated operator used to give up later writes with each loss if the builds
 ## Fixtures
 
 The text of release 0.1.0's `messages.txt` was edited where a type has changed: `Some(x)` became `x` in `heard_inquiry` and
-in a pong's `fence`, and `Watching` became `Watching(None)`. No byte of a sample was changed.
+in a pong's `fence`, an acknowledgement's `counter` and `knows_gap`, and `Watching` became `Watching(None)`. No byte of a sample was changed.

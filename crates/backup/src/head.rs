@@ -214,7 +214,7 @@ impl Head {
             is_disk_low: disk.is_low,
             takes_removals: disk.is_low && disk.takes_removals,
             write_rate: disk.write_rate,
-            counter: Some(disk.counter),
+            counter: disk.counter,
             is_unsynced: self.is_unsynced,
             heard: Some(disk.heard).filter(|&heard| heard > disk.counter),
             clock: Some(now.0),

@@ -293,7 +293,7 @@ impl Master {
         }
     }
 
-    /// (rule: room-for-failures) A coordinator of release `301c64d` says only how much may be live.
+    /// Only the mutant goes by `live_max` (rule: room-for-failures).
     pub fn limit_growth(&mut self, grown_bytes_max: Option<(LogId, i64)>, live_max: Option<u64>) {
         match (
             grown_bytes_max.filter(|_| !Mutant::LimitOnLiveBytes.is_on()),
@@ -301,7 +301,9 @@ impl Master {
         ) {
             _ if Mutant::IgnoreGrowthLimit.is_on() => {}
             (Some((log, most)), _) if log == self.me.log => self.log.set_grown_bytes_max(most),
-            (None, Some(_)) => self.log.set_growth_limit(live_max),
+            (None, Some(_)) if Mutant::LimitOnLiveBytes.is_on() => {
+                self.log.set_growth_limit(live_max)
+            }
             _ => {}
         }
     }

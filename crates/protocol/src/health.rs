@@ -56,8 +56,7 @@ pub struct Health {
     /// Its disk hangs, or keeps returning errors.
     #[cbor(n(19), default)]
     pub is_disk_failed: bool,
-    /// It drops the map's marks of failed disks under a coordinator of `8b5a952`, which a node of
-    /// `be3a1d5` does not.
+    /// Always set. It belongs to the messages of feature level 4, and goes with that level.
     #[cbor(n(25), default)]
     pub drops_disk_marks: bool,
     #[n(9)]

@@ -42,7 +42,6 @@ pub const UPGRADE_STEP: &str = "first upgrade every process to release 0.1.0 and
 impl FeatureLevel {
     /// Level 2 added key directories to replica files, and level 3 added racks to the map.
     pub const OLDEST_FORMAT: FeatureLevel = FeatureLevel(1);
-    pub const RACKS: FeatureLevel = FeatureLevel(3);
     /// The messages and records that guard against failed disks, wrong clocks and late requests.
     /// This is the highest level of release 0.1.0.
     pub const SAFEGUARDS: FeatureLevel = FeatureLevel(4);

@@ -129,7 +129,7 @@ pub enum ToNode {
         counter: u64,
         #[n(2)]
         map_version: u64,
-        /// The most that may be live. It is for builds that do not know `grown_bytes_max`.
+        /// The most that may be live. It belongs to feature level 4, although no release acts on it.
         #[n(3)]
         growth_limit: Option<u64>,
         /// It is the active one, and its store answers.
@@ -238,7 +238,7 @@ pub enum ToMaster {
         write_rate: Option<u32>,
         /// The highest counter of the store that its disk holds.
         #[n(6)]
-        counter: Option<u64>,
+        counter: u64,
         /// It confirms before it syncs, and has not synced the digest yet.
         #[cbor(n(7), default)]
         is_unsynced: bool,

@@ -197,7 +197,7 @@ pub struct TakeoverReport {
     pub removed: Vec<String>,
     /// Whether it has heard that this source has a gap, or is about to.
     #[n(6)]
-    pub knows_gap: Option<bool>,
+    pub knows_gap: bool,
     /// The first few keys that it withholds, because they may hold half of a transaction.
     #[cbor(n(7), default)]
     pub withheld: Vec<String>,

@@ -125,11 +125,7 @@ pub fn render(status: &Status, all: bool) -> String {
             if all { usize::MAX } else { NODES_SHOWN_MAX },
         ));
     }
-    // A coordinator of release `301c64d` keeps no history.
-    let recoveries = match &status.history.recoveries[..] {
-        [] => &status.recoveries[..],
-        kept => kept,
-    };
+    let recoveries = &status.history.recoveries;
     if !recoveries.is_empty() {
         let header =
             "RECOVERY OF,LOG,DECLARED,SIZE,BACKUPS,MASTERS,PROVEN,FENCED,ANSWERING,REPLAYED,COPIED";

@@ -134,7 +134,7 @@ impl RecoveryMasters {
         *self.tally.entry(heard.progress).or_default() += 1;
         self.damaged.extend(report.damaged);
         let is_needy = heard.progress != Progress::Replayed;
-        heard.is_unaware = report.knows_gap == Some(false);
+        heard.is_unaware = !report.knows_gap;
         // An owner that has replayed all must hear of a gap too (rule: no-torn-collections).
         if is_needy && report.manifest != manifest || has_gap && heard.is_unaware {
             self.untold.insert(heard.owner);

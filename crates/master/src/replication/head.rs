@@ -98,7 +98,7 @@ pub struct Answer {
     pub is_disk_low: bool,
     pub takes_removals: bool,
     pub write_rate: Option<u32>,
-    pub counter: Option<u64>,
+    pub counter: u64,
     pub heard: Option<u64>,
     pub is_unsynced: bool,
 }
@@ -227,8 +227,8 @@ impl Head {
     /// Whether this answer is the first of a backup that has yet to hear of the counter.
     pub fn is_first_without(&self, from: Addr, answer: Answer, counter: u64) -> bool {
         let is_new = |link: &Link| link.backup.addr == from && link.granted == Time(0);
-        let heard = answer.heard.or(answer.counter);
-        heard.is_some_and(|heard| heard < counter) && self.links.iter().any(is_new)
+        let heard = answer.heard.unwrap_or(answer.counter);
+        heard < counter && self.links.iter().any(is_new)
     }
 
     /// Whether a loss of power everywhere could take some of its saved records.
@@ -374,8 +374,7 @@ impl Head {
             .find(|link| link.backup.addr == from)?;
         (link.is_disk_low, link.takes_removals) = (answer.is_disk_low, answer.takes_removals);
         link.write_rate = Some(answer.write_rate.unwrap_or(USUAL_WRITE_RATE));
-        // A backup of release `8b5a952` saves the counter only at leisure.
-        link.counter = link.counter.max(answer.counter.unwrap_or(u64::MAX));
+        link.counter = link.counter.max(answer.counter);
         link.heard = (link.heard.max(link.counter)).max(answer.heard.unwrap_or(0));
         link.has_synced_digest |= answer.held.is_some() && !answer.is_unsynced;
         self.may_be_unsynced |= answer.is_unsynced;
@@ -656,7 +655,7 @@ pub(super) mod tests {
             is_disk_low: false,
             takes_removals: false,
             write_rate: None,
-            counter: None,
+            counter: u64::MAX,
             is_unsynced: false,
         }
     }
@@ -774,7 +773,7 @@ pub(super) mod tests {
         append(&mut head, 10, 10, at(50_000));
         for (backups, counter, now) in [(0..3, 0, 50_002), (0..2, 1, 50_004)] {
             let answer = Answer {
-                counter: Some(counter),
+                counter,
                 ..answer(at(50_000), 10)
             };
             for number in backups {
