@@ -1,4 +1,4 @@
-//! From head to head: when to change, and when a write is saved.
+//! From head to head, and when a write is saved. [`Changes`] decides when to change.
 //!
 //! Recovery takes an open head for the end of the log. So a new head is opened before the old one
 //! is closed, and it *counts* only when the [`Fence`] is behind it. No write is saved before then.
@@ -8,10 +8,10 @@
 //!                                                 -> append to N+1
 //! ```
 
+use super::changes::{Changes, Situation, Step};
 use super::confirmation::{Confirmations, Testimony};
 use super::fence::Fence;
-use super::head::{Answer, Head, Trouble};
-use super::hedging::Hedging;
+use super::head::{Answer, Head};
 use super::lease::Lease;
 use super::placement::Placement;
 use super::segments::Segments;
@@ -30,11 +30,6 @@ use std::time::Duration;
 const APPEND_BYTES_MAX: usize = 128 << 10;
 /// Renewals queue behind appends, so this must cross the network well within a stall.
 const UNCONFIRMED_BYTES_MAX: usize = 1 << 20;
-/// When this many heads in a row have failed, the next must wait. Each costs its backups a file.
-const QUICK_CHANGES_MAX: u32 = 3;
-/// So many heads in a row may be left for a slow disk. Where most disks are slow, the master would
-/// otherwise never get to write.
-const SLOW_HEADS_LEFT_MAX: u32 = 2;
 
 pub struct Chain {
     log: LogId,
@@ -49,7 +44,7 @@ pub struct Chain {
     driven: Time,
     /// A renewal is to be sent then, ahead of its time.
     renewal_wanted: Time,
-    hedging: Hedging,
+    changes: Changes,
     /// Records of which the present head does not have all yet.
     unsent: VecDeque<Appended>,
     last_appended: Seq,
@@ -65,16 +60,6 @@ pub struct Chain {
     counter: u64,
     /// The counter of which renewals tell the backups, whether or not anything is written.
     read_counter: u64,
-    /// When the head was last changed.
-    changed: Time,
-    /// How often that has happened since a head last counted.
-    changes: u32,
-    /// How many heads in a row have been left for a slow disk.
-    slow_heads_left: u32,
-    /// A disk of the head is too full for deletes, and the head is to be left for that.
-    seeks_room_for_removals: bool,
-    heads_abandoned: u64,
-    supervised_until: Time,
     coordinator: Option<Leader>,
     /// For a min open segment that only lets replicas be freed.
     ask_at_leisure: Retry,
@@ -128,7 +113,7 @@ impl Chain {
             confirmations: Confirmations::new(log, timing, trusts_clocks),
             driven: now,
             renewal_wanted: Time::NEVER,
-            hedging: Hedging::new(timing, now),
+            changes: Changes::new(log, timing, now),
             unsent: VecDeque::new(),
             last_appended: Seq(0),
             last_writable: None,
@@ -136,12 +121,6 @@ impl Chain {
             unsynced: Vec::new(),
             counter: 0,
             read_counter: 0,
-            changed: now,
-            changes: 0,
-            slow_heads_left: 0,
-            seeks_room_for_removals: false,
-            heads_abandoned: 0,
-            supervised_until: Time::NEVER,
             coordinator: None,
             ask_at_leisure: Retry::default(),
             durable_mark: (DurableMark::default(), now),
@@ -179,11 +158,11 @@ impl Chain {
 
     /// Whether deletes can be saved, if only once the head has been changed.
     pub fn takes_removals(&self) -> bool {
-        self.head().is_some_and(Head::takes_removals) || self.seeks_room_for_removals
+        self.head().is_some_and(Head::takes_removals) || self.changes.seeks_room_for_removals()
     }
 
     pub fn heads_abandoned(&self) -> u64 {
-        self.heads_abandoned
+        self.changes.heads_abandoned()
     }
 
     /// No recovery can end the log with a head before this one.
@@ -250,7 +229,7 @@ impl Chain {
     }
 
     pub fn set_supervised_until(&mut self, until: Time) {
-        self.supervised_until = until;
+        self.changes.set_supervised_until(until);
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
@@ -289,14 +268,14 @@ impl Chain {
             (self.confirmations).hear(testimony, self.lease.grant(), turn.now);
         }
         if let Some(took) = head.round_trip(from, answer, turn.now) {
-            self.hedging.note_round_trip(from, took, turn.now);
+            self.changes.hedging.note_round_trip(from, took, turn.now);
         }
         let is_progress = head.is_progress(from, answer);
         if is_present && head.is_first_without(from, answer, self.read_counter) {
             self.renewal_wanted = self.renewal_wanted.min(turn.now);
         }
         if let Some(trip) = head.acked(from, answer, turn.now) {
-            self.hedging.note_trip(trip, turn.now);
+            self.changes.hedging.note_trip(trip, turn.now);
         }
         if !is_present {
             // It cannot be told to close that head while the present one is not open.
@@ -320,34 +299,36 @@ impl Chain {
             && let Stage::Opening { after_trouble } = self.stage
         {
             let wait = if self.fence.closes_may_do() && takes_writes && !after_trouble {
-                self.hedging.wait_for_closes(turn.now)
+                self.changes.hedging.wait_for_closes(turn.now)
             } else {
                 Duration::ZERO
             };
             let ask = Retry::at(turn.now + wait);
             self.stage = Stage::Fencing { ask };
         }
-        self.seeks_room_for_removals = self.could_take_removals(placement, turn);
+        let (changes, situation) = self.situation();
+        changes.look_for_room(situation, placement, turn);
     }
 
-    /// Whether another head might take the deletes for which this one has no room.
-    fn could_take_removals(&self, placement: &mut Placement, turn: &Turn) -> bool {
-        let Some(head) = self.head().filter(|head| !head.takes_removals()) else {
-            return false;
+    fn situation(&mut self) -> (&mut Changes, Situation<'_>) {
+        let situation = Situation {
+            head: self.head.as_ref(),
+            counts: self.stage == Stage::Counts,
+            fence: &self.fence,
+            lease: &self.lease,
+            unsent: &self.unsent,
+            may_publish: self.may_publish(),
         };
-        let keep = head.backups_for_removals();
-        let is_settled = |it| keep.contains(&it) || placement.is_too_full(it, turn.now);
-        head.backups().all(is_settled)
-            && !placement.has_room()
-            && !self.needs_closes(turn.now)
-            && placement.may_find_room_for_removals(keep, turn)
+        (&mut self.changes, situation)
     }
 
     pub fn closed(&mut self, from: Addr, id: SegmentId, now: Time) {
         self.fence.closed(from, id);
         self.unsynced.retain(|&(unsynced, _)| unsynced != id);
         if self.fence.closes_awaited() == 1 {
-            self.hurry_min_open_segment(now + self.hedging.wait_for_one(Duration::ZERO, now));
+            self.hurry_min_open_segment(
+                now + self.changes.hedging.wait_for_one(Duration::ZERO, now),
+            );
         }
     }
 
@@ -391,8 +372,8 @@ impl Chain {
             self.lease.note_full_answer(head.granted());
         }
         if matches!(self.stage, Stage::Fencing { .. }) && self.fence.is_behind(head) {
-            (self.stage, self.changes) = (Stage::Counts, 0);
-            self.hedging.note_change(now - self.changed);
+            self.stage = Stage::Counts;
+            self.changes.note_done(now);
         }
         if self.stage == Stage::Counts {
             assert!(head.is_open());
@@ -453,16 +434,14 @@ impl Chain {
         if !self.head().is_some_and(Head::takes_writes) {
             parts.placement.probe_penalized(turn);
         }
-        if let Some(trouble) = self.reason_to_leave(parts.placement, turn) {
-            self.leave_head(trouble, parts, turn);
-        } else if !self.head_is_outdated(parts, turn) {
-            self.send_appends(parts.log, turn);
-        } else if self.head().is_none_or(Head::is_drained) {
-            let too_full = self.head().filter(|_| self.seeks_room_for_removals);
-            let keep = too_full.map(Head::backups_for_removals).unwrap_or_default();
-            let backups = self.next_backups(&keep, parts.placement, turn);
-            self.slow_heads_left = 0;
-            self.change_head(&backups, false, parts, turn);
+        let (changes, situation) = self.situation();
+        match changes.decide(situation, parts, turn) {
+            Step::Append => self.send_appends(parts.log, turn),
+            Step::Drain => {}
+            Step::Change {
+                backups,
+                after_trouble,
+            } => self.change_head(&backups, after_trouble, parts, turn),
         }
         self.tell_durable_mark(turn);
         let min_open_segment = self.ask_for_min_open_segment(parts.segments, turn);
@@ -494,9 +473,9 @@ impl Chain {
             head.set_read_counter(self.read_counter);
             head.send_renewal(turn.now, turn.out);
         }
-        let writes_wait = !(self.unsent.is_empty() && head.is_drained());
-        let trouble_at = head.trouble(&self.hedging, writes_wait, turn.now).err();
         let renew_at = head.renewal_due().min(self.renewal_wanted);
+        let (changes, situation) = self.situation();
+        let trouble_at = changes.trouble(situation, turn.now).err();
         renew_at.min(trouble_at.unwrap_or(Time::NEVER))
     }
 
@@ -519,152 +498,6 @@ impl Chain {
         }
     }
 
-    /// A master gives up on a backup without waiting for a verdict on it (rule: fixed-backups), but only if a
-    /// new head can help.
-    fn reason_to_leave(&self, placement: &mut Placement, turn: &Turn) -> Option<Trouble> {
-        let head = self.head()?;
-        let writes_wait = !(self.unsent.is_empty() && head.is_drained());
-        let trouble = head.trouble(&self.hedging, writes_wait, turn.now).ok();
-        let trouble = match trouble {
-            Some(Trouble::Broken) => trouble,
-            _ => failed_disks(head, placement, turn.map).or(trouble),
-        };
-        let trouble = trouble.or_else(|| self.foreseen_trouble(head))?;
-        let must_rest = self.changes >= QUICK_CHANGES_MAX
-            && turn.now < self.changed + self.timing.head_change().first;
-        let would_help = match &trouble {
-            Trouble::Broken => true,
-            // The next head could count only once these very backups had closed this one.
-            _ if self.needs_closes(turn.now) => false,
-            // These backups still grant the lease, and their disks may return.
-            _ if placement.have_all_disks_failed() => false,
-            Trouble::Silent(_) | Trouble::DiskFailed(_) => true,
-            Trouble::Late(late)
-                if late.len() == 1
-                    && head.takes_writes()
-                    && self.hedging.is_overdue(head.waited(turn.now), turn.now) =>
-            {
-                placement.find_any_spare(head.backups(), turn)
-            }
-            // A slow backup is better than none.
-            Trouble::Late(late) => {
-                late.len() == head.backups().count() || placement.has_spare(head.backups(), turn)
-            }
-            Trouble::Slow(_) => placement.has_spare(head.backups(), turn),
-        };
-        (would_help && !must_rest).then_some(trouble)
-    }
-
-    /// A slow disk is best left before the writes are sent to it.
-    fn foreseen_trouble(&self, head: &Head) -> Option<Trouble> {
-        if self.slow_heads_left >= SLOW_HEADS_LEFT_MAX || !head.takes_writes() {
-            return None;
-        }
-        let unsent_bytes = self.unsent.iter().map(|it| it.range.len()).sum();
-        let slow = head.slow_backups(unsent_bytes, self.hedging.wait_for_slow_disk());
-        (!slow.is_empty()).then_some(Trouble::Slow(slow))
-    }
-
-    /// No coordinator is expected to help, but the present backups can still do without one.
-    fn needs_closes(&self, now: Time) -> bool {
-        // A master that fails with head after head may itself be cut off. It gives up its last way of
-        // doing without a coordinator only when it has heard one since.
-        let heard_since_change =
-            self.supervised_until > self.changed + self.timing.coordinator_silence();
-        (now >= self.supervised_until || self.fence.is_full() && !heard_since_change)
-            && self.head().is_some_and(Head::takes_writes)
-            && (self.stage == Stage::Counts || self.fence.closes_may_do())
-    }
-
-    fn leave_head(&mut self, trouble: Trouble, parts: &mut Parts, turn: &mut Turn) {
-        let head = self.head().expect("it is in trouble");
-        tracing::info!(log = %self.log, head = %head.id(), ?trouble, "leaving the head");
-        Mark::HeadAbandoned.hit();
-        let (mut prompt, waited) = (Vec::new(), head.waited(turn.now));
-        if let Trouble::Silent(culprits) | Trouble::Late(culprits) | Trouble::Slow(culprits) =
-            &trouble
-        {
-            prompt.extend(head.backups().filter(|it| !culprits.contains(it)));
-            for &backup in culprits {
-                parts.placement.penalize(backup, turn.now);
-                parts.placement.note_slow(backup, turn);
-            }
-            self.heads_abandoned += 1;
-        }
-        match &trouble {
-            Trouble::Late(late) => self.hedging.note_hedge(late.len(), waited, turn.now),
-            Trouble::Slow(_) => self.slow_heads_left += 1,
-            Trouble::Broken | Trouble::Silent(_) | Trouble::DiskFailed(_) => {}
-        }
-        let backups = self.next_backups(&prompt, parts.placement, turn);
-        self.change_head(&backups, true, parts, turn);
-    }
-
-    /// Whether a sound head should give way to another, once what was sent to it is saved.
-    fn head_is_outdated(&self, parts: &mut Parts, turn: &Turn) -> bool {
-        let Some(head) = self.head() else {
-            return true;
-        };
-        if self.stage != Stage::Counts || parts.placement.have_all_disks_failed() {
-            return false;
-        }
-        if let Some(((buffer, start), next)) = head.start().zip(self.unsent.front()) {
-            // A head mirrors one buffer, and the log has gone on to the next.
-            if buffer != next.buffer {
-                return true;
-            }
-            // A record that has been sent in part is finished first.
-            if start + head.sent_bytes() > next.range.start {
-                return false;
-            }
-        }
-        // A change holds up writes for two trips to the disks, so those that can wait are spaced
-        // out. One that lets writes resume cannot wait.
-        let has_rested = turn.now >= self.changed + self.hedging.between_changes();
-        if !head.takes_writes() {
-            let one_will_do = self.lease.one_backup_will_do(turn.now);
-            let found = parts.placement.for_head(&[], one_will_do, turn).len();
-            return found == COPIES || has_rested && found > head.backups().count();
-        }
-        if !has_rested {
-            return false;
-        }
-        let is_eligible = |backup| parts.placement.is_still_eligible(backup);
-        parts.segments.has_ready_revision(parts.log) && self.may_publish()
-            || !head.backups().all(is_eligible)
-            || self.seeks_room_for_removals
-            || self.could_be_in_more_racks(head, parts.placement, turn)
-    }
-
-    fn could_be_in_more_racks(&self, head: &Head, placement: &mut Placement, turn: &Turn) -> bool {
-        let is_new = turn.now < self.changed + self.timing.crowded_head();
-        // Without a coordinator the next head would have the same backups.
-        if is_new || self.needs_closes(turn.now) {
-            return false;
-        }
-        let backups: Vec<BackupId> = head.backups().collect();
-        placement.misplaced(&backups, turn).is_some()
-    }
-
-    /// Backups that have just been `prompt` are kept: they are known to work, and are connected.
-    fn next_backups(
-        &self,
-        prompt: &[BackupId],
-        placement: &mut Placement,
-        turn: &Turn,
-    ) -> Vec<BackupId> {
-        // With no coordinator the map may name the dead, and a head that failed on one of those
-        // could never be left. So a master then stays with the backups that it knows.
-        let may_stay =
-            |backup: BackupId| backup.is_alive(turn.map) && placement.is_still_eligible(backup);
-        match self.head() {
-            Some(head) if self.needs_closes(turn.now) && head.backups().all(may_stay) => {
-                head.backups().collect()
-            }
-            _ => placement.for_head(prompt, self.lease.one_backup_will_do(turn.now), turn),
-        }
-    }
-
     fn change_head(
         &mut self,
         backups: &[BackupId],
@@ -677,12 +510,10 @@ impl Chain {
         let ended = self.fence.ended_heads().flat_map(Head::backups);
         let witnesses = Vec::from_iter(ended.chain(backups.iter().copied()));
         self.confirmations.set_witnesses(&witnesses);
-        self.seeks_room_for_removals = false;
-        (self.stage, self.changed) = (Stage::Opening { after_trouble }, turn.now);
+        self.stage = Stage::Opening { after_trouble };
         if backups.is_empty() {
             return;
         }
-        self.changes += 1;
         let id = parts.segments.new_id();
         if backups.len() == COPIES && may_publish {
             parts.segments.publish_revisions(id, parts.log);
@@ -707,7 +538,6 @@ impl Chain {
         let Some(mut head) = self.head.take() else {
             return;
         };
-        self.hedging.note_lag(head.usual_lag(turn.now), turn.now);
         for appended in head.end().into_iter().rev() {
             Mark::TailAppendedAgain.hit();
             self.unsent.push_front(appended);
@@ -805,12 +635,4 @@ impl Chain {
         }
         ask.due()
     }
-}
-
-fn failed_disks(head: &Head, placement: &Placement, map: &ClusterMap) -> Option<Trouble> {
-    let ineligible = head
-        .backups()
-        .filter(|it| !placement.is_still_eligible(*it));
-    let failed = Vec::from_iter(ineligible.filter(|it| it.is_disk_failed(map)));
-    (!failed.is_empty()).then_some(Trouble::DiskFailed(failed))
 }

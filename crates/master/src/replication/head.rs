@@ -4,20 +4,17 @@
 //! carries on from there, and nothing moves in memory.
 
 use super::hedging::Hedging;
+use super::lateness::{Lateness, Trouble};
 use bytes::Bytes;
 use scatterback_log::{Appended, BufferId};
 use scatterback_probes::Mutant;
 use scatterback_protocol::copies::BackupId;
-use scatterback_protocol::disk::USUAL_WRITE_RATE;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Append, Open, ToBackup};
 use scatterback_protocol::segment::SegmentInfo;
-use scatterback_protocol::{Addr, COPIES, LogId, Peak, SegmentId, Time, Timing, checksum};
+use scatterback_protocol::{Addr, COPIES, LogId, SegmentId, Time, Timing, checksum};
 use std::collections::VecDeque;
 use std::time::Duration;
-
-/// A disk is slow if another of the same head is this many times as fast.
-const SLOW_DISK_FACTOR: u32 = 8;
 
 pub struct Head {
     log: LogId,
@@ -41,18 +38,9 @@ pub struct Head {
     read_counter: u64,
     /// Some backup confirms before it syncs.
     may_be_unsynced: bool,
-    /// The open and the appends that some backup does not hold yet, in order.
-    unconfirmed: VecDeque<Unconfirmed>,
     /// When the last renewal was sent.
     renewed: Time,
-    /// When a backup last came to hold more.
-    progressed: Time,
-    /// How long the quickest backup took over the newest thing that any has confirmed.
-    quickest_trip: Duration,
-    /// The last few such trips that did not overlap, so that a passing delay shows in only one.
-    separate_trips: [Duration; 3],
-    /// When the newest of those trips ended.
-    trip_ended: Time,
+    lateness: Lateness,
     is_broken: bool,
 }
 
@@ -62,32 +50,16 @@ struct Link {
     /// When the newest request that it has answered was sent. Each request carries that time as its
     /// *ticket*, and the answer brings it back, so the lease is timed by the master's clock alone.
     granted: Time,
-    /// Since when it has owed an answer to a renewal, without a word.
-    silent_since: Option<Time>,
     /// How many bytes of records it holds. None until it holds the digest.
     held: Option<u32>,
-    /// How long after the quickest backup it confirms.
-    lag: Peak,
-    /// It answered only a repeat of the open. The time until then says nothing about its disk.
-    missed_open: bool,
     is_disk_low: bool,
     takes_removals: bool,
-    /// The bytes a second that its disk takes, by its own word. None until it has answered.
-    write_rate: Option<u32>,
     /// The highest counter of the store that its disk holds.
     counter: u64,
     /// The highest that it has heard of.
     heard: u64,
     has_synced_digest: bool,
     is_closed: bool,
-}
-
-struct Unconfirmed {
-    /// What a backup holds once it has this.
-    held: Option<u32>,
-    sent_at: Time,
-    /// When the first backup confirmed it, and the second.
-    confirmed_at: [Option<Time>; COPIES - 1],
 }
 
 /// What a backup says in a [`ToMaster::Ack`](scatterback_protocol::message::ToMaster::Ack).
@@ -103,21 +75,6 @@ pub struct Answer {
     pub is_unsynced: bool,
 }
 
-/// A reason to leave a head.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Trouble {
-    /// A backup is gone, or has refused.
-    Broken,
-    /// These do not answer renewals, which need no disk.
-    Silent(Vec<BackupId>),
-    /// These have not confirmed a write in time.
-    Late(Vec<BackupId>),
-    /// These say that their disks are far slower than another's, and would be late.
-    Slow(Vec<BackupId>),
-    /// The map says that the disks of these have failed.
-    DiskFailed(Vec<BackupId>),
-}
-
 impl Head {
     /// Nothing is sent until [`send_renewal`](Self::send_renewal).
     pub fn new(
@@ -131,13 +88,9 @@ impl Head {
         let link = |&backup| Link {
             backup,
             granted: Time(0),
-            silent_since: None,
             held: None,
-            lag: Peak::default(),
-            missed_open: false,
             is_disk_low: false,
             takes_removals: false,
-            write_rate: None,
             counter: 0,
             heard: 0,
             has_synced_digest: false,
@@ -160,12 +113,8 @@ impl Head {
             digest_counter: 0,
             read_counter: 0,
             may_be_unsynced: false,
-            unconfirmed: [Unconfirmed::new(0, now)].into(),
             renewed: now,
-            progressed: now,
-            quickest_trip: Duration::ZERO,
-            separate_trips: Default::default(),
-            trip_ended: now,
+            lateness: Lateness::new(backups, timing, now),
             is_broken: false,
         }
     }
@@ -247,7 +196,7 @@ impl Head {
         self.rely_on(counter);
         (self.in_flight.iter_mut()).for_each(|(.., relied)| *relied = counter.max(*relied));
         if self.counter_awaited().is_some() {
-            self.progressed = now;
+            self.lateness.restart_wait(now);
             self.send_renewal(now, out);
         }
     }
@@ -277,9 +226,8 @@ impl Head {
         self.those(Link::has_room_for_removals)
     }
 
-    /// Whether every backup has said how full its disk is.
-    pub fn knows_disks(&self) -> bool {
-        self.links.iter().all(|link| link.write_rate.is_some())
+    pub fn lateness(&self) -> &Lateness {
+        &self.lateness
     }
 
     pub fn start(&self) -> Option<(BufferId, usize)> {
@@ -338,8 +286,7 @@ impl Head {
             self.in_flight
                 .push_back((appended.clone(), self.sent, self.counter));
         }
-        self.unconfirmed
-            .push_back(Unconfirmed::new(self.sent.length, now));
+        self.lateness.note_sent(self.sent.length, now);
         let append = Append {
             log: self.log,
             segment: self.sent,
@@ -373,46 +320,17 @@ impl Head {
             .iter_mut()
             .find(|link| link.backup.addr == from)?;
         (link.is_disk_low, link.takes_removals) = (answer.is_disk_low, answer.takes_removals);
-        link.write_rate = Some(answer.write_rate.unwrap_or(USUAL_WRITE_RATE));
         link.counter = link.counter.max(answer.counter);
         link.heard = (link.heard.max(link.counter)).max(answer.heard.unwrap_or(0));
         link.has_synced_digest |= answer.held.is_some() && !answer.is_unsynced;
         self.may_be_unsynced |= answer.is_unsynced;
-        if link.granted == Time(0) {
-            let open = self.unconfirmed.front();
-            link.missed_open = open.is_some_and(|open| Time(answer.ticket) > open.sent_at);
-        }
         link.granted = link.granted.max(Time(answer.ticket).min(now));
-        link.silent_since = (link.granted < self.renewed).then_some(now);
+        (self.lateness).note_answer(from, answer, link.granted < self.renewed, now);
         if answer.held <= link.held || answer.held > Some(self.sent.length) {
             return None;
         }
-        let known = self.unconfirmed.partition_point(|it| it.held <= link.held);
-        let news = self.unconfirmed.range_mut(known..);
-        let (mut first_confirmed, mut trip) = (now, None);
-        for item in news.take_while(|item| item.held <= answer.held) {
-            if item.confirmed_at[0].is_none() && !link.missed_open {
-                self.quickest_trip = now - item.sent_at;
-                trip = Some(self.quickest_trip);
-                if item.sent_at >= self.trip_ended {
-                    self.separate_trips.rotate_right(1);
-                    (self.separate_trips[0], self.trip_ended) = (self.quickest_trip, now);
-                }
-            }
-            first_confirmed = first_confirmed.min(item.confirmed_at[0].unwrap_or(now));
-            if let Some(place) = item.confirmed_at.iter_mut().find(|at| at.is_none()) {
-                *place = Some(now);
-            }
-        }
-        if !std::mem::take(&mut link.missed_open) {
-            link.lag
-                .add(now - first_confirmed, now, self.timing.lag_half_life());
-        }
-        (link.held, self.progressed) = (answer.held, now);
-        let all_hold = self.links.iter().map(|link| link.held).min().flatten();
-        let done = self.unconfirmed.partition_point(|it| it.held <= all_hold);
-        self.unconfirmed.drain(..done);
-        trip
+        link.held = answer.held;
+        self.lateness.note_held(from, answer.held, now)
     }
 
     /// Moves `saved` over what all three backups hold, and says whether it moved.
@@ -445,84 +363,9 @@ impl Head {
         if self.is_broken {
             return Ok(Trouble::Broken);
         }
-        let stalls_at = |link: &Link| {
-            let since = link.silent_since.unwrap_or(Time::NEVER);
-            since + hedging.wait_for_renewal(now)
-        };
-        let silent_at = self
-            .links
-            .iter()
-            .map(stalls_at)
-            .fold(Time::NEVER, Time::min);
-        if now >= silent_at {
-            return Ok(Trouble::Silent(self.those(|link| now >= stalls_at(link))));
-        }
-        let lasting = self.separate_trips.into_iter().min().unwrap_or_default();
-        let for_slow_syncs = hedging.wait_for_slow_syncs(self.quickest_trip, lasting);
-        let Some(oldest) = self.unconfirmed.front() else {
-            let Some(counter) = self.counter_awaited() else {
-                return Err(silent_at);
-            };
-            let late_at = self.progressed + hedging.wait_for_all(now).max(for_slow_syncs);
-            return match now >= late_at {
-                true => Ok(Trouble::Late(self.those(|link| link.counter < counter))),
-                false => Err(late_at.min(silent_at)),
-            };
-        };
-        let late_at = match oldest.confirmed_at {
-            [_, Some(second)] if writes_wait => {
-                let others = self.links.iter().filter(|link| link.held >= oldest.held);
-                let their_lag = others
-                    .map(|link| link.lag.get(now, self.timing.lag_half_life()))
-                    .max();
-                // A new head would need about as long again for the same bytes.
-                let resending = second - oldest.sent_at;
-                second + resending + hedging.wait_for_one(their_lag.unwrap_or_default(), now)
-            }
-            [Some(first), _] => first + hedging.wait_for_two(now),
-            [None, _] => {
-                // A counter takes a second sync.
-                let syncs = 1 + u32::from(self.counter_awaited().is_some());
-                oldest.sent_at.max(self.progressed) + hedging.wait_for_all(now) * syncs
-            }
-        };
-        let since = oldest.confirmed_at[0].unwrap_or(oldest.sent_at);
-        let late_at = late_at.max(since + for_slow_syncs);
-        if now >= late_at {
-            return Ok(Trouble::Late(self.those(|link| link.held < oldest.held)));
-        }
-        Err(late_at.min(silent_at))
-    }
-
-    /// The backups whose disks are slow, and would need longer than `bearable` for what they lack
-    /// and for `unsent_bytes` more.
-    pub fn slow_backups(&self, unsent_bytes: usize, bearable: Duration) -> Vec<BackupId> {
-        let fastest = self.links.iter().filter_map(|link| link.write_rate).max();
-        self.those(|link| {
-            link.write_rate.zip(fastest).is_some_and(|(rate, fastest)| {
-                let lacks = (self.sent.length - link.held.unwrap_or(0)) as usize + unsent_bytes;
-                rate < fastest / SLOW_DISK_FACTOR
-                    && lacks as f64 > f64::from(rate) * bearable.as_secs_f64()
-            })
-        })
-    }
-
-    /// For how long the oldest thing that some backup lacks has been on its way.
-    pub fn waited(&self, now: Time) -> Duration {
-        self.unconfirmed
-            .front()
-            .map_or(Duration::ZERO, |it| now - it.sent_at)
-    }
-
-    /// The lag of its second worst backup, which one straggler does not distort.
-    pub fn usual_lag(&self, now: Time) -> Duration {
-        let lags = self
-            .links
-            .iter()
-            .map(|link| link.lag.get(now, self.timing.lag_half_life()));
-        let mut lags: Vec<Duration> = lags.collect();
-        lags.sort_unstable();
-        lags.into_iter().nth_back(1).unwrap_or_default()
+        let counter = self.counter_awaited().unwrap_or(0);
+        let lack_counter = self.those(|link| link.counter < counter);
+        (self.lateness).trouble(hedging, writes_wait, lack_counter, now)
     }
 
     /// The next multiple of the interval after the last renewal or answered append. Nodes that
@@ -536,9 +379,7 @@ impl Head {
     pub fn send_renewal(&mut self, now: Time, out: &mut Outbox) {
         self.renewed = now;
         self.send_renewal_to(|_| true, now, out);
-        for link in &mut self.links {
-            link.silent_since.get_or_insert(now);
-        }
+        self.lateness.note_renewal(now);
     }
 
     pub fn send_renewal_to(&self, is_chosen: impl Fn(Addr) -> bool, now: Time, out: &mut Outbox) {
@@ -620,16 +461,6 @@ impl Link {
     }
 }
 
-impl Unconfirmed {
-    fn new(length: u32, now: Time) -> Unconfirmed {
-        Unconfirmed {
-            held: Some(length),
-            sent_at: now,
-            confirmed_at: [None; COPIES - 1],
-        }
-    }
-}
-
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
@@ -704,10 +535,13 @@ pub(super) mod tests {
         };
         report(&mut head, 0, 3_000_000);
         report(&mut head, 1, 3_000_000);
-        assert_eq!(head.slow_backups(10_000, bearable), []);
-        assert_eq!(head.slow_backups(20_000, bearable), [0, 1].map(backup));
+        assert_eq!(head.lateness.slow_backups(10_000, bearable), []);
+        assert_eq!(
+            head.lateness.slow_backups(20_000, bearable),
+            [0, 1].map(backup)
+        );
         report(&mut head, 2, 10_000_000);
-        assert_eq!(head.slow_backups(1 << 20, bearable), []);
+        assert_eq!(head.lateness.slow_backups(1 << 20, bearable), []);
     }
 
     #[test]
@@ -719,7 +553,7 @@ pub(super) mod tests {
             for backup in &backups[1..] {
                 head.acked(backup.addr, answer(ticket, 0), at(41));
             }
-            assert_eq!(head.usual_lag(at(41)).as_millis(), lag_ms);
+            assert_eq!(head.lateness.usual_lag(at(41)).as_millis(), lag_ms);
         }
     }
 

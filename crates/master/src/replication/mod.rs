@@ -2,8 +2,10 @@
 //!
 //! | file | concept |
 //! |---|---|
-//! | `chain` | from head to head: when to change, and when a write is saved |
+//! | `chain` | from head to head, and when a write is saved |
 //! | `head` | one head and its three backups |
+//! | `changes` | when to change the head, and to which backups |
+//! | `lateness` | which of a head's backups are late or slow |
 //! | `hedging` | how long to wait for a backup that is later than the others |
 //! | `fence` | making sure that recovery cannot take an earlier head for the end |
 //! | `lease` | until when the master may answer |
@@ -15,6 +17,7 @@
 //! | `copying`, `inventory` | keeping three copies of each segment, and checking that they are there |
 
 mod chain;
+mod changes;
 mod confirmation;
 mod copying;
 mod fence;
@@ -22,6 +25,7 @@ mod head;
 mod hedging;
 mod inventory;
 mod isolation;
+mod lateness;
 mod lease;
 
 mod placement;
@@ -114,7 +118,7 @@ impl Replication {
             .head()
             .is_some_and(|head| match self.has_disk_room() {
                 true => head.is_disk_low(),
-                false => !(head.knows_disks() && head.takes_removals()),
+                false => !(head.lateness().knows_disks() && head.takes_removals()),
             })
     }
 
