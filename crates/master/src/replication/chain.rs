@@ -1,7 +1,7 @@
 //! From head to head, and when a write is saved. [`Changes`] decides when to change.
 //!
 //! Recovery takes an open head for the end of the log. So a new head is opened before the old one
-//! is closed, and it *counts* only when the [`Fence`] is behind it. No write is saved before then.
+//! is closed, and it *counts* only when the [`EarlierHeads`] are ruled out. No write is saved before then.
 //!
 //! ```text
 //! end N at what is saved -> open N+1 on all three -> close N, or raise the min open segment -> N+1 counts
@@ -10,7 +10,7 @@
 
 use super::changes::{Changes, Situation, Step};
 use super::confirmation::{Confirmations, Testimony};
-use super::fence::Fence;
+use super::earlier_heads::EarlierHeads;
 use super::head::{Answer, Head};
 use super::lease::Lease;
 use super::placement::Placement;
@@ -37,7 +37,7 @@ pub struct Chain {
     append_bytes: usize,
     head: Option<Head>,
     stage: Stage,
-    fence: Fence,
+    earlier: EarlierHeads,
     lease: Lease,
     confirmations: Confirmations,
     /// When requests may last have been sent to the backups.
@@ -83,7 +83,7 @@ enum Stage {
     },
     /// It is open, but recovery could still take an earlier head for the end. `ask` says when to
     /// stop hoping for the closes alone, and ask for the min open segment.
-    Fencing {
+    RulingOut {
         ask: Retry,
     },
     Counts,
@@ -108,7 +108,7 @@ impl Chain {
             stage: Stage::Opening {
                 after_trouble: false,
             },
-            fence: Fence::default(),
+            earlier: EarlierHeads::default(),
             lease: Lease::new(timing, now),
             confirmations: Confirmations::new(log, timing, trusts_clocks),
             driven: now,
@@ -170,7 +170,7 @@ impl Chain {
         if Mutant::FreeAboveMinOpenSegment.is_on() {
             return SegmentId(u64::MAX);
         }
-        self.fence.min_open_segment().min(self.last_lasting)
+        self.earlier.min_open_segment().min(self.last_lasting)
     }
 
     /// Whether some write waits for its backups to hold a counter of the store.
@@ -210,7 +210,7 @@ impl Chain {
 
     /// Whether there is a head, and this is not it nor one that is still being closed.
     pub fn is_past(&self, id: SegmentId) -> bool {
-        self.head().is_some_and(|head| head.id() != id) && !self.fence.is_closing(id)
+        self.head().is_some_and(|head| head.id() != id) && !self.earlier.is_closing(id)
     }
 
     /// Every recovery will use the present head's digest, or a later one, and no store that has
@@ -255,7 +255,7 @@ impl Chain {
     ) {
         let present = self.head.as_mut().filter(|head| head.id() == id);
         let is_present = present.is_some();
-        let Some(head) = present.or_else(|| self.fence.ended(id)) else {
+        let Some(head) = present.or_else(|| self.earlier.ended(id)) else {
             return;
         };
         if let Some(BackupId { incarnation, .. }) = head.backup_at(from) {
@@ -279,7 +279,7 @@ impl Chain {
         }
         if !is_present {
             // It cannot be told to close that head while the present one is not open.
-            if is_progress && self.fence.has_ended_last(id) {
+            if is_progress && self.earlier.has_ended_last(id) {
                 placement.note_caught_up(from, turn.now);
             }
             return;
@@ -298,13 +298,13 @@ impl Chain {
         if head.is_open()
             && let Stage::Opening { after_trouble } = self.stage
         {
-            let wait = if self.fence.closes_may_do() && takes_writes && !after_trouble {
+            let wait = if self.earlier.closes_may_do() && takes_writes && !after_trouble {
                 self.changes.hedging.wait_for_closes(turn.now)
             } else {
                 Duration::ZERO
             };
             let ask = Retry::at(turn.now + wait);
-            self.stage = Stage::Fencing { ask };
+            self.stage = Stage::RulingOut { ask };
         }
         let (changes, situation) = self.situation();
         changes.look_for_room(situation, placement, turn);
@@ -314,7 +314,7 @@ impl Chain {
         let situation = Situation {
             head: self.head.as_ref(),
             counts: self.stage == Stage::Counts,
-            fence: &self.fence,
+            earlier: &self.earlier,
             lease: &self.lease,
             unsent: &self.unsent,
             may_publish: self.may_publish(),
@@ -323,9 +323,9 @@ impl Chain {
     }
 
     pub fn closed(&mut self, from: Addr, id: SegmentId, now: Time) {
-        self.fence.closed(from, id);
+        self.earlier.closed(from, id);
         self.unsynced.retain(|&(unsynced, _)| unsynced != id);
-        if self.fence.closes_awaited() == 1 {
+        if self.earlier.closes_awaited() == 1 {
             self.hurry_min_open_segment(
                 now + self.changes.hedging.wait_for_one(Duration::ZERO, now),
             );
@@ -339,8 +339,8 @@ impl Chain {
             head.mark_broken();
             placement.penalize(backup, now);
         } else {
-            self.fence.refused(from, id);
-            if !self.fence.closes_may_do() {
+            self.earlier.refused(from, id);
+            if !self.earlier.closes_may_do() {
                 self.hurry_min_open_segment(now);
             }
         }
@@ -362,7 +362,7 @@ impl Chain {
                 self.driven = turn.now;
             }
         }
-        self.fence.min_open_segment_raised(to);
+        self.earlier.min_open_segment_raised(to);
     }
 
     /// The only place where a write becomes saved, or the lease longer (rule: close-before-count, and rule: wait-out-the-lease).
@@ -371,7 +371,7 @@ impl Chain {
         if head.takes_writes() || placement.can_expect_no_more_than(head.backups().count()) {
             self.lease.note_full_answer(head.granted());
         }
-        if matches!(self.stage, Stage::Fencing { .. }) && self.fence.is_behind(head) {
+        if matches!(self.stage, Stage::RulingOut { .. }) && self.earlier.are_ruled_out_by(head) {
             self.stage = Stage::Counts;
             self.changes.note_done(now);
         }
@@ -390,7 +390,7 @@ impl Chain {
                 }
             }
             self.lease.extend_from(head.granted());
-        } else if let Some(ended) = self.fence.granted().filter(|_| head.takes_writes()) {
+        } else if let Some(ended) = self.earlier.granted().filter(|_| head.takes_writes()) {
             // Reads go on while slow disks open and close heads.
             if Mutant::LeaseFromNewHeadAlone.is_on() {
                 self.lease.extend_from(head.granted());
@@ -403,8 +403,8 @@ impl Chain {
     pub fn confirm_reads(&mut self, now: Time) {
         let provers = self.head.as_ref().and_then(|head| {
             let counts = self.stage == Stage::Counts;
-            let ended = self.fence.ended_heads().filter(move |_| !counts);
-            let are_all = counts || head.takes_writes() && self.fence.granted().is_some();
+            let ended = self.earlier.ended_heads().filter(move |_| !counts);
+            let are_all = counts || head.takes_writes() && self.earlier.granted().is_some();
             are_all.then(|| ended.chain([head]).flat_map(Head::open_backups))
         });
         self.confirmations.count(provers, self.lease.grant(), now);
@@ -450,9 +450,9 @@ impl Chain {
     }
 
     fn ask_backups(&mut self, turn: &mut Turn) -> Time {
-        let (now, fence) = (turn.now, &self.fence);
+        let (now, earlier) = (turn.now, &self.earlier);
         self.confirmations.ask(now, turn.out, |backup, out| {
-            let ended = fence.ended_heads().filter(|_| fence.closes_may_do());
+            let ended = earlier.ended_heads().filter(|_| earlier.closes_may_do());
             for head in ended.chain(&self.head) {
                 head.send_renewal_to(|it| it == backup, now, out);
             }
@@ -469,7 +469,7 @@ impl Chain {
         }
         if is_wanted || turn.now >= head.renewal_due() {
             // Oldest first, since a backup opens no head below one that it has opened.
-            self.fence.send_renewals(turn.now, turn.out);
+            self.earlier.send_renewals(turn.now, turn.out);
             head.set_read_counter(self.read_counter);
             head.send_renewal(turn.now, turn.out);
         }
@@ -507,7 +507,7 @@ impl Chain {
     ) {
         let may_publish = self.may_publish();
         self.end_head(parts, turn);
-        let ended = self.fence.ended_heads().flat_map(Head::backups);
+        let ended = self.earlier.ended_heads().flat_map(Head::backups);
         let witnesses = Vec::from_iter(ended.chain(backups.iter().copied()));
         self.confirmations.set_witnesses(&witnesses);
         self.stage = Stage::Opening { after_trouble };
@@ -529,7 +529,7 @@ impl Chain {
         }
         self.head = Some(head);
         if Mutant::CloseBeforeOpen.is_on() {
-            self.fence.send_closes(turn.now, self.timing, turn.out);
+            self.earlier.send_closes(turn.now, self.timing, turn.out);
         }
     }
 
@@ -554,7 +554,7 @@ impl Chain {
             let until = turn.now + self.timing.checkpoint() * 4;
             self.unsynced.push((head.id(), until));
         }
-        self.fence.add_ended(head, self.stage == Stage::Counts);
+        self.earlier.add_ended(head, self.stage == Stage::Counts);
     }
 
     /// Earlier heads are closed only when recovery can do without them: once the present one is
@@ -562,18 +562,18 @@ impl Chain {
     fn close_ended_heads(&mut self, segments: &mut Segments, turn: &mut Turn) -> Time {
         match (&self.head, self.stage) {
             (Some(head), Stage::Counts) => {
-                if self.fence.ended_heads().next().is_some() {
+                if self.earlier.ended_heads().next().is_some() {
                     (self.confirmations).set_witnesses(&Vec::from_iter(head.backups()));
                 }
-                for ended in self.fence.finish(turn.out) {
+                for ended in self.earlier.finish(turn.out) {
                     if ended.saved().length == 0 {
                         segments.retire(ended.id(), ended.backups().collect(), head.id());
                     }
                 }
                 Time::NEVER
             }
-            (Some(head), Stage::Fencing { .. }) if head.takes_writes() => {
-                self.fence.send_closes(turn.now, self.timing, turn.out)
+            (Some(head), Stage::RulingOut { .. }) if head.takes_writes() => {
+                self.earlier.send_closes(turn.now, self.timing, turn.out)
             }
             _ => Time::NEVER,
         }
@@ -599,7 +599,7 @@ impl Chain {
     }
 
     fn hurry_min_open_segment(&mut self, at: Time) {
-        if let Stage::Fencing { ask } = &mut self.stage
+        if let Stage::RulingOut { ask } = &mut self.stage
             && (ask.tries() == 0 || at == Time(0))
         {
             *ask = Retry::at(at.min(ask.due()));
@@ -609,12 +609,12 @@ impl Chain {
     /// Asks at once if the head cannot count without it, and at leisure if it only lets replicas be
     /// freed.
     fn ask_for_min_open_segment(&mut self, segments: &Segments, turn: &mut Turn) -> Time {
-        let recorded = self.fence.min_open_segment();
+        let recorded = self.earlier.min_open_segment();
         let Some(head) = self.head.as_ref().filter(|head| head.id() > recorded) else {
             return Time::NEVER;
         };
         let (ask, backoff) = match &mut self.stage {
-            Stage::Fencing { ask } => (ask, self.timing.head_change()),
+            Stage::RulingOut { ask } => (ask, self.timing.head_change()),
             Stage::Counts if segments.min_open_segment_wanted() > recorded => {
                 (&mut self.ask_at_leisure, self.timing.freeing().into())
             }

@@ -4,7 +4,7 @@
 //! as a head has at most three backups, on different machines.
 
 use super::chain::Parts;
-use super::fence::Fence;
+use super::earlier_heads::EarlierHeads;
 use super::head::Head;
 use super::hedging::Hedging;
 use super::lateness::Trouble;
@@ -46,7 +46,7 @@ pub struct Changes {
 pub struct Situation<'a> {
     pub head: Option<&'a Head>,
     pub counts: bool,
-    pub fence: &'a Fence,
+    pub earlier: &'a EarlierHeads,
     pub lease: &'a Lease,
     pub unsent: &'a VecDeque<Appended>,
     /// The next digest may have the cleaner's and the replay's revisions.
@@ -199,9 +199,9 @@ impl Changes {
         // doing without a coordinator only when it has heard one since.
         let heard_since_change =
             self.supervised_until > self.changed + self.timing.coordinator_silence();
-        (now >= self.supervised_until || chain.fence.is_full() && !heard_since_change)
+        (now >= self.supervised_until || chain.earlier.is_full() && !heard_since_change)
             && chain.head.is_some_and(Head::takes_writes)
-            && (chain.counts || chain.fence.closes_may_do())
+            && (chain.counts || chain.earlier.closes_may_do())
     }
 
     /// Holds the trouble against those that caused it. Returns the other backups, if it names any.

@@ -7,7 +7,7 @@
 //! | `changes` | when to change the head, and to which backups |
 //! | `lateness` | which of a head's backups are late or slow |
 //! | `hedging` | how long to wait for a backup that is later than the others |
-//! | `fence` | making sure that recovery cannot take an earlier head for the end |
+//! | `earlier_heads` | making sure that recovery cannot take an earlier head for the end |
 //! | `lease` | until when the master may answer |
 //! | `confirmation` | showing that it still could when a read arrived, whatever its clock says |
 //! | `isolation` | finding out whether three backups can be reached at all |
@@ -20,7 +20,7 @@ mod chain;
 mod changes;
 mod confirmation;
 mod copying;
-mod fence;
+mod earlier_heads;
 mod head;
 mod hedging;
 mod inventory;

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 const ENDED_MAX: usize = 4;
 
 #[derive(Default)]
-pub struct Fence {
+pub struct EarlierHeads {
     /// As the coordinator has recorded it. Until there is one, recovery takes the log to be empty.
     min_open_segment: SegmentId,
     /// The heads that have ended since one last counted, that one first.
@@ -27,7 +27,7 @@ pub struct Fence {
     resend: Retry,
 }
 
-impl Fence {
+impl EarlierHeads {
     pub fn min_open_segment(&self) -> SegmentId {
         self.min_open_segment
     }
@@ -74,7 +74,7 @@ impl Fence {
 
     /// Whether no head before this one can be taken for the end any more. One that takes no writes
     /// counts only by the min open segment, whose record then names the one before.
-    pub fn is_behind(&self, head: &Head) -> bool {
+    pub fn are_ruled_out_by(&self, head: &Head) -> bool {
         let all_closed = if Mutant::CountPastAbandonedHead.is_on() {
             self.ended
                 .front()
@@ -151,42 +151,42 @@ mod tests {
     use super::super::head::tests::{answer, at, backup, open_head};
     use super::*;
 
-    fn close(fence: &mut Fence, id: u64, backups: &[u8]) {
+    fn close(earlier: &mut EarlierHeads, id: u64, backups: &[u8]) {
         for &number in backups {
-            fence.closed(backup(number).addr, SegmentId(id));
+            earlier.closed(backup(number).addr, SegmentId(id));
         }
     }
 
     #[test]
     fn the_first_head_needs_a_min_open_segment() {
-        let mut fence = Fence::default();
-        assert!(!fence.is_behind(&open_head(1)) && fence.granted().is_none());
-        fence.min_open_segment_raised(SegmentId(1));
-        assert!(fence.is_behind(&open_head(1)));
+        let mut earlier = EarlierHeads::default();
+        assert!(!earlier.are_ruled_out_by(&open_head(1)) && earlier.granted().is_none());
+        earlier.min_open_segment_raised(SegmentId(1));
+        assert!(earlier.are_ruled_out_by(&open_head(1)));
     }
 
     #[test]
     fn every_backup_of_every_ended_head_must_close_it() {
-        let (mut fence, head) = (Fence::default(), open_head(3));
-        fence.add_ended(open_head(1), true);
-        fence.add_ended(open_head(2), false);
-        close(&mut fence, 1, &[0, 1, 2]);
-        close(&mut fence, 2, &[0, 1]);
-        assert!(!fence.is_behind(&head));
-        close(&mut fence, 2, &[2]);
-        assert!(fence.is_behind(&head));
+        let (mut earlier, head) = (EarlierHeads::default(), open_head(3));
+        earlier.add_ended(open_head(1), true);
+        earlier.add_ended(open_head(2), false);
+        close(&mut earlier, 1, &[0, 1, 2]);
+        close(&mut earlier, 2, &[0, 1]);
+        assert!(!earlier.are_ruled_out_by(&head));
+        close(&mut earlier, 2, &[2]);
+        assert!(earlier.are_ruled_out_by(&head));
     }
 
     #[test]
     fn a_lease_needs_an_answer_or_a_close_from_each_backup() {
-        let mut fence = Fence::default();
-        fence.add_ended(open_head(1), true);
+        let mut earlier = EarlierHeads::default();
+        earlier.add_ended(open_head(1), true);
         for number in [0, 1] {
-            let head = fence.ended(SegmentId(1)).unwrap();
+            let head = earlier.ended(SegmentId(1)).unwrap();
             head.acked(backup(number).addr, answer(at(50), 0), at(51));
         }
-        assert_eq!(fence.granted(), Some(at(1)));
-        close(&mut fence, 1, &[2]);
-        assert_eq!(fence.granted(), Some(at(50)));
+        assert_eq!(earlier.granted(), Some(at(1)));
+        close(&mut earlier, 1, &[2]);
+        assert_eq!(earlier.granted(), Some(at(50)));
     }
 }
