@@ -169,9 +169,10 @@ impl Housekeeping {
                 }
                 Chore::MeasureSpace => {
                     if let Ok(DiskValue::FreeSpace(bytes)) = results[ops.start] {
-                        // Dead logs are freed as the live ones grow by their copies.
+                        // Dead logs are freed as the live ones grow by their copies, but only
+                        // once those are finished. Until then clients must leave room for them.
                         let (dead, live) = cx.catalog.bytes_by(|log| cx.seals.is_sealed(log));
-                        let kept = live.saturating_sub(dead);
+                        let kept = live.saturating_sub(dead).max(dead);
                         (self.space).measured(bytes, kept, cx.now, self.timing.lastingly_roomy());
                     }
                 }

@@ -75,7 +75,7 @@ impl Space {
         is_due
     }
 
-    /// `kept_bytes` is what a restart of the whole cluster would add to the disk.
+    /// `kept_bytes` is what a restart of the whole cluster would add to the disk, or is adding now.
     pub fn measured(&mut self, free_bytes: u64, kept_bytes: u64, now: Time, lasting: Duration) {
         self.free_segments = free_bytes / self.segment_bytes;
         // A restart's copies may also use the room between the limits for clients and for copies.

@@ -1,9 +1,11 @@
 //! The rules about how much disk and memory may be used.
 
 use crate::races;
-use crate::stage::{SECOND, Stage, play, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
+use scatterback_protocol::message::{Message::Backup, Purpose, ToBackup};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
+use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
 use std::ops::Range;
 
@@ -142,12 +144,35 @@ fn after_a_crash_on_full_disks_deletes_are_taken_and_free_them() {
 
 #[test]
 fn disks_that_clients_have_filled_have_room_for_a_restart_of_everything() {
+    restart_everything_on_full_disks(|_| {});
+}
+
+/// Clients try again as soon as the nodes are back. On real disks, that is minutes before the copies end.
+#[test]
+fn nor_do_clients_take_that_room_during_the_restart() {
+    restart_everything_on_full_disks(|world| {
+        world.obstruct(Fate::Lost, FOREVER, |it| {
+            matches!(&it.message, Backup(ToBackup::Copy(it)) if it.purpose == Purpose::Replayed)
+        });
+        world.run_for(SECOND * 5);
+        for key in world.keys(|key| key.kind == KeyKind::Cold) {
+            world.run_for(SECOND / 200);
+            let master = world.observer.owner(world.workload.keys[key].slot);
+            let command = Command::Set(world.workload.values.issue(800));
+            world.try_at(master.expect("it has a master"), Request { key, command });
+        }
+        world.heal_network();
+    });
+}
+
+fn restart_everything_on_full_disks(meanwhile: fn(&mut World)) {
     play_with(much_data, |world| {
         let key = world.subject().key;
         give_room(world, world.nodes(), 120);
         grow_until_refused(world).expect("the disks fill before the memory does");
         world.everyone().for_each(|id| world.kill(id));
         world.end_faults();
+        meanwhile(world);
         world.run_for(SECOND * 30);
         let mut assignments = world.observer.map.assignments();
         assert!(
