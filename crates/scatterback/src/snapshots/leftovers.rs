@@ -6,8 +6,9 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-const APPEND_ONLY: &str = "belongs to an append-only log, which has later writes than its RDB \
-    file and cannot be loaded. Start Redis or Valkey on it, run SAVE, and restore that dump.rdb";
+const APPEND_ONLY: &str = "belongs to an append-only log or another list of commands, which may \
+    have later writes than the RDB file and cannot be loaded. Load it into Redis or Valkey, run \
+    SAVE, and restore that dump.rdb";
 const ADVICE: &str = "Give each file that you want as an argument, or move this away";
 
 /// `named` are the paths on the command line.
@@ -30,7 +31,8 @@ pub fn check(path: &Path, named: &[PathBuf]) -> anyhow::Result<()> {
         read.with_context(|| format!("cannot read {path:?}"))?;
         let begins = |with: &[&str]| with.iter().any(|it| start.starts_with(it.as_bytes()));
         let is_text = !start.iter().any(|&it| it < b'\t');
-        if is_append_only(path) || begins(&["#TS:", "*1\r", "*2\r", "*3\r"]) {
+        let is_command = matches!(start[..], [b'*', b'1'..=b'9', b'\r' | b'0'..=b'9', ..]);
+        if is_append_only(path) || is_command || begins(&["#TS:"]) {
             bail!("{path:?} {APPEND_ONLY}");
         } else if begins(&["REDIS0", "VALKEY0"]) {
             bail!("{path:?} is an RDB file, but may be an old or unfinished copy. {ADVICE}");
@@ -93,6 +95,7 @@ mod tests {
             ("shard2/dump.rdb", "REDIS0011"),
             ("dump.rdb.bak", "REDIS0011"),
             ("dump", "VALKEY080"),
+            ("more.txt", "*4\r\n$4\r\nHSET\r\n"),
             ("b.rdb.gz", "\x1f\x0b\x08\0"),
             ("log", "*2\r\n$6\r\nSELECT\r\n"),
             ("appendonly.aof.manifest", "file"),
@@ -102,6 +105,39 @@ mod tests {
         }
         let shard = [("shard2/dump.rdb", "REDIS0011")];
         assert_eq!(sources(&shard, &["", "shard2"]), Ok(2));
+    }
+
+    #[test]
+    fn what_a_file_manager_or_an_author_leaves_behind_changes_nothing() {
+        for file in [
+            (".DS_Store", "\0\0\0\x01Bud1"),
+            ("._a.rdb", "\0\x05\x16\x07"),
+            ("._slots-00000-16383.json", "\0\x05\x16\x07"),
+            ("Thumbs.db", "\x01"),
+            ("slots-notes.txt", "by shard"),
+        ] {
+            assert_eq!(sources(&[file], &[""]), Ok(1), "{file:?}");
+        }
+    }
+
+    /// The part was taken again in another range, as a whole snapshot's manifests prove.
+    #[test]
+    fn an_interrupted_part_counts_only_if_the_snapshot_lacks_its_slots() {
+        let manifest = r#"{"first_slot": 0, "last_slot": 16383, "keys": 0, "bytes": 9,
+            "crc64": "", "began": "", "ended": ""}"#;
+        let dir = tempfile::tempdir().unwrap();
+        let write = |name, contents| fs::write(dir.path().join(name), contents).unwrap();
+        let count = || Source::all_at(&[dir.path().into()]).map(|it| it.len()).ok();
+        write("slots-00000-00099.unfinished", "REDIS0011");
+        assert_eq!(count(), None);
+        write("slots-00000-16383.rdb", "REDIS0011");
+        write("slots-00000-16383.json", manifest);
+        assert_eq!(count(), Some(1));
+    }
+
+    #[test]
+    fn a_file_that_is_named_beside_its_folder_is_loaded_once() {
+        assert_eq!(sources(&[], &["", "a.rdb"]), Ok(1));
     }
 
     #[test]

@@ -7,6 +7,7 @@ use super::leftovers;
 use anyhow::{Context, bail, ensure};
 use scatterback_protocol::{Slot, SlotRange};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -76,18 +77,20 @@ impl Manifest {
 }
 
 impl Source {
-    /// The files that these paths stand for. Nothing in a folder is passed over in silence.
+    /// The files that these paths stand for. Each comes once, and nothing in a folder that may hold
+    /// keys is passed over in silence.
     pub fn all_at(paths: &[PathBuf]) -> anyhow::Result<Vec<Source>> {
-        let mut all = Vec::new();
+        let (mut all, mut seen) = (Vec::new(), BTreeSet::new());
         for path in paths {
             let sources = Source::at(path)?;
             for source in &sources {
                 leftovers::check_for_later_writes(&source.path)?;
             }
             if path.is_dir() {
+                // The snapshot is whole, so other parts have the slots of an interrupted one.
                 let is_used = |file: &PathBuf| {
-                    let is_manifest = is_of_snapshot(file) && has_extension(file, "json");
-                    is_manifest || sources.iter().any(|it| it.path == *file)
+                    let is_aside = has_extension(file, "json") || has_extension(file, "unfinished");
+                    is_of_snapshot(file) && is_aside || sources.iter().any(|it| it.path == *file)
                 };
                 for file in files_in(path)?.iter().filter(|file| !is_used(file)) {
                     leftovers::check(file, paths)?;
@@ -98,7 +101,11 @@ impl Source {
                 "{} has no snapshot and no RDB file",
                 path.display()
             );
-            all.extend(sources);
+            for source in sources {
+                if seen.insert(fs::canonicalize(&source.path)?) {
+                    all.push(source);
+                }
+            }
         }
         Ok(all)
     }
@@ -161,13 +168,20 @@ fn files_in(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
     let mut paths = entries
         .map(|it| Ok(it?.path()))
         .collect::<anyhow::Result<Vec<_>>>()?;
+    paths.retain(|path| !is_of_file_manager(path));
     paths.sort();
     Ok(paths)
 }
 
+/// macOS and Windows leave these in the folders that they show or copy.
+fn is_of_file_manager(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    name.starts_with("._") || matches!(&*name, ".DS_Store" | "Thumbs.db" | "desktop.ini")
+}
+
 fn is_of_snapshot(path: &Path) -> bool {
-    path.file_name()
-        .is_some_and(|name| name.as_encoded_bytes().starts_with(PREFIX.as_bytes()))
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    (name.strip_prefix(PREFIX)).is_some_and(|it| it.starts_with(|it: char| it.is_ascii_digit()))
 }
 
 fn has_extension(path: &Path, extension: &str) -> bool {
