@@ -458,3 +458,22 @@ fn once_keeps_a_write_that_reaches_a_node_late_from_replacing_a_newer_one() {
     rig.save();
     assert_eq!(rig.ask("GET k"), "$8 stranger");
 }
+
+/// Release 0.1.0 refused the older write, and with it those of a slow loader that sends the same packets.
+#[test]
+#[should_panic(expected = "an older value has come back")]
+fn known_bug_a_client_that_has_closed_at_once_with_much_left_to_run_replaces_a_later_write() {
+    let mut rig = rig();
+    rig.ask("SETRANGE large 1000000 v");
+    close_at_once(&mut rig, 1, "PING\r\n");
+    rig.send(0, "SET k new");
+    for _ in 0..100 {
+        rig.send(1, "GET large");
+        rig.discard_output(1);
+    }
+    rig.send(1, "SET k old");
+    rig.clients.end_input(ClientId(1));
+    let replies = rig.ask("GET k");
+    assert_ne!(replies, "+OK $3 old", "an older value has come back");
+    assert_eq!(replies, "+OK $3 new");
+}

@@ -38,6 +38,37 @@ fn leave(rig: &Rig, commands: &str) {
     rig.await_request("slow", 0);
 }
 
+/// The client leaves a write of `old`, behind a command that runs alone or behind a full window.
+fn expect_no_write_to_overtake(left: &str) {
+    let (rig, is_over) = with_outage(|_| {});
+    leave(&rig, left);
+    let mut client = rig.connect();
+    client.ask("SET k new", 0);
+    // If it does not wait, it is answered before the outage ends.
+    client.0.set_read_timeout(Some(MOMENT * 20)).unwrap();
+    let _ = client.0.peek(&mut [0]);
+    is_over.store(true, SeqCst);
+    client.read(1);
+    drop(client);
+    assert!(await_clients(&rig, 0, 60));
+    let seen = rig.seen("");
+    let older = seen.iter().rposition(|it| it.command.contains("old"));
+    let newer = seen.iter().position(|it| it.command.contains("new"));
+    assert!(older.unwrap() < newer.unwrap(), "old has come after new");
+}
+
+#[test]
+#[should_panic(expected = "old has come after new")]
+fn known_bug_a_write_overtakes_one_that_a_departed_client_has_left_behind_a_watch() {
+    expect_no_write_to_overtake("WATCH k;MULTI;SET k old;EXEC");
+}
+
+#[test]
+#[should_panic(expected = "old has come after new")]
+fn known_bug_a_write_overtakes_the_end_of_a_departed_clients_deep_pipeline() {
+    expect_no_write_to_overtake(&format!("{};SET k old", ["PING"; 6000].join(";")));
+}
+
 #[test]
 fn what_a_departed_client_has_left_holds_up_no_other_key() {
     let (rig, _) = with_outage(|it| it.timeout *= 10);
