@@ -60,3 +60,16 @@ Nodes that share a file system each see all of its free space, so they keep too 
 Adding the reserve to the full 32 segments left tiny disks nearly full after all their keys were deleted, so it shares the 6 segments that copies may use anyway.
 
 The tests are `after_a_crash_on_full_disks_deletes_are_taken_and_free_them` and `disks_that_clients_have_filled_have_room_for_a_restart_of_everything`.
+
+### Clients took the reserve during the restart
+
+A review found that the reserve was gone just when it was needed. After a crash of all, every log is dead, so "live less dead" was zero, and the disks counted as roomy.
+The test had passed because its clients wrote nothing after the restart, and the simulator's copies end within a second. With the copies held up and clients writing, they stuck for good
+(`nor_do_clients_take_that_room_during_the_restart`).
+
+| reserve | verdict |
+|---|---|
+| Live and dead logs together. | Not built. It is always enough, but disks that are over a quarter full would refuse writes during a restart. |
+| **The dead logs' size, if that is more than the live less the dead.** | Chosen. A backup cannot tell how much has been copied, so it keeps all of it. Disks of the manual's size, a third full, take writes throughout. Fuller ones refuse them until the copies end. |
+
+What clients write during a restart can still leave a disk over half full, until they delete something.

@@ -61,3 +61,15 @@ remember and run the newer program: a real rollback has replaced that. With a st
 Its verdict was "is every slot served?". Refused writes, `-OOM`, and a store with an alarm or without a quorum now have the exit
 code 4, so that scripts which test for 3 keep their meaning. The store's alarm is exported by standbys too, because no coordinator
 stays active under it.
+
+## What a review tried
+
+| attack | result |
+|---|---|
+| `local down`, a wiped folder and `local up`, under a proxy with four writing clients | No write reached the new cluster. The error names both clusters. The same without the wipe is followed, and a snapshot restores into the new cluster. |
+| `CLIENT CLUSTER` as each role of user, on 0.1.0 and 0.2.0 | None gets `-NOPERM`, which would pass for another product. |
+| Stopping all of 0.1.0, starting 0.2.0 and raising the level at once | A running proxy follows. **One that is paused meanwhile refuses its own cluster until it is restarted.** Left so: nothing in a map of 0.1.0 names its cluster, not even the nodes' ids, and the other choice writes to a stranger. |
+| A whole snapshot beside `.DS_Store`, `._slots-…`, or the `.unfinished` part of a run with other slots; RDB files beside `._dump.rdb` or `slots-notes.txt` | **Each stopped the restore.** Mended. |
+| A list of commands that begins with `*4` | **It passed for harmless text.** It now stops the restore. |
+| A file that is named together with its folder | **It was loaded twice.** Mended. |
+| Checksums, a CSV file, a manifest with CRLF or a byte order mark, a second copy of a manifest, a dangling link | Loaded, or named with the cause. A CSV file is only named, since no rule tells it from a note. |

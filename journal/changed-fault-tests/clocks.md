@@ -12,3 +12,8 @@ These changed when [the coordinator stopped telling the time](../nobody-tells-th
 | The unit tests of the coordinator's `clocks.rs` and the node's `clock_panel.rs` | Replaced by the model, and by new tests in `clock_panel.rs` and `old_clocks.rs`. | The code that they tested is gone. |
 | The unit tests of `expiry_watermark.rs` | They give the nodes' times in reports of health. The cap is now the cluster's time, and not 2 s beyond it. | The coordinator has no time of its own. |
 | `the_id_of_a_log_that_the_store_has_forgotten_is_not_used_again` | It drains the two candidates that have the most keys, and not the first two. | The new messages shifted the random draws. Seed 2 then drained one slot with keys, which went elsewhere, and the test failed in setting its scene. |
+
+## Review
+
+A second reader compared the simulator's tests, the faults and the tests of `expiry_watermark.rs` with release 0.1.0's. They are as strict: no limit or assertion is looser.
+Draining the six machines and choosing other givers change only the scene, before anything is asserted. The unit tests of the deleted code were not compared with their successors.

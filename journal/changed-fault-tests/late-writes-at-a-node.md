@@ -37,3 +37,12 @@ Many old tests drove calls that no longer exist (`defer`, `note_neglect`), or pi
 |---|---|
 | `a_held_request_keeps_no_other_waiting_for_more_than_100_ms`, `hold.rs`'s table, and one assertion in `prices.rs` | They required the early refusal that lost writes. `holding.rs` has four tests of the opposite. |
 | `a_refused_write_leaves_nothing_and_reads_go_on`, `a_transaction_does_not_run_unguarded_because_its_watch_was_refused` | The client now reads the refusal before it goes on. Pipelined behind it, the next request is refused too. |
+
+## Review
+
+A second reader compared `departures.rs`, `holding.rs`, `prices.rs`, `hanging_up.rs` and the runtime's tests with release 0.1.0's. Of the deleted `precedence.rs` and `blocking.rs`, it compared the names and five tests with `late.rs`.
+
+- The tests of known bugs that now pass, of held writes and of refusals are as strict about the newer value. Where a refusal was demanded, dropping that is sound.
+- **The tests of input "that takes over a second" are not replaced by ones as strict.** Their clients closed at once, and the new ones have waited.
+  `departures.rs` avoids the same case: its clients that close at once now have only quick input. The scene is back as an expected failure, `known_bug_a_client_that_has_closed_at_once_with_much_left_to_run_replaces_a_later_write`.
+- The rows marked "given up" and "weaker" are as they say, and are not approved as equal. No test is left for them.

@@ -43,3 +43,12 @@ So known bug `…closed_at_once_cannot_go_on_at_another_proxy` and `…known_to_
 
 Seven tests of old nodes in `doubts.rs`, among them one known bug, and the old node's half of `…where_its_slot_may_vary` in the Rust client.
 `an_element_is_put_back_although_an_old_node_cannot_settle_its_push` runs against a node that can, as `…if_the_error_of_its_push_is_lost`.
+
+## Review
+
+A second reader compared the list of all deleted and added tests with release 0.1.0's, and read `late.rs`, the old `left_behind.rs` up to its tests of room, and the moved tests of overtaking.
+
+- The moved tests are as strict or stricter, and what remains in `giving_up.rs` has no changed assertion. The deletion of the tests of old nodes is sound.
+- **The section on a protection that is given up is not approved as a change of tests.** Those tests were right, 0.1.0 passed them, and its manual promised what they check.
+  The product has become weaker, so two of their scenes are back as expected failures, in `left_behind.rs` and the known issues.
+- The twin with `ONCE` is weaker than `…known_to_have_closed_at_once_do_not_outlast_an_outage`, which passed. The new test demands the opposite.

@@ -10,3 +10,12 @@
 | `known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied` | Deleted. | It is no fix. `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` shows that those entries do not have the information. |
 
 The last three now stand in [the guarantees](../../docs/guarantees.md#accepted-loss).
+
+## Review
+
+A second reader compared each test with release 0.1.0's.
+
+- The lost log's test keeps its assertion. The test of the forgotten assignment checks the new rule's mechanism, and no lost write, which is as much as the old one did.
+- `deleting_keys_frees_full_disks` is weaker on the flag and the same on the room. A write is still demanded. Accepted.
+- The three of accepted losses are limits, and no fixes, as the table says. The first shows equal bytes. The second shows only equal tombstones, and so proves less. Accepted, since the guarantees name both.
+- Not listed above: two unit tests in `fences.rs` went with the fence on a range of ids. Accepted.
