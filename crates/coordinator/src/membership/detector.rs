@@ -268,6 +268,7 @@ impl Detector {
                 .is_some_and(|asked| turn.ticks - asked >= turn.config.ticks_in(Timing::probe));
             let is_settled = contact.asked.is_none()
                 && contact.is_limited
+                && !self.walks.awaits_report(contact.log)
                 && contact
                     .health
                     .is_some_and(|health| health.takes_writes && health.slots_waiting == 0);

@@ -37,6 +37,11 @@ impl Walks {
         turn.ticks < self.walked_until
     }
 
+    /// Until this master has reported its new slots, a walk that begins gets an error.
+    pub fn awaits_report(&self, log: LogId) -> bool {
+        (self.masters.get(&log)).is_some_and(|it| !it.unreported_gains.is_empty())
+    }
+
     /// What a ping tells the master of this log.
     pub fn heirs_of(&self, log: LogId, turn: &Turn) -> Heirs {
         let master = self.masters.get(&log);

@@ -297,6 +297,23 @@ fn nor_does_one_from_the_same_address_as_a_scan_that_was_told() {
     });
 }
 
+#[test]
+fn a_scan_that_begins_shortly_after_a_move_gets_no_error() {
+    // The balancer would go on to move slots just as the scan begins.
+    let setup = |seed| Setup {
+        rebalance: false,
+        ..setup(seed)
+    };
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        let last = world.nodes().end - 1;
+        world.operator().drain(last, false);
+        assert!(world.run_until(SECOND * 5, |world| slots_of(world, last) == 0));
+        world.run_for(SECOND * 2 / 5);
+        scan_each_master(world, |_, _, _| {});
+    });
+}
+
 /// The first master gets slots just before a scan, and no map for 10 s.
 fn move_slots_unheard(world: &mut World) {
     world.run_for(SECOND * 20);
