@@ -1,6 +1,7 @@
 //! The counters that `INFO` shows, and `CONFIG RESETSTAT` clears.
 
 use crate::table::Command;
+use scatterback_protocol::LogId;
 use std::collections::BTreeMap;
 
 /// Scripts can make up codes of their own without end.
@@ -18,6 +19,8 @@ pub struct Stats {
     pub misses: u64,
     /// Keys that a request has found expired.
     pub expired: u64,
+    /// The log counts those that its sweeper finds, and is never reset. This is its count at the reset.
+    pub swept_before: Option<(LogId, u64)>,
     pub errors: u64,
     errors_by_code: BTreeMap<Vec<u8>, u64>,
     /// By [`Command::number`].

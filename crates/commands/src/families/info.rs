@@ -121,6 +121,9 @@ fn memory(request: &mut Request) -> Lines {
 fn stats(request: &mut Request) -> Lines {
     let (shared, expired_unread) = (&*request.shared, request.host.log().usage().keys_expired);
     let (stats, subscriptions) = (&shared.stats, shared.pubsub.subscriptions());
+    let log = request.host.myself().map(|it| it.log);
+    let swept_before = stats.swept_before.filter(|it| Some(it.0) == log);
+    let expired_unread = expired_unread - swept_before.map_or(0, |it| it.1);
     lines([
         ("total_connections_received", &shared.connections_ever),
         ("total_commands_processed", &shared.requests),

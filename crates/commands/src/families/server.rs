@@ -60,7 +60,9 @@ pub fn config(request: &mut Request) -> Outcome {
                 .for_each(|(name, value)| request.reply.field(name).bulk(value));
         }
         ("resetstat", []) => {
+            let swept = request.host.log().usage().keys_expired;
             request.shared.stats = Stats::default();
+            request.shared.stats.swept_before = request.host.myself().map(|it| (it.log, swept));
             request.reply.ok();
         }
         ("set", [name, size]) if Keyword::new(name).as_str() == "disk-rate" => {

@@ -2,6 +2,7 @@
 
 use super::rig::Proxy;
 use crate::fixture::Fixture;
+use crate::harness::eventually;
 use scatterback::local::Settings;
 use std::collections::BTreeSet;
 
@@ -36,6 +37,11 @@ fn it_answers_as_valkey_does_where_it_once_did_not() {
 
     let mut line = proxy.connect();
     line.ask(&Vec::from_iter((0..100).map(|it| format!("GET key:{it}"))).join(";"));
+    line.ask("SET unread 1 PX 1");
+    eventually("the key is swept", || {
+        let info = line.ask("INFO stats");
+        info.contains("expired_keys:1 ").then_some(()).ok_or(info)
+    });
     let info = line.ask("CONFIG RESETSTAT;INFO stats");
     assert!(info.contains("keyspace_hits:0 "), "{info}");
     let info = line.ask("EXPIRE key:1 -1;GETEX key:2 PXAT 1;EXPIRE none -1;INFO stats");
