@@ -15,7 +15,6 @@ Each of these still has a test that is expected to fail.
 - [drain-under-overload](drain-under-overload.md): A drain during an overload made reads of the moving slots wait for seconds
 - [fetches-fill-a-slow-link](fetches-fill-a-slow-link.md): Repeated fetches fill a slow link, so that the end of a log is not copied
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
-- [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
@@ -35,7 +34,6 @@ Each of these still has a test that is expected to fail.
 - [paused-proxy](paused-proxy.md): A close that got stuck behind a paused proxy let older writes replace a newer one
 - [precedence](precedence.md): A node let newer writes overtake those of a client that it could not tell had gone
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
-- [scan-outrun](scan-outrun.md): A `SCAN` of each master silently missed keys that were there throughout
 - [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
@@ -44,7 +42,6 @@ Each of these still has a test that is expected to fail.
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
 - [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
 - [straggler-holds-writes](straggler-holds-writes.md): After a crash, a living master's writes waited over a second for one slow or hung disk
-- [stranded-job](stranded-job.md): An `LMOVE` between slots left its element in neither list
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
 - [urgent-byte](urgent-byte.md): The proxy's byte of urgent data corrupted replies, or lost them
@@ -80,6 +77,7 @@ Each of these still has a test that is expected to fail.
 - [first-clock-decides](first-clock-decides.md): After a restart of everything, one wrong clock could set the cluster's time, and keys expired early
 - [flip-overwrites-harm](flip-overwrites-harm.md): In the simulator, a bit flip could overwrite the record of a harmed disk
 - [flipped-bit-in-a-spare](flipped-bit-in-a-spare.md): A bit that flipped in a spare file made a later head prove nothing
+- [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
 - [folder-mounted-over](folder-mounted-over.md): A node went on using its data folder after another disk had been mounted over it
 - [foreign-counter](foreign-counter.md): A new node that had once asked another cluster stopped all coordinators of the right one
 - [full-delete](full-delete.md): At `-OOM`, commands that added nothing failed through the proxy
@@ -150,6 +148,7 @@ Each of these still has a test that is expected to fail.
 - [revoked-admin](revoked-admin.md): A removed admin could still list and close a proxy's clients
 - [rivals-share-a-disk](rivals-share-a-disk.md): The rivals of a slow copy of a log's end could make it slower
 - [rust-client-script](rust-client-script.md): After a script, the Rust client acknowledged a write that it never applied
+- [scan-outrun](scan-outrun.md): A `SCAN` of each master silently missed keys that were there throughout
 - [script-error-text](script-error-text.md): A script ran twice if its own error read like a refusal of `ONCE`
 - [script-error](script-error.md): A script's own error passed for a refusal by the cluster
 - [script-twice](script-twice.md): A script without declared keys could run twice
@@ -168,6 +167,7 @@ Each of these still has a test that is expected to fail.
 - [stop-waits-in-vain](stop-waits-in-vain.md): A stopping node with much data did not exit once the coordinators were gone
 - [store-damaged-database](store-damaged-database.md): One member with a damaged database kept the whole store down after a restart
 - [store-record-vanishes](store-record-vanishes.md): One flipped bit in one member of etcd made saved keys answer nil
+- [stranded-job](stranded-job.md): An `LMOVE` between slots left its element in neither list
 - [stranger-chain](stranger-chain.md): One connection of a stranger froze a node or a coordinator for 7 s
 - [stranger-waiting-member](stranger-waiting-member.md): A stranger's slow connection made a waiting member of the store look silent
 - [subscriptions-stall-node](subscriptions-stall-node.md): A few hundred subscribers with the same patterns could have a node declared dead
@@ -181,6 +181,7 @@ Each of these still has a test that is expected to fail.
 - [torn-transactions](torn-transactions.md): After `accept-loss`, transactions were left half applied
 - [transaction-count](transaction-count.md): At the proxy, `PUBLISH` in a transaction left out the proxy's own subscribers
 - [trim-deletes-new-items](trim-deletes-new-items.md): After `accept-loss`, a trim deleted new items outside its range
+- [two-renames](two-renames.md): Two `RENAME`s between slots lost the newer value, and both said `OK`
 - [two-silent-machines](two-silent-machines.md): Two machines that fell silent together froze keys for 2.7 s
 - [undeclared-write](undeclared-write.md): The Rust client sent a script again as if it were a read
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount

@@ -1,6 +1,6 @@
 # `FLUSHALL` on every master answered OK and left a fifth of the keys
 
-**State:** partly fixed. Its expected failures are those of [scans](scan-outrun.md).
+**State:** fixed [as far as a master can know](../direct-scans.md). Its expected failures are those of [scans](scan-outrun.md).
 
 **How it showed.** `commands/flush_outrun`: six masters said OK, and 11 to 23% of the keys were left, with no fault.
 

@@ -1,6 +1,6 @@
 # A `SCAN` of each master silently missed keys that were there throughout
 
-**State:** partly fixed.
+**State:** fixed as far as a master can know. [One rule](../direct-scans.md) has since replaced the third to seventh parts below, and the expected failures are gone.
 
 **How it showed.** `commands/scan_outrun`: a job that deleted what it scanned missed 180,000 to 240,000 of 1,440,000 keys, with no fault and no error.
 

@@ -1,6 +1,6 @@
 # An `LMOVE` between slots left its element in neither list
 
-**State:** partly fixed. What is left needs an accepted loss.
+**State:** fixed.
 
 **How it showed.** `proxy/stranded_job`: each worker that hung up during a move lost one job. So did a destination that was out of reach for longer than `--timeout`, and a proxy that died or was stopped.
 
@@ -42,5 +42,8 @@ A second attack found siblings of the last fault. A move still took a later job 
 A `BLPOP` on several slots popped the job, which was then lost (`nor_does_one_that_pops_from_several_lists`). A blocking pop in one slot was sent once more after its client had left (`a_blocking_pop_is_not_sent_again_once_its_client_has_left`). Both now stop.
 That costs a client that has half-closed its reply, if a fault holds up such a pop. These were shown against a real client port or scripted nodes, and not on real processes.
 
-**What remains.** If an accepted loss takes a move's note and spares its transit list, that list stays (`known_bug_an_element_stays_in_transit_if_a_loss_takes_its_note`). Only the note named the source, so no proxy can put the element back.
-Nor may one delete it. If the loss has set the source back, the element is a second copy, and otherwise it may be the only one, and a proxy sees the same in both cases.
+**After an accepted loss.** A loss could take a move's note and spare its transit list, which then stayed, since only the note named the source. The list now has a copy of the note behind the element.
+The destination's note leads a proxy to it, and says whether the element has arrived (`an_element_goes_back_although_a_loss_takes_its_note`). A proxy of 0.1.0 that settles such a move leaves that copy behind, as a key without an element.
+
+If neither slot has a note, the move had ended or the loss took both, and the list is a deleted key that has come back, as any may after `accept-loss`. The lost write was either the one that discarded it, so that its element is a second copy,
+or the one that put the element back, so that it is the only one. The keys are the same in both cases, so no proxy can choose. The list's second item tells an operator where the element came from.

@@ -1,0 +1,18 @@
+# Two `RENAME`s between slots lost the newer value, and both said `OK`
+
+**State:** fixed.
+
+**How it showed.** `safety/two_renames`: two clients each sent `SET staging` and `RENAME staging live`. With the master of `live` paused, it held the older value in 15 of 40 rounds.
+
+**Cause.** The first copy was an unguarded `RESTORE ... REPLACE`, which could arrive after the other renaming had ended. [The earlier fix](rename-overwrites.md) guarded only second copies.
+
+**Fix.** The new key is watched from before the old one is read, and every copy is made under that watch. A late copy fails, and the renaming begins again.
+
+**Siblings.** A late `RENAMENX` brought back an old value if the newer one had been deleted meanwhile, and a second copy took a key that had changed and changed back for its own. The same watch stops both.
+`LMOVE` takes its element in one step, so it has no copy that could go stale. `COPY`, `SMOVE` and the commands that store a result are refused across slots.
+
+**Test.** `a_late_copy_of_a_renamed_key_undoes_no_later_renaming` in [moves.rs](../../crates/proxy/tests/doubts/moves.rs), which fails without the fix.
+
+**Cost.** No more round trips, since both keys are watched at once, but a second private connection. A `RENAME` onto a key that others write without a break must try again, and may get `-UNAVAILABLE` at its timeout. A `RENAMENX` onto such a key answers 0.
+
+**What would not do.** Checking the old key again after the copy comes too late, since the copy has then destroyed the only newer value.
