@@ -85,6 +85,8 @@ fn assert_all_are_scripted(ours: &mut Wire) {
         script::KEYLESS,
         script::OUTSIDE_TRANSACTIONS,
         &["MULTI", "ONCE", "DUMP"],
+        // Each server has its own cursors, and ends its steps at other keys.
+        &["CLUSTERSCAN"],
         channels::COMMANDS,
         NOT_COMPARED,
     ];

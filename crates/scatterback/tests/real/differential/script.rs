@@ -22,7 +22,9 @@ pub const ON_KEYS: &[&str] = &[
     "SET key value NX|XX|GET|IFEQ+value|KEEPTTL|EX+seconds NX|XX|GET|IFEQ+value|KEEPTTL|EX+seconds|PX+ms|PERSIST",
     "SETEX key seconds value", "SETNX key value", "SETRANGE key small value", "STRLEN key", "SUBSTR key int int",
     "HDEL key field [field] [field]", "HEXISTS key field", "HGET key field", "HGETALL key",
-    "HGETDEL key FIELDS|FIELDS|FIELD 2|2|2|int field field", "HINCRBY key field int", "HINCRBYFLOAT key field float",
+    // If both the word and the count are wrong, Valkey 9.1.0 and 9.1.2 give different errors.
+    "HGETDEL key FIELDS 2|2|2|int field field", "HGETDEL key FIELDS|FIELD 2 field field",
+    "HINCRBY key field int", "HINCRBYFLOAT key field float",
     "HINCRBYFLOAT key f0 1e4932",
     "HKEYS key", "HLEN key", "HMGET key field [field]", "HMSET key field value [field+value]",
     "HRANDFIELD key [small|small+WITHVALUES|-9223372036854775808|9223372036854775807+WITHVALUES]",
