@@ -55,6 +55,7 @@ master's keys waited until its whole log had been replayed.
 ## Moving slots
 
 - [moving-slots.md](moving-slots.md): why a move is a recovery whose source is alive, and the balancer's bugs
+- [direct-scans.md](direct-scans.md): one rule for scans of each master, `CLUSTERSCAN`, and what no master can know
 - [slot-ranges.md](slot-ranges.md): giving a returning node its own slots back, so that the map stays small
 - [fewer-bytes.md](fewer-bytes.md): making a node that returns within seconds cost three times its data, not nine
 - [saturated-disks.md](saturated-disks.md): why the balancer did not come to rest on a slow disk

@@ -167,11 +167,6 @@ impl Master {
         !self.slots.migrating_out().is_empty()
     }
 
-    /// Whether some slots have left for a master that has yet to ask for them.
-    pub fn awaits_pull(&self) -> bool {
-        (self.slots.migrating_out().keys()).any(|&it| !self.migrating.is_pulled(it))
-    }
-
     /// Once true, the node must drop this master and all its keys.
     pub fn is_dead(&self, map: &ClusterMap) -> bool {
         self.is_sealed || map.alive(self.me.id, self.me.log).is_none()
