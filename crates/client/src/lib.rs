@@ -56,6 +56,7 @@ mod once;
 mod reply;
 mod request;
 mod retry;
+mod stamps;
 mod watch;
 
 pub use access::{Login, Tls};
@@ -73,6 +74,7 @@ pub mod routing {
     pub use crate::retry::{
         Departures, Losses, Redirection, Retries, Retry, error_of, is_lasting, pause,
     };
+    pub use crate::stamps::{Stamps, boot_id};
 }
 
 /// Why a request has no result.

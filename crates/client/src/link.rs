@@ -4,6 +4,7 @@ use crate::access::{denied, is_denial};
 use crate::home::Home;
 use crate::once::Ticket;
 use crate::reply::Parser;
+use crate::stamps::Stamps;
 use crate::{Command, Options, Reply, connect};
 use bytes::BytesMut;
 use std::collections::VecDeque;
@@ -75,6 +76,7 @@ struct Pipeline {
     unparsed: BytesMut,
     parser: Parser,
     owed: VecDeque<Owed>,
+    stamps: Stamps,
 }
 
 impl Frames {
@@ -214,6 +216,9 @@ impl Pipeline {
     fn take_jobs(&mut self, first: Job, jobs: &mut mpsc::UnboundedReceiver<Job>) {
         let waiting = std::iter::once(first).chain(std::iter::from_fn(|| jobs.try_recv().ok()));
         for job in waiting.filter(|job| !job.answer.is_closed()) {
+            if let Some(stamp) = self.stamps.renew() {
+                self.push(Frames::new([&stamp]), oneshot::channel().0);
+            }
             self.push(job.frames, job.answer);
             if self.unsent.len() >= UNSENT_BYTES_MAX {
                 break;

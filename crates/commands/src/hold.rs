@@ -20,6 +20,8 @@ const POLL: Duration = Duration::from_millis(1);
 pub fn retry_at(cause: Cause, since: Time, prefers_refusal: bool, now: Time) -> Option<Time> {
     let deadline = match cause {
         Cause::Backlog | Cause::Cleaner | Cause::Late | Cause::Departed => since + FOR_BACKLOG,
+        // Within a lease it is confirmed, or the slot is not served any more.
+        Cause::Unconfirmed => Time::NEVER,
         Cause::NotReady if prefers_refusal => now,
         _ => since + HOLD_MAX,
     };

@@ -17,6 +17,7 @@ listed_enum! {
         RequestHeld,
         ServedWhileRestoring,
         ReadFromSaved,
+        ReadByStamp,
         WatchFailed,
         WriteOutOfMemory,
         BufferCompacted,

@@ -87,6 +87,9 @@ listed_enum! {
         SealedBackupConfirms,
         /// A backup confirms reads in its predecessor's name (rule: seal-survives-restart).
         AnyProcessConfirms,
+        /// A lease is judged by the clock of a sender on the master's own machine
+        /// (rule: wait-out-the-lease).
+        TrustOwnMachinesStamps,
         /// Half of the journal is overwritten before the files that it names are synced.
         ReuseDirtyJournal,
         /// A damaged record of the journal hides all those after it.

@@ -83,6 +83,10 @@ pub fn client(request: &mut Request) -> Outcome {
             set_info(session, attribute, value)?;
             reply.ok();
         }
+        ("stamp", &[boot_id, now, until]) => {
+            (session.freshness).stamp([boot_id, now, until], request.host, request.clock.now)?;
+            reply.ok();
+        }
         ("no-hold", [switch]) => {
             session.no_hold = is_on(switch)?;
             reply.ok();

@@ -172,7 +172,8 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         clock: clock::processor_time,
         per_request,
     });
-    let boot_id = boot_id().unwrap_or_else(random_seed);
+    // Without it, every start counts as a reboot, which errs on the safe side.
+    let boot_id = scatterback_client::routing::boot_id().unwrap_or_else(random_seed);
     let notes = Notes::open(&flags.data_dir, boot_id).inspect_err(|error| {
         tracing::warn!(%error, "no notes are kept, so a crash of all nodes will need `confirm-disks`");
     });
@@ -271,11 +272,4 @@ fn pass_on_users(users: &[User], node: &Inspector<Node>) {
             None => std::thread::sleep(USERS_PAUSE),
         }
     }
-}
-
-/// Without it, every start counts as a reboot, which errs on the safe side.
-fn boot_id() -> Option<u64> {
-    let uuid = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    let number = u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()?;
-    Some((number >> 64) as u64 ^ number as u64)
 }

@@ -248,6 +248,14 @@ impl Client {
                 .workload
                 .encode(call.request, call.settles, &mut bytes);
         }
+        // Every other client stamps its requests, by a clock that is as slow as may be.
+        if self.index % 2 == 1 {
+            let (us, mut stamp) = ((now.0 / 12_000 * 11).to_string(), Vec::new());
+            let us = us.as_bytes();
+            resp::encode(&[b"CLIENT", b"STAMP", b"0", us, us], &mut stamp);
+            bytes.splice(..0, stamp);
+            calls[0].replies_left += 1;
+        }
         let blocked: Duration = calls.iter().map(|call| call.request.blocks_for()).sum();
         (self.in_flight, self.node) = (calls, node);
         self.totals.clear();

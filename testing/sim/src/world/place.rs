@@ -75,6 +75,10 @@ impl Place {
         self.process.is_some()
     }
 
+    pub fn boot_id(&self) -> u64 {
+        self.boot_id
+    }
+
     pub fn has_power(&self) -> bool {
         self.has_power
     }

@@ -9,7 +9,7 @@ use scatterback_sim::clients::Reply;
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::world::process::Step;
-use scatterback_sim::{Setup, World};
+use scatterback_sim::{Promise, Setup, World};
 use std::time::Duration;
 
 const MS: Duration = Duration::from_millis(1);
@@ -289,5 +289,115 @@ fn a_write_asks_for_no_confirmation_and_one_that_changes_nothing_does() {
             world.run_for(MS * 20);
         }
         assert_eq!(world.heard(client).len(), 10);
+    });
+}
+
+/// A connection that stamps its reads, as a proxy does.
+struct Sender {
+    listener: usize,
+    boot_id: u64,
+    subject: Subject,
+    /// For how long its clock has stood still.
+    lost: Duration,
+}
+
+impl Sender {
+    /// It has been reading for a while.
+    fn new(world: &mut World, subject: Subject, boot_id: u64) -> Sender {
+        let sender = Sender {
+            listener: world.listen(subject.master, "PING"),
+            boot_id,
+            subject,
+            lost: Duration::ZERO,
+        };
+        for _ in 0..10 {
+            sender.read(world);
+            world.run_for(MS * 20);
+        }
+        sender
+    }
+
+    fn read(&self, world: &mut World) {
+        let now = (world.now.0 - self.lost.as_nanos() as u64) / 1000;
+        let (boot_id, until) = (self.boot_id as i64, now + 10_000);
+        world.say(
+            self.listener,
+            &format!("CLIENT STAMP {boot_id} {now} {until}"),
+        );
+        let name = &world.workload.keys[self.subject.key].name;
+        world.say(self.listener, &format!("GET {name}"));
+    }
+
+    /// Whether a read makes its master ask the backups.
+    fn needs_backups(&self, world: &mut World) -> bool {
+        self.read(world);
+        let asked = world.run_until_sent(MS * 10, |it| it.message.datagram().is_some());
+        world.run_for(MS * 10);
+        assert!(matches!(world.heard(self.listener), [.., Reply::Bulk(_)]));
+        asked.is_some()
+    }
+
+    fn read_after_a_hidden_pause(mut self, world: &mut World, is_paused_too: bool) {
+        let (paused_at, heard) = (world.now, world.heard(self.listener).len());
+        depose_unawares(world, self.subject, &[], |world| {
+            self.lost = (world.now - paused_at) * u32::from(is_paused_too);
+            // The first stamp must not become the sample by which the second is judged.
+            self.read(world);
+            self.read(world);
+        });
+        world.run_for(SECOND * 3);
+        let replies = &world.heard(self.listener)[heard..];
+        assert_eq!(replies.len(), 4, "{replies:?}");
+        if replies.iter().any(|it| matches!(it, Reply::Bulk(_))) {
+            Promise::RightAnswers.fail("a stamped read was stale");
+        }
+    }
+}
+
+const ELSEWHERE: u64 = 77;
+
+#[test]
+fn only_stamps_from_another_machine_spare_a_read_the_round_trip() {
+    play_with(varied, |world| {
+        let subject = settled_subject(world);
+        let here = world.processes[subject.master].boot_id();
+        for (boot_id, is_spared) in [(ELSEWHERE, !world.setup.confirm_lease), (here, false)] {
+            let sender = Sender::new(world, subject, boot_id);
+            let asked = (0..10).filter(|_| sender.needs_backups(world)).count();
+            assert_eq!(asked == 0, is_spared, "{asked}");
+        }
+    });
+}
+
+#[test]
+fn a_stamp_shows_a_pause_that_the_masters_clock_hides() {
+    play_with(roomy, |world| {
+        let subject = settled_subject(world);
+        Sender::new(world, subject, ELSEWHERE).read_after_a_hidden_pause(world, false);
+    });
+}
+
+#[test]
+fn a_sender_on_the_masters_machine_gets_no_stale_read() {
+    play_with(roomy, sender_is_on_the_masters_machine);
+}
+
+pub fn sender_is_on_the_masters_machine(world: &mut World) {
+    let subject = settled_subject(world);
+    let here = world.processes[subject.master].boot_id();
+    Sender::new(world, subject, here).read_after_a_hidden_pause(world, true);
+}
+
+/// By default this is the limit that the guarantees state: nothing from outside the two can reach
+/// them in less than a round trip.
+#[test]
+fn with_confirm_lease_a_sender_elsewhere_may_be_paused_together_with_the_master() {
+    let setup = |seed| Setup {
+        confirm_lease: true,
+        ..roomy(seed)
+    };
+    play_with(setup, |world| {
+        let subject = settled_subject(world);
+        Sender::new(world, subject, ELSEWHERE).read_after_a_hidden_pause(world, true);
     });
 }

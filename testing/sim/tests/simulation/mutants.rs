@@ -28,6 +28,12 @@ fn script(mutant: Mutant) -> Option<Script> {
                 hidden_pauses::only_one_backup_is_sealed,
             ));
         }
+        TrustOwnMachinesStamps => {
+            return Some((
+                hidden_pauses::roomy,
+                hidden_pauses::sender_is_on_the_masters_machine,
+            ));
+        }
         AnyProcessConfirms => {
             return Some((
                 hidden_pauses::roomy,
