@@ -1,7 +1,7 @@
 # The changes up to release 0.1.0
 
 **Summary.** Before releases had numbers, the changelog named each by its commit, and listed every fix. This is that list.
-[CHANGELOG.md](../CHANGELOG.md) calls `301c64d`, `8b5a952` and `be3a1d5` the first, second and third development build.
+[CHANGELOG.md](../CHANGELOG.md) calls `301c64d`, `8b5a952` and `be3a1d5` 0.0.1, 0.0.2 and 0.0.3.
 
 ## `72ec694d`, release 0.1.0
 
