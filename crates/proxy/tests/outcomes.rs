@@ -384,6 +384,7 @@ fn play_node(
             }
             ("CLIENT NO-HOLD ON" | "HELLO 3" | "UNWATCH", _) => "+OK".into(),
             ("CLIENT ORDERED ON" | "CLIENT CLOCK" | "CLIENT CLUSTER", _) => "+OK".into(),
+            (stamp, None) if stamp.starts_with("CLIENT STAMP ") => "+OK".into(),
             (read, _) if read.ends_with("-moving-") => "*0".into(),
             (fence, _) if fence.starts_with("CLIENT FENCE ") => "+OK".into(),
             ("MULTI", _) => {

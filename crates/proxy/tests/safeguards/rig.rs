@@ -266,6 +266,7 @@ impl Nodes {
                     "+QUEUED".into()
                 }
                 ("CLIENT CLOCK", None) => run().unwrap_or("-ERR unknown subcommand".into()),
+                (stamp, None) if stamp.starts_with("CLIENT STAMP ") => "+OK".into(),
                 (read, None) if read.ends_with("-moving-") => "*0".into(),
                 (_, None) => match command.strip_prefix("CLUSTER NEXTMAP ") {
                     Some("-1") if *self.behind.lock().unwrap() == Some(node) => {
