@@ -5,7 +5,7 @@ use scatterback_resp::slot::{SLOT_COUNT, Slot, SlotRange};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-/// Nodes of `be3a1d5` and earlier do not tell it. This fits the default failure timeout.
+/// It holds until a map has told the real time, and fits the default failure timeout.
 const LAST_DELIVERY_DEFAULT: Duration = Duration::from_millis(864);
 
 /// One incarnation of a node. A node that is declared dead and comes back is another.
