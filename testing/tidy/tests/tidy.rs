@@ -51,13 +51,11 @@ fn the_documentation_lists_the_metrics() {
 }
 
 #[test]
-#[ignore = "the known issues are still being brought up to date"]
 fn the_documentation_lists_the_expected_failures() {
     assert_current(known_issues::PAGE, known_issues::page);
 }
 
 #[test]
-#[ignore = "the known issues are still being brought up to date"]
 fn expected_failures_and_known_issues_match() {
     assert_tidy(known_issues::check);
 }
