@@ -15,5 +15,5 @@ pub fn key(name: &str) -> String {
     let name = visible(name)
         .to_lowercase()
         .replace(char::is_whitespace, "");
-    name.trim_matches(['"', '\'']).trim_end_matches('.').into()
+    name.trim_matches(['"', '\'', '.']).into()
 }

@@ -102,3 +102,20 @@ fn status_fails_while_too_few_machines_take_writes() {
         other => Err(other),
     });
 }
+
+#[test]
+fn a_node_that_spells_a_machine_in_another_way_joins_that_machine() {
+    let mut fixture = start();
+    let mut argv = fixture.cluster.nodes()[3].argv.clone();
+    let at = argv.iter().position(|it| it == "--machine").unwrap();
+    argv[at + 1] = " \"M0\".\r".into();
+    fixture.cluster.kill(&["node-3"]).unwrap();
+    fixture.cluster.restart_with("node-3", argv).unwrap();
+    let machine = eventually("it joins again", || {
+        let status = fixture.cluster.status().map_err(|it| it.to_string())?;
+        let mut profiles = status.nodes.into_iter().map(|it| it.member.profile);
+        let moved = profiles.find(|it| it.name == "node-3" && it.machine != "m3");
+        moved.map(|it| it.machine).ok_or("not yet".to_owned())
+    });
+    assert_eq!(machine, "m0");
+}
