@@ -70,6 +70,7 @@ The test had passed because its clients wrote nothing after the restart, and the
 | reserve | verdict |
 |---|---|
 | Live and dead logs together. | Not built. It is always enough, but disks that are over a quarter full would refuse writes during a restart. |
-| **The dead logs' size, if that is more than the live less the dead.** | Chosen. A backup cannot tell how much has been copied, so it keeps all of it. Disks of the manual's size, a third full, take writes throughout. Fuller ones refuse them until the copies end. |
+| **The dead logs' size, if that is more than the live less the dead.** | Chosen. A backup cannot tell how much has been copied, so it keeps all of it. Disks that are under a third full, as the manual asks, take writes throughout. Fuller ones refuse them until the copies end. |
 
 What clients write during a restart can still leave a disk over half full, until they delete something.
+With the reserve and the copies' limit both taken out, the two earlier tests fail.

@@ -40,3 +40,14 @@ If it answers and is sure of its memory, the store is found out. If it is silent
 The coordinator also takes a report on an assignment only from its owner, which it had not checked. An operator who vouches for the store, or sets `confirm-disks off`, says that no commit is lost, and no log is ended then.
 
 **A wrong guess.** The first tests of both rules failed after their assertions had held. The simulator's observer follows maps by their version, and so ignored the maps that came after a store had gone back.
+
+## What a review tried
+
+| attack | result |
+|---|---|
+| Taking both rules out, and the wider skip, all at once | Each one's test fails. |
+| Ids of logs above 2^24, which two restarts can now bring | By reading, nothing breaks. The announcer shifts an id by 40 bits and so drops the high ones, but needs only that two processes differ. |
+| The other uses of an assignment's id, in watches and cursors | By reading, each is compared only within one log's life. |
+| An operator who vouches for a store that has lost a commit | By reading, 0.1.0 still skipped the ids then, and now nothing guards them. The guarantees already exclude that case. |
+| The assertions of a recovery's phases, of the proof, and that writes outrank sources, which now stop release builds | By reading, no order, lost end or stored end without its highest number reaches one. Only a recovery writes its log's end, and none acts while its record is being written. The test suite's quiet, random and wide seeds met none. |
+| `wait-for-members` of 1 s, with the old wait put back | Its test fails. |

@@ -73,3 +73,7 @@ stays active under it.
 | A list of commands that begins with `*4` | **It passed for harmless text.** It now stops the restore. |
 | A file that is named together with its folder | **It was loaded twice.** Mended. |
 | Checksums, a CSV file, a manifest with CRLF or a byte order mark, a second copy of a manifest, a dangling link | Loaded, or named with the cause. A CSV file is only named, since no rule tells it from a note. |
+| Two clusters' seeds, of which ours answers after 500 ms | **The proxy serves the other, and logs nothing.** Left so, and in the manual: it cannot know which was meant, and waiting longer delays every start beside a dead seed. |
+| A cluster of 0.1.0 that is made anew at the same addresses | A proxy follows it, as a proxy of 0.1.0 does. |
+| Machines named ` M0` with a CR, `m0.`, `"m0".`, a lone byte order mark, and `m0` with a full-width letter | **The third counted apart.** Mended. The fourth becomes the empty name, and the last still counts apart. |
+| Taking out the checks of the cluster, of saved logs, of refused writes and of spellings | The first three fail their tests. **Nothing tested that the coordinator respells,** and now a test does. |

@@ -12,3 +12,9 @@
 | random seeds | Three in 19 block all datagrams. Every other client stamps its requests, by a clock that is slow by a twelfth. Old builds confirm nothing, and show no clock. | These add cases. |
 | the proxy's scripted nodes | They answer `CLIENT STAMP`, without showing it to the script. | It is no request of a client. |
 | `testing/reproductions/loss/paused_clock.py` | It no longer turns `confirm-lease` on. | It now tests the default. |
+
+## Review
+
+A second reader compared the simulator's scripts, faults and setups with release 0.1.0's. The hidden pause's script is the same line for line, and the three races only gain a check. Approved.
+The longer wait in `lose_segment_after_its_replay` is a change of timing after a failure. It is approved because it comes before the scene is set, and nothing promises that a scrubber finds a loss within 5 s.
+The mutants, the proxy's scripted nodes and `paused_clock.py` were not compared.

@@ -36,3 +36,12 @@ The simulated operator used to give up later writes with each loss if the builds
 
 The text of release 0.1.0's `messages.txt` was edited where a type has changed: `Some(x)` became `x` in `heard_inquiry` and
 in a pong's `fence`, an acknowledgement's `counter` and `knows_gap`, and `Watching` became `Watching(None)`. No byte of a sample was changed.
+
+## Review
+
+A second reader compared the simulator's changed tests and `real/upgrades.rs` with release 0.1.0's, and went by the names of the tests in the files and halves that were deleted whole.
+
+- Each deleted test needs a process or a level that is now refused. The rolls keep their steps and crashes, and the tests of stored ends keep their assertions. Approved.
+- Two deleted tests also stood for old *data*: a crash of a master whose segments have no directories, and collections without a sum. The first is still met by `every_directory_is_cut_off`,
+  and the second by two tests in the port's `torn.rs`, though no longer in a whole cluster.
+- The sample files were not compared.

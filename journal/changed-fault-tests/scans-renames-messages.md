@@ -10,3 +10,11 @@
 | `a_subscriber_that_is_being_closed_does_not_get_its_channel_back` | The node's `missed` dismisses the subscriber, where a message without a stamp did. | Only development builds sent those. The race and the assertion are the same. |
 | `a_subscriber_is_closed_once_if_a_message_without_a_stamp_may_come_twice`, `a_node_that_does_not_know_of_stamps_takes_subscriptions`, `scripts_whose_messages_an_old_node_cannot_withhold_are_refused_before_any_write`, `at_an_old_node_a_script_waits_for_the_earlier_commands`, `scripts_in_two_slots_are_refused_while_a_slot_could_go_to_an_old_node`, `a_node_says_that_all_can_withhold_messages_only_at_feature_level_4` | Deleted with their code. | They need a node from before 0.1.0, or a feature level below 4. |
 | The comparison with Valkey | `HGETDEL` gets a wrong word or a wrong count, and no longer both at once. | Valkey 9.1.0 then names the count and 9.1.2 the word. Naming the count passes the own tests of both. |
+
+## Review
+
+A second reader compared `walks.rs`, `maps.rs`, `moves.rs` and the port's `messages.rs` with release 0.1.0's, and went by the names of the proxy's deleted tests.
+
+- The three twins with `CLUSTERSCAN` do not replace the expected failures, whose command still misses keys in silence. They are accepted as limits, because the guarantees name all three cases.
+- `a_recovery_of_other_slots_does_not_keep_a_master_from_being_scanned` and the others in `maps.rs` keep their assertions, and the test of the lost note demands more. Approved.
+- The changes to `doubts.rs`, to the subscriber's race and to the comparison with Valkey were not compared.
