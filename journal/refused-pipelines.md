@@ -38,6 +38,7 @@ Holding alone did that, since no request was refused.
 **A wrong guess.** We then forced refusals, with seeks of 20 ms and 200 callers. redis-py and go-redis had no wrong key, but ioredis had 2,300 of 12,000, although both commands of each pair were refused.
 It sends each command that got `-TRYAGAIN` to a random node, and follows the redirection from there, so the two race. Refusing in order is therefore not enough: at most one of them may be retried.
 Those behind a slot's first `-TRYAGAIN` now get `-UNAVAILABLE`, which means no effect too, and which no library retries. A `-MOVED` to the node itself would keep the order, but some clients take that for a fault.
+In the same scene ioredis then had 0 wrong of 8,860 and 0 of 20,489. That scene is an overload, and the callers see it: ioredis got 21,000 to 39,000 errors, and in one run every batch of go-redis had one.
 
 ## The costs
 

@@ -29,6 +29,7 @@ Many old tests drove calls that no longer exist (`defer`, `note_neglect`), or pi
 | `a_client_that_may_only_read_holds_up_no_write` | | **Given up.** A reader that hangs up can delay writes by the line's bound, about 20,000 requests' work. That bound was a second or more. |
 | The two on deferral, and five of the runtime's on closes behind a crowd or in the middle of a turn | A close that is still in the listener's queue, or that comes between a poll and a read, is told first. | **Weaker.** That was the wait for the crowd, which was itself a known bug. Such a client is still protected if it has waited 20 ms, but not if it closed at once. A pause in the middle of a turn is followed by a second poll, which no test forces. `closes_are_told_in_one_turn_and_in_their_order...` remains. |
 | `departures.rs` | Random clients: no write after a later one. | The same property. Its clients now close at once in the gentle trials, and have given up in the others. Their unread input takes up to 50 and 500 ms a request, not 1.2 and 5 s, since the line is bounded by work and a real driver reads it at once. |
+| The script `master/connection_flood` | A client that closes at once, behind a flood of connections, keeps its order. | **Weaker,** as two rows above. Unchanged, it had 9 of 18 values replaced. Its client now waits 40 ms before it closes. |
 | `hanging_up.rs`: `no_write_runs_after_a_close_that_is_behind_unread_requests` | 6,404 writes of a half-closed client to its own key were refused. | The same scene, and all must run. The file's other eleven tests are unchanged. |
 
 ## Refusals

@@ -236,6 +236,10 @@ impl Presence {
             self.seen_at = self.seen_at.min(closed_at).max(data_at).max(before_close);
         }
         let mut since = self.waiting_since.min(data_at);
+        // Reading a full socket lets in the rest and the close together, however long ago those were sent.
+        if !self.is_open() {
+            since = since.min(self.seen_at);
+        }
         if self.is_deep && !is_reset {
             since = since.max(self.replied_at);
         }
@@ -339,7 +343,7 @@ mod tests {
     #[test]
     fn only_a_client_that_has_waited_has_given_up_however_late_that_is_seen() {
         assert_eq!(hung_up_after(19).vouch(at(1000)), Time::NEVER);
-        assert_eq!(hung_up_after(20).vouch(at(1000)), at(100));
+        assert_eq!(hung_up_after(20).vouch(at(1000)), at(110));
         assert_eq!(hung_up_after(20).after_late(at(1000), 0), Verdict::GivenUp);
     }
 
@@ -365,6 +369,7 @@ mod tests {
         presence.observe(at(501), sighting(Socket::Open, 0, 0));
         assert_eq!(presence.after_late(at(501), 0), Verdict::Undecided);
         let mut closed = presence;
+        closed.note_request(at(501));
         closed.observe(at(502), sighting(Socket::HungUp, 0, 0));
         assert_eq!(closed.vouch(at(502)), at(0));
         presence.observe(at(502), sighting(Socket::Open, 1, 1));
