@@ -53,7 +53,7 @@ node. Only a second thread could stop it, and it could not do so safely.
 
 ## The fuzzer
 
-The fuzzer, [`expensive`](../crates/commands/tests/port/expensive/mod.rs), parses each command's usage line, and fills
+The fuzzer, [`expensive`](../crates/port/tests/port/expensive/mod.rs), parses each command's usage line, and fills
 it with arguments that are slow to parse, compare or match. It runs the result on every type of value, in several
 shapes, and it finds those types by trying each command on an empty key. It keeps the slowest request, and the slowest
 for its size. It then varies those, and repeats them in a transaction and in a pipeline.
@@ -73,7 +73,7 @@ It still missed all that the later review found, for four reasons.
   with the most time for each unit of work that it was charged, and enlarges that.
 - **It knew one state:** one connection, a few megabytes, all saved, and a map that never changed. A slip even kept the
   long values out of its lists, sets and streams. It now sends pipelines on 32 connections at once, and
-  [`states`](../crates/commands/tests/port/expensive/states.rs) runs every command on values of 200 MB and on keys with
+  [`states`](../crates/port/tests/port/expensive/states.rs) runs every command on values of 200 MB and on keys with
   unsaved versions. That also lets 32 connections leave watches, subscriptions or blocked keys behind, and then changes
   the map, ends the lease, moves all slots, or hangs up.
 

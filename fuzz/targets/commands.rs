@@ -9,7 +9,7 @@
 #[path = "../../crates/scatterback/tests/real/differential/lua.rs"]
 mod lua;
 #[allow(dead_code)]
-#[path = "../../crates/commands/tests/port/rig.rs"]
+#[path = "../../crates/port/tests/port/rig.rs"]
 mod rig;
 #[allow(dead_code)]
 #[path = "../../crates/scatterback/tests/real/differential/script.rs"]

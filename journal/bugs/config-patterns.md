@@ -9,7 +9,7 @@ limited their matching, but did not count it toward the turn either.
 
 **Fix.** All three count it. Besides, a turn now ends after 10 ms of processor time, whatever has been counted.
 
-**Test.** `matching_patterns_uses_up_the_turn` in [`prices.rs`](../../crates/commands/tests/port/prices.rs).
+**Test.** `matching_patterns_uses_up_the_turn` in [`prices.rs`](../../crates/port/tests/port/prices.rs).
 
 **Cost.** None.
 

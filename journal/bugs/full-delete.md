@@ -8,7 +8,7 @@
 
 **Fix.** Such a record draws on [the allowance for receipts](receipts-fill-reserve.md).
 
-**Test.** `a_full_node_answers_requests_that_add_nothing_but_their_receipts`, in [exactly_once.rs](../../crates/commands/tests/port/exactly_once.rs).
+**Test.** `a_full_node_answers_requests_that_add_nothing_but_their_receipts`, in [exactly_once.rs](../../crates/port/tests/port/exactly_once.rs).
 
 **Cost.** A full node may hold up to 0.5% more.
 

@@ -14,8 +14,8 @@ only through a function that charges it, and Lua and the RDB reader use the same
 pays for, leaves such numbers alone. Behind all prices there is now [a limit on processor
 time](../expensive-requests.md#the-limit-on-processor-time).
 
-**Test.** `numbers_that_are_hard_to_parse_are_charged` in [`prices.rs`](../../crates/commands/tests/port/prices.rs). The
-limit is tested in [`time_limit.rs`](../../crates/commands/tests/port/time_limit.rs), where look-ups are made slow on
+**Test.** `numbers_that_are_hard_to_parse_are_charged` in [`prices.rs`](../../crates/port/tests/port/prices.rs). The
+limit is tested in [`time_limit.rs`](../../crates/port/tests/port/time_limit.rs), where look-ups are made slow on
 purpose, and on real processes by `a_request_is_refused_once_it_has_had_its_processor_time`.
 
 **Cost.** A request may have only about 1,000 numbers of over 19 digits with extreme exponents. The limit on time costs

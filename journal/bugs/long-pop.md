@@ -8,7 +8,7 @@
 
 **Fix.** A request that runs over 10 s after it was sent has that time noted in its receipt, which ages from it. The dedup watermark still rises only to sending times, so a node's fast clock cannot push it into the future.
 
-**Test.** `a_pop_that_was_blocked_for_long_keeps_its_receipt`, in [exactly_once.rs](../../crates/commands/tests/port/exactly_once.rs).
+**Test.** `a_pop_that_was_blocked_for_long_keeps_its_receipt`, in [exactly_once.rs](../../crates/port/tests/port/exactly_once.rs).
 
 **Cost.** Such a receipt has 8 more bytes at its end. Older builds ignore them, and age the receipt as they did.
 

@@ -18,7 +18,7 @@ still shows one instant, and misses no key that is being renamed.
 **Test.** `a_scan_returns_fewer_names_if_matching_them_is_costly`, `keys_is_answered_after_many_keys_were_deleted`,
 `an_approximate_trim_removes_only_as_much_as_it_can_afford` and
 `a_request_may_do_as_much_during_a_recovery_as_at_other_times` in
-[`prices.rs`](../../crates/commands/tests/port/prices.rs). `keys_is_answered_after_very_many_keys_of_a_slot_were_deleted`
+[`prices.rs`](../../crates/port/tests/port/prices.rs). `keys_is_answered_after_very_many_keys_of_a_slot_were_deleted`
 and the two after it cover the several turns.
 
 **Cost.** During a recovery, one request may take twice as long as at other times, and [is run again while it is held](held-request-runs-twice.md). The keys that are written

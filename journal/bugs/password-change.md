@@ -8,7 +8,7 @@
 
 **Fix.** While a write is in doubt, only a receipt settles it. After an error reply, the request is sent again with `SETTLE` in place of `acked`. The node then does not run it, and answers with an array: of the saved reply, or empty once it has saved a receipt that keeps the request from ever running. Anything else, a refused login included, is `-INDOUBT`.
 
-**Test.** `after_a_lost_answer_only_a_receipt_settles_a_write`, in [doubts.rs](../../crates/proxy/tests/doubts.rs) and in [the client's outcomes.rs](../../crates/client/tests/outcomes.rs); `a_refused_login_says_nothing_about_a_write_that_was_sent_before`; and `settling_finds_the_saved_reply_or_keeps_the_request_from_ever_running`, in [exactly_once.rs](../../crates/commands/tests/port/exactly_once.rs).
+**Test.** `after_a_lost_answer_only_a_receipt_settles_a_write`, in [doubts.rs](../../crates/proxy/tests/doubts.rs) and in [the client's outcomes.rs](../../crates/client/tests/outcomes.rs); `a_refused_login_says_nothing_about_a_write_that_was_sent_before`; and `settling_finds_the_saved_reply_or_keeps_the_request_from_ever_running`, in [exactly_once.rs](../../crates/port/tests/port/exactly_once.rs).
 
 **Cost.** `ONCE` has a new form, and an error after a lost reply takes one more round trip. An older node refuses that form, so during an upgrade such an error [can become `-INDOUBT`](old-node-cannot-settle.md).
 

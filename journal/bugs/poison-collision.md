@@ -10,7 +10,7 @@ repeat was compared with all earlier items of its hash.
 **Fix.** It is compared only with the different names of its hash. Finding even four such names takes some 2^40 tries.
 
 **Test.** `repeats_of_members_whose_hashes_collide_cost_no_more_than_others` in
-[`prices.rs`](../../crates/commands/tests/port/prices.rs).
+[`prices.rs`](../../crates/port/tests/port/prices.rs).
 
 **Cost.** None.
 

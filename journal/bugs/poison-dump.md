@@ -9,7 +9,7 @@
 
 **Fix.** The value's size is checked first, so nothing above about 20 MB is built.
 
-**Test.** `a_payload_that_is_too_large_is_not_built` in [`prices.rs`](../../crates/commands/tests/port/prices.rs).
+**Test.** `a_payload_that_is_too_large_is_not_built` in [`prices.rs`](../../crates/port/tests/port/prices.rs).
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ key's length was checked only at the append.
 not have been enough, since the longest lawful key costs too much as well.
 
 **Test.** `a_long_key_is_charged_each_time_that_it_is_written` in
-[`prices.rs`](../../crates/commands/tests/port/prices.rs).
+[`prices.rs`](../../crates/port/tests/port/prices.rs).
 
 **Cost.** A request can make fewer changes under a key of kilobytes: about 500 under the longest.
 

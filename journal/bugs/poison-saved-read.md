@@ -13,7 +13,7 @@ waits for the writes instead.
 
 **Test.** `a_read_of_what_is_saved_does_not_pay_for_the_unsaved_versions` and
 `a_read_that_steps_back_through_too_many_versions_waits_instead` in
-[`prices.rs`](../../crates/commands/tests/port/prices.rs).
+[`prices.rs`](../../crates/port/tests/port/prices.rs).
 
 **Cost.** None.
 

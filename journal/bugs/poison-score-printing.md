@@ -15,7 +15,7 @@ that they print.
 
 **Test.** `no_score_is_much_harder_to_print_than_another` and
 `a_script_is_charged_for_printing_the_numbers_that_it_passes_on` in
-[`prices.rs`](../../crates/commands/tests/port/prices.rs). `the_digits_are_those_of_the_standard_library` compares
+[`prices.rs`](../../crates/port/tests/port/prices.rs). `the_digits_are_those_of_the_standard_library` compares
 900,000 texts.
 
 **Cost.** `ZRANDMEMBER` can return only about half as many members with scores, some 110,000.

@@ -48,7 +48,7 @@ Now a client whose input has all been read notes the keys of the write that it w
 The test is `a_client_with_little_input_is_not_refused_for_having_waited_behind_a_loader`, with the three after it. At first each such client waited for a turn of the loader, and 17 of 380 were still refused behind long scripts. They now run one after another. None of 6,500 was then refused, behind loaders of 3 to 14 s. While such clients keep coming behind a slow loader, each live write still waits about a second, and the longest took 1.3 s.
 Only the client's next write is known, so one further back in its input can still be refused. So can the loader's writes to the keys of those.
 
-**That fix (75304214) was attacked** with random histories on the port's rig ([`departures.rs`](../../crates/commands/tests/port/departures.rs)), and not on real processes.
+**That fix (75304214) was attacked** with random histories on the port's rig ([`departures.rs`](../../crates/port/tests/port/departures.rs)), and not on real processes.
 They mix live clients, slow loaders, short clients with several writes or slow reads, scripts, flushes, deletions of absent keys and `ONCE`. They have no hidden closes, blocking pops or transactions.
 In 30,000 histories with the repair below, no write ran after a later one, every request ended in time, and the tables were empty at the end, by a temporary assertion. The test runs 400, which caught each of four faults that we put in.
 

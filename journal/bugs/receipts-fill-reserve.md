@@ -8,7 +8,7 @@
 
 **Fix.** At the limit, what a receipt adds beyond what its record frees is drawn from an allowance of 0.5% of the memory, at most 16 MiB. Deleting data or receipts pays it back. Receipts that add over 256 bytes may use only half, so they cannot keep deletions out.
 
-**Test.** `the_receipts_of_removals_take_little_beyond_the_limit_and_cannot_keep_deletions_out`, in [exactly_once.rs](../../crates/commands/tests/port/exactly_once.rs).
+**Test.** `the_receipts_of_removals_take_little_beyond_the_limit_and_cannot_keep_deletions_out`, in [exactly_once.rs](../../crates/port/tests/port/exactly_once.rs).
 
 **Cost.** Once the allowance is used up, a removal within `ONCE` whose receipt is larger than what it frees gets `-OOM`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The node puts `ERR ` before a script's error that begins with a word by which clients judge the effect, or repeat a request. So a script cannot redirect a client either. The Rust client also took any word that began with `NOAUTH` for a refused login.
 
-**Test.** `a_scripts_own_error_never_passes_for_a_refusal`, in [scripts.rs](../../crates/commands/tests/port/scripts.rs).
+**Test.** `a_scripts_own_error_never_passes_for_a_refusal`, in [scripts.rs](../../crates/port/tests/port/scripts.rs).
 
 **Cost.** One more difference from Valkey.
 

@@ -9,7 +9,7 @@
 **Fix.** The receipt's slot now depends on the request alone. Until the slot is found, `PUBLISH` counts 0, and a key or a first message after `TIME` or `PUBSUB` makes the node refuse the request, at any feature level. Random numbers are seeded from the request's id.
 Older nodes do none of that, so the proxy and the Rust client send such a script with the word `EARLIER` in place of `acked`, which those nodes refuse. After either refusal they send it without `ONCE`, and never repeat it. The proxy sends a read-only user's scripts as `EVAL_RO`.
 
-**Tests.** `a_script_without_declared_keys_runs_once_whatever_its_first_key_depends_on` and `a_script_without_declared_keys_does_not_run_twice_before_the_level_is_raised`, in [scripts.rs](../../crates/commands/tests/port/scripts.rs).
+**Tests.** `a_script_without_declared_keys_runs_once_whatever_its_first_key_depends_on` and `a_script_without_declared_keys_does_not_run_twice_before_the_level_is_raised`, in [scripts.rs](../../crates/port/tests/port/scripts.rs).
 `a_script_whose_slot_may_vary_runs_without_once_and_is_never_repeated`, `a_script_without_keys_runs_at_an_old_node_without_once_and_is_never_repeated` and `a_script_that_goes_without_once_cannot_write`, in [doubts.rs](../../crates/proxy/tests/doubts.rs).
 `a_script_without_keys_is_never_repeated_where_its_slot_may_vary`, in [the client's outcomes.rs](../../crates/client/tests/outcomes.rs).
 

@@ -6,12 +6,12 @@
 //! receipt on each run, and a slot that has moved gets it `-MOVED`.
 
 use crate::arguments::{Args, parse_integer};
-use crate::connection::Session;
 use crate::host::{Access, Host};
 use crate::outcome::{Blocked, Outcome, Stop, error};
 use crate::receipts::{self, RequestId};
 use crate::request::{Call, Request};
 use crate::score::parse_double;
+use crate::session::Session;
 use crate::table::Command;
 use crate::view::LOOKUP_WORK;
 use scatterback_keyspace::collection::{Collection, Type};

@@ -2,14 +2,14 @@
 
 use crate::arguments::{Args, Keyword};
 use crate::blocking::{self, Attempt};
-use crate::connection::Session;
-use crate::connection::refusals::Refusals;
 use crate::departed::Ahead;
 use crate::families::{auth, channels, transactions};
 use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
 use crate::pubsub::{Publication, Stamp};
 use crate::reply::Reply;
+use crate::session::Session;
+use crate::session::refusals::Refusals;
 use crate::shared::Shared;
 use crate::table::{Command, Run};
 use crate::users::Role;

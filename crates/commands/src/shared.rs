@@ -4,10 +4,8 @@ use crate::blocking::Waiters;
 use crate::departed::Departed;
 use crate::families::cluster::MapReplies;
 use crate::families::slowlog::Slowlog;
-use crate::latency::Latencies;
 use crate::new_keys::NewKeys;
 use crate::next_map::EncodedMap;
-use crate::parser::Parser;
 use crate::pubsub::{PubSub, Subscribed};
 use crate::receipts::Withdrawn;
 use crate::script_cache::ScriptCache;
@@ -50,8 +48,6 @@ pub struct Shared {
     pub waiters: Waiters,
     pub map_replies: MapReplies,
     pub encoded_map: EncodedMap,
-    /// Parses ahead in any connection, to find keys to prefetch.
-    pub lookahead_parser: Parser,
     /// What was last found by reading ahead.
     pub hints: Vec<Hint>,
     pub slowlog: Slowlog,
@@ -62,7 +58,6 @@ pub struct Shared {
     /// It is made for the first script, and taken while one runs.
     pub sandbox: Option<Sandbox>,
     pub stats: Stats,
-    pub latencies: Latencies,
     /// The cluster's, by the last map that this node had.
     pub feature_level: Option<FeatureLevel>,
     pub started_at: Option<Time>,

@@ -1,13 +1,15 @@
 //! Deletes the hidden entries that nobody needs any more: the pages of collections that are gone,
 //! and the receipts of quiet clients. Its deletions are requests like any.
 
-use crate::connection::{Context, Session};
-use crate::host::{Access, Writes};
+use crate::host::{Access, Host, Writes};
 use crate::outcome::Outcome;
 use crate::receipts;
 use crate::reply::Reply;
 use crate::request::{Call, Request, Standing, Tally};
+use crate::session::Session;
+use crate::shared::Shared;
 use crate::view::LOOKUP_WORK;
+use bumpalo::Bump;
 use scatterback_log::{Kind, Log, OrphanCandidate, ReceiptCursor};
 use scatterback_probes::Mutant;
 use scatterback_protocol::{Clock, Slot, Time};
@@ -25,6 +27,14 @@ const CREDIT_PER_PAGE: usize = 3 * LOOKUP_WORK;
 const CREDIT_PER_RECEIPTS: usize = 8 * LOOKUP_WORK;
 /// A turn spends no more credit than this, which takes a few milliseconds.
 const CREDIT_PER_TURN_MAX: usize = 16 << 20;
+
+/// What a turn of sweeping needs.
+pub struct Context<'a> {
+    pub clock: Clock,
+    pub host: &'a mut dyn Host,
+    pub shared: &'a mut Shared,
+    pub arena: &'a mut Bump,
+}
 
 #[derive(Default)]
 pub struct Sweeper {

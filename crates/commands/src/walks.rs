@@ -7,9 +7,9 @@
 //! client to begin again, unless a coordinator has said that the new owners knew before any walk.**
 //! A node that begins a new log has lost the slots of its last one.
 
-use crate::connection::Session;
 use crate::host::Host;
 use crate::outcome::{Outcome, error};
+use crate::session::Session;
 use scatterback_log::PLACE_STEP;
 use scatterback_protocol::message::Heirs;
 use scatterback_protocol::{AssignmentId, LogId, SlotRange, Time, Timing};

@@ -2,9 +2,10 @@
 
 use crate::expiry::ExpiryClock;
 use crate::traffic::Traffic;
-use scatterback_commands::{ClientStats, Command, CommandLatency};
+use scatterback_commands::Command;
 use scatterback_log::Usage;
 use scatterback_master::Master;
+use scatterback_port::{ClientStats, CommandLatency};
 use scatterback_protocol::admin::Figures;
 use scatterback_protocol::halves::{BackupStatus, DiskStats};
 use scatterback_protocol::health::Health;

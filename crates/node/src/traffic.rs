@@ -1,6 +1,6 @@
 //! How many requests each slot gets, for balancing and for operators.
 
-use scatterback_commands::Latencies;
+use scatterback_port::Latencies;
 use scatterback_protocol::latency::Histogram;
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{Slot, SlotRange, Time};

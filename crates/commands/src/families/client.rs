@@ -3,11 +3,11 @@
 use super::once::CLIENT_BYTES_MAX;
 use super::session::checked_name;
 use crate::arguments::{Args, Keyword, excerpt, integer, parse_integer, unknown_subcommand};
-use crate::connection::{Connection, Session};
 use crate::outcome::{NO_MAP, Outcome, SYNTAX, error, error_from, refused};
 use crate::pubsub::Scope;
 use crate::reply::Reply;
 use crate::request::Request;
+use crate::session::Session;
 use crate::table::Command;
 use crate::users::Role;
 use scatterback_protocol::{Addr, LogId, Time};
@@ -277,19 +277,16 @@ impl Inquiry {
 }
 
 /// A line of `CLIENT LIST`. It has Redis's fields in their order, since some clients parse it by
-/// position. Those that mean nothing here are 0.
+/// position. Those that mean nothing here are 0. It is given the memory of the connection's input, of its
+/// output, and of all of it.
 pub fn describe(
-    connection: &Connection,
+    session: &Session,
+    resp3: bool,
+    [qbuf, omem, total]: [usize; 3],
     is_waiting: bool,
     own_addr: Option<Addr>,
     now: Time,
 ) -> String {
-    let Connection {
-        session,
-        input,
-        output,
-        ..
-    } = connection;
     let text = String::from_utf8_lossy;
     let (id, addr, laddr) = (session.id, address(session.origin.addr), address(own_addr));
     let (name, user) = (text(&session.name), text(user(session)));
@@ -308,14 +305,9 @@ pub fn describe(
         .transaction
         .as_ref()
         .map_or(-1, |it| it.len() as i64);
-    let (qbuf, omem, total) = (
-        input.footprint(),
-        output.footprint(),
-        connection.footprint(),
-    );
     let last = last.map(Command::name);
     let cmd = last.as_ref().map_or("NULL", Keyword::as_str);
-    let (fd, resp) = (session.origin.client.0, 2 + u8::from(output.reply.resp3));
+    let (fd, resp) = (session.origin.client.0, 2 + u8::from(resp3));
     let [library, version] = session
         .library
         .clone()

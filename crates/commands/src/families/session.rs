@@ -3,10 +3,10 @@
 use super::server::REDIS_VERSION;
 use super::{auth, transactions};
 use crate::arguments::{Keyword, excerpt, integer, parse_integer};
-use crate::connection::Session;
 use crate::outcome::{Outcome, SYNTAX, error, error_from, wrong_arity};
 use crate::pubsub::Scope;
 use crate::request::{Call, Request};
+use crate::session::Session;
 use crate::view::LOOKUP_WORK;
 use scatterback_protocol::COPIES;
 

@@ -6,9 +6,9 @@
 //! millisecond.
 
 use crate::arguments::{Args, Keyword, integer, unknown_subcommand};
-use crate::connection::Session;
 use crate::outcome::{Outcome, error};
 use crate::request::Request;
+use crate::session::Session;
 use crate::table::Command;
 use scatterback_probes::Stopwatch;
 use scatterback_protocol::{Clock, Time};

@@ -2,12 +2,12 @@
 
 use super::once::PREFIX_ARGS;
 use crate::arguments::{Args, Keyword};
-use crate::connection::Session;
 use crate::lookahead::{self, DRY_RUN_WORK};
 use crate::outcome::{Outcome, Stop, error, error_from};
 use crate::parser::REQUEST_BYTES_MAX;
 use crate::receipts::{self, RequestId};
 use crate::request::Request;
+use crate::session::Session;
 use crate::shared::Shared;
 use crate::table::{Command, common_slot};
 use bumpalo::Bump;

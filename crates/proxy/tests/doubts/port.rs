@@ -1,7 +1,7 @@
 //! A real node's client port, to which a scripted node can hand its requests.
 
 #[expect(dead_code, reason = "the port's own tests use the rest")]
-#[path = "../../../commands/tests/port/rig.rs"]
+#[path = "../../../port/tests/port/rig.rs"]
 mod rig;
 
 use scatterback_protocol::Time;

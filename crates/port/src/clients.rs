@@ -1,34 +1,32 @@
 //! All of a node's client connections, and the loop that serves them.
 
-mod connections;
-mod ended;
-mod queue;
-mod scheduler;
-
-use crate::blocking;
-use crate::connection::{Connection, Context, Origin, Session, Step};
-use crate::families::client::{self, Action, Inquiry};
-use crate::host::{Access, Conditions, Host};
+use crate::connection::{Connection, Context, Step};
+use crate::connections::{Connections, Visible};
+use crate::ended;
 use crate::latency::Latencies;
-use crate::next_map::MapWaiters;
-use crate::outcome::Cause;
 use crate::output::Output;
-use crate::pubsub::{Peers, Scope, Subscribed};
-use crate::shared::{Config, Shared};
-use crate::sweeper::Sweeper;
-use crate::timer::Timer;
-use crate::users::User;
-use crate::view::LOOKUP_WORK;
+use crate::scheduler::Scheduler;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
-use connections::{Connections, Visible};
+use scatterback_commands::User;
+use scatterback_commands::blocking;
+use scatterback_commands::families::client::{self, Action, Inquiry};
+use scatterback_commands::next_map::MapWaiters;
+use scatterback_commands::session::{Origin, Session};
+use scatterback_commands::shared::{Config, Shared};
+use scatterback_commands::sweeper::{self, Sweeper};
+use scatterback_commands::timer::Timer;
+use scatterback_commands::{Access, Conditions, Host};
+use scatterback_keyspace::outcome::Cause;
+use scatterback_keyspace::view::LOOKUP_WORK;
 use scatterback_probes::Mark;
 use scatterback_protocol::late::Sighting;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::message::Heirs;
 use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_protocol::{Addr, Clock, Slot, Time};
-use scheduler::Scheduler;
+use scatterback_pubsub::{Peers, Scope, Subscribed};
+use scatterback_resp::parser::Parser;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -60,6 +58,8 @@ pub struct Clients {
     moved_shards: BTreeSet<Slot>,
     shared: Shared,
     sweeper: Sweeper,
+    latencies: Latencies,
+    lookahead_parser: Parser,
     /// What all requests have been charged.
     work: u64,
     /// Holds one request's arguments and writes, so that running it allocates nothing.
@@ -105,6 +105,8 @@ impl Clients {
                 ..Shared::default()
             },
             sweeper: Sweeper::default(),
+            latencies: Latencies::default(),
+            lookahead_parser: Parser::default(),
             work: 0,
             arena: Bump::new(),
         }
@@ -143,7 +145,7 @@ impl Clients {
         }
         self.shared.timer.begin_turn();
         // The sweeper goes first, or clients could keep the log too backlogged for its deletions.
-        let mut context = Context {
+        let mut context = sweeper::Context {
             clock,
             host,
             shared: &mut self.shared,
@@ -157,7 +159,7 @@ impl Clients {
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
         let log = host.log();
-        (self.shared.latencies).end_turn(clock.now, |seq| log.is_saved(seq));
+        self.latencies.end_turn(clock.now, |seq| log.is_saved(seq));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();
         }
@@ -196,7 +198,7 @@ impl Clients {
 
     /// How long the answered requests took, by command.
     pub fn latencies(&self) -> &Latencies {
-        &self.shared.latencies
+        &self.latencies
     }
 
     /// When a client last ran a step of `SCAN`, `KEYS` or `FLUSHALL` on whatever slots are here.
@@ -246,7 +248,7 @@ impl Clients {
         });
         self.sweeper = Sweeper::default();
         self.shared.pubsub.abandon_log();
-        self.shared.latencies.abandon_unsaved();
+        self.latencies.abandon_unsaved();
     }
 
     /// Ends the holds of the writes that waited for departed clients, once those have moved on. Returns when
@@ -388,7 +390,13 @@ impl Clients {
             selected.push(client);
             if inquiry.action == Action::List {
                 lines += &client::describe(
-                    connection,
+                    &connection.session,
+                    connection.output.reply.resp3,
+                    [
+                        connection.input.footprint(),
+                        connection.output.footprint(),
+                        connection.footprint(),
+                    ],
                     self.scheduler.held_until(client).is_some()
                         || connection.session.wait.is_some(),
                     own_addr,
@@ -501,7 +509,7 @@ impl Clients {
             let Some(connection) = self.connections.get_mut(client) else {
                 continue;
             };
-            let key = connection.input.lone_key(&mut self.shared.lookahead_parser);
+            let key = connection.input.lone_key(&mut self.lookahead_parser);
             keys.extend(key.map(|key| &*self.arena.alloc_slice_copy(key)));
         }
         host.log().prefetch(&keys);
@@ -524,6 +532,8 @@ impl Clients {
             host,
             shared: &mut self.shared,
             arena: &mut self.arena,
+            latencies: &mut self.latencies,
+            lookahead_parser: &mut self.lookahead_parser,
         };
         let (mut work, mut held) = (0, None);
         loop {

@@ -5,7 +5,7 @@
 //! start and a fate are only counted, and the clock is read once for all of them, at the turn's
 //! end.
 
-use crate::table::{Command, Keys};
+use scatterback_commands::{Command, Keys};
 use scatterback_probes::Stopwatch;
 use scatterback_protocol::latency::Histogram;
 use scatterback_protocol::{Seq, Time};

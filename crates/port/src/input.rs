@@ -1,17 +1,17 @@
 //! What a client has sent and has not been run, and since when it waits.
 
-use crate::arguments::Args;
-use crate::arguments::Keyword;
-use crate::families::once::PREFIX_ARGS;
-use crate::lookahead::{DryRuns, Finding};
-use crate::parser::{Malformed, Parsed, Parser};
-use crate::score;
-use crate::table::Command;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
+use scatterback_commands::Command;
+use scatterback_commands::arguments::Args;
+use scatterback_commands::arguments::Keyword;
+use scatterback_commands::families::once::PREFIX_ARGS;
+use scatterback_commands::lookahead::{DryRuns, Finding};
+use scatterback_commands::score;
 use scatterback_keyspace::read_ahead::Wanted;
 use scatterback_protocol::late::READ_ON_BYTES;
 use scatterback_protocol::{Slot, Time};
+use scatterback_resp::parser::{Malformed, Parsed, Parser};
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;

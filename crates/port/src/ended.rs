@@ -1,10 +1,10 @@
 //! Takes ended watches, waits and subscriptions out of the node's tables, a bounded share in each
 //! turn. Connections that close together can have millions of them.
 
-use super::connections::Connections;
-use crate::pubsub::Scope;
-use crate::shared::Shared;
-use crate::view::LOOKUP_WORK;
+use crate::connections::Connections;
+use scatterback_commands::shared::Shared;
+use scatterback_keyspace::view::LOOKUP_WORK;
+use scatterback_pubsub::Scope;
 
 pub fn are_left(shared: &Shared) -> bool {
     !shared.ended_subscriptions.is_empty()

@@ -1,7 +1,8 @@
 //! A client port on a real log, with a host that does only what a test tells it to.
 
-use scatterback_commands::{Access, Clients, Config, Host, Peers, Writes};
+use scatterback_commands::{Access, Config, Host, Writes};
 use scatterback_log::{Kind, Log, SlotState};
+use scatterback_port::Clients;
 use scatterback_probes::Mutant;
 use scatterback_protocol::late::{Sighting, Socket};
 use scatterback_protocol::machine::{ClientId, ClientPort, Outbox};
@@ -10,6 +11,7 @@ use scatterback_protocol::{
     Addr, AssignmentId, Clock, ClusterId, FeatureLevels, LogId, NodeId, Seq, Slot, SlotRange, Time,
     Timing,
 };
+use scatterback_pubsub::Peers;
 use std::time::Duration;
 
 pub const START_MS: u64 = 1_000_000_000;

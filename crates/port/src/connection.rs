@@ -1,38 +1,29 @@
 //! One client: runs its requests in order, and keeps each reply back until it may be sent.
 
-pub mod freshness;
-pub mod refusals;
-mod sender;
-
-use crate::blocking::Wait;
-use crate::families::auth::{UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX};
-use crate::families::channels::ANNOUNCING_MAX;
-use crate::families::client::{Fence, Inquiry};
-use crate::families::scans::Listing;
-use crate::families::slowlog;
-use crate::families::transactions::{self, Transaction};
 use crate::hold;
-use crate::host::{Access, Conditions, Host};
 use crate::input::{Input, WINDOW_BYTES};
-use crate::lookahead::{self, DRY_RUN_WORK};
-use crate::outcome::{Cause, Outcome, Stop, refused};
+use crate::latency::Latencies;
 use crate::output::Output;
-use crate::parser::Parsed;
-use crate::pubsub::Subscribed;
-use crate::request::{self, Request, Standing, Tally};
-use crate::shared::{Config, Shared};
-use crate::table::Command;
-use crate::users::Role;
-use crate::watches::Watched;
+use crate::sender::Sender;
 use bumpalo::Bump;
-use freshness::Freshness;
-use refusals::Refusals;
+use scatterback_commands::Command;
+use scatterback_commands::families::auth::{
+    UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX,
+};
+use scatterback_commands::families::channels::ANNOUNCING_MAX;
+use scatterback_commands::families::slowlog;
+use scatterback_commands::families::transactions::{self, Transaction};
+use scatterback_commands::lookahead::{self, DRY_RUN_WORK};
+use scatterback_commands::request::{self, Request, Standing, Tally};
+use scatterback_commands::session::{Session, refusals::Refusals};
+use scatterback_commands::shared::Shared;
+use scatterback_commands::{Access, Conditions, Host};
+use scatterback_keyspace::outcome::{Cause, Outcome, Stop, refused};
 use scatterback_keyspace::read_ahead::read_ahead;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::late::{FULL_BYTES, Sighting, Socket, Stamp};
-use scatterback_protocol::machine::ClientId;
-use scatterback_protocol::{Addr, Clock, Slot, Time};
-use sender::Sender;
+use scatterback_protocol::{Clock, Slot, Time};
+use scatterback_resp::parser::{Parsed, Parser};
 
 const NOT_JOINED: &str = "TRYAGAIN this node has not joined the cluster; after a power cut, an operator must run `scatterback confirm-disks`";
 /// What parsing and answering a request costs, in bytes copied.
@@ -51,68 +42,15 @@ pub struct Connection {
     refusals: Option<Box<Refusals>>,
 }
 
-/// What commands remember about their connection.
-#[derive(Default)]
-pub struct Session {
-    pub id: u64,
-    pub origin: Origin,
-    pub name: Box<[u8]>,
-    /// The name and the version of the client's library.
-    pub library: Option<Box<[Box<[u8]>; 2]>>,
-    pub user: Box<[u8]>,
-    /// When it was answered, and what it ran.
-    pub last_request: Option<(Time, Option<&'static Command>)>,
-    /// None until it has authenticated. Until then it is an unauthenticated client.
-    pub role: Option<Role>,
-    pub requests_as_unauthenticated: u8,
-    pub was_seen_as_unauthenticated: bool,
-    /// The client would rather retry than have a request held.
-    pub no_hold: bool,
-    /// It has sent `CLIENT ORDERED ON`.
-    pub is_ordered: bool,
-    /// The version that it gave with that. A node with an older map does not publish for it.
-    pub map_version_min: u64,
-    /// What it last gave to `CLIENT FENCE`.
-    pub fence: Option<Box<Fence>>,
-    pub transaction: Option<Box<Transaction>>,
-    pub watched: Watched,
-    pub subscribed: Subscribed,
-    /// Since when a subscription has been waiting for other nodes to know of it.
-    pub subscribing_since: Option<Time>,
-    /// The last request, if the port has yet to answer it.
-    pub inquiry: Option<Box<Inquiry>>,
-    /// How far an unfinished `FLUSHALL` has come.
-    pub flush_cursor: Option<u64>,
-    pub listing: Option<Box<Listing>>,
-    /// Since when `CLUSTER NEXTMAP` has been waiting.
-    pub awaits_map_since: Option<Time>,
-    /// How many requests it has finished.
-    pub requests: u64,
-    /// When the front request was first run, if that was in an earlier turn.
-    pub began: Option<Time>,
-    pub freshness: Freshness,
-    /// What the front request is blocked for.
-    pub wait: Option<Box<Wait>>,
-    /// The client sends nothing more, and may have gone.
-    pub has_hung_up: bool,
-    /// Nothing more is run, and the connection ends when its replies are sent.
-    pub quitting: bool,
-}
-
-/// What stays the same for as long as a connection is open.
-#[derive(Clone, Copy, Default)]
-pub struct Origin {
-    pub client: ClientId,
-    pub addr: Option<Addr>,
-    pub opened_at: Time,
-}
-
-/// What a turn needs from outside the connection.
+/// What a connection's turn needs from outside.
 pub struct Context<'a> {
     pub clock: Clock,
     pub host: &'a mut dyn Host,
     pub shared: &'a mut Shared,
     pub arena: &'a mut Bump,
+    pub latencies: &'a mut Latencies,
+    /// Parses ahead in any connection, to find keys to prefetch.
+    pub lookahead_parser: &'a mut Parser,
 }
 
 pub enum Step {
@@ -136,26 +74,6 @@ pub struct Hold {
     pub until: Time,
     /// What the attempt cost.
     pub work: usize,
-}
-
-impl Session {
-    pub fn new(id: u64, origin: Origin, config: &Config) -> Session {
-        Session {
-            id,
-            origin,
-            role: config.users.is_empty().then_some(Role::Admin),
-            ..Session::default()
-        }
-    }
-
-    /// Ends its watches and subscriptions. They leave the node's tables over the next turns.
-    pub fn unregister(&mut self, shared: &mut Shared) {
-        self.watched.clear(&mut shared.watches);
-        if !self.subscribed.is_empty() {
-            let ended = (self.origin.client, std::mem::take(&mut self.subscribed));
-            shared.ended_subscriptions.push(ended);
-        }
-    }
 }
 
 impl Connection {
@@ -328,7 +246,7 @@ impl Connection {
         if let Some(command) = tally.command.filter(|_| self.session.transaction.is_none()) {
             let since = self.input.waiting_since().or(self.session.began);
             let (since, gate) = (since.unwrap_or(context.clock.now), self.output.last_gate());
-            context.shared.latencies.note(command, since, gate);
+            context.latencies.note(command, since, gate);
         }
         if work >= slowlog::WORK_TIMED_MIN || self.session.began.is_some() {
             let args = self.input.args(context.arena);
@@ -485,10 +403,7 @@ impl Connection {
     fn run(&mut self, context: &mut Context) -> (Outcome, Tally) {
         context.arena.reset();
         (self.session.freshness).note_input(self.input.ends(), context.host);
-        if let Some(upcoming) = self
-            .input
-            .upcoming(&mut context.shared.lookahead_parser, context.arena)
-        {
+        if let Some(upcoming) = self.input.upcoming(context.lookahead_parser, context.arena) {
             context.host.log().prefetch(upcoming.keys);
             read_ahead(
                 context.host.log(),
@@ -574,7 +489,7 @@ impl Connection {
             && !request.shared.timer.deadline().has_passed()
             && let Some((args, length)) = self
                 .input
-                .next_for_dry_run(&mut request.shared.lookahead_parser, request.arena)
+                .next_for_dry_run(context.lookahead_parser, request.arena)
         {
             request.tally.work += REQUEST_WORK + length;
             // To run a costly request again would double the turn, and would show nothing new.

@@ -1,8 +1,9 @@
 //! The table of open connections, and what is derived from their state: which of them the driver
 //! should look at, which wait for the log, and how much memory they take.
 
-use super::queue::ClientQueue;
-use crate::connection::{Connection, Session};
+use crate::connection::Connection;
+use crate::queue::ClientQueue;
+use scatterback_commands::session::Session;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{Seq, Time};
 use std::collections::BTreeSet;

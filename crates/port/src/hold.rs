@@ -3,7 +3,7 @@
 //! The requests behind it wait with it. Refusing it sooner would not help them, since they must not
 //! overtake it (rule: refusals-are-not-overtaken).
 
-use crate::outcome::Cause;
+use scatterback_keyspace::outcome::Cause;
 use scatterback_protocol::Time;
 use std::time::Duration;
 

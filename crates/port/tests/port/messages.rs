@@ -1,11 +1,12 @@
 //! No subscriber is skipped, and a connection that has been replaced has no further effect.
 
 use crate::rig::{Rig, addr, encode, member};
-use scatterback_commands::{Access, Peers};
+use scatterback_commands::Access;
 use scatterback_protocol::Timing;
 use scatterback_protocol::machine::{ClientId, ClientPort, Outbox};
 use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_protocol::{ClusterId, LogId, NodeId, Time};
+use scatterback_pubsub::Peers;
 use std::time::Duration;
 
 #[test]

@@ -1,8 +1,8 @@
 //! A connection's replies, in order, each kept back until what it shows is saved.
 
-use crate::reply::Reply;
 use scatterback_log::Log;
 use scatterback_protocol::{Seq, Time};
+use scatterback_resp::reply::Reply;
 use std::collections::VecDeque;
 
 /// Beyond these, the connection's requests wait. The room is generous because many clients write a

@@ -1,4 +1,4 @@
-//! What requests cost without a network or backups: `cargo bench -p scatterback-commands`. An argument
+//! What requests cost without a network or backups: `cargo bench -p scatterback-port`. An argument
 //! picks one group: `strings`, `hashes`, `board`, `queue` or `time-limit`.
 
 #[expect(dead_code, reason = "the tests use more of it")]

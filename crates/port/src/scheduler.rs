@@ -1,9 +1,9 @@
 //! Whose turn it is: the connections that may have a request to run, and those whose front request
 //! has to wait.
 
-use super::queue::ClientQueue;
 use crate::connection::Hold;
-use crate::host::Conditions;
+use crate::queue::ClientQueue;
+use scatterback_commands::Conditions;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{Slot, Time};
 use std::collections::BTreeMap;

@@ -1,0 +1,92 @@
+//! What commands remember about their connection.
+
+pub mod freshness;
+pub mod refusals;
+
+use crate::blocking::Wait;
+use crate::families::client::{Fence, Inquiry};
+use crate::families::scans::Listing;
+use crate::families::transactions::Transaction;
+use crate::pubsub::Subscribed;
+use crate::shared::{Config, Shared};
+use crate::table::Command;
+use crate::users::Role;
+use crate::watches::Watched;
+use freshness::Freshness;
+use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::{Addr, Time};
+
+#[derive(Default)]
+pub struct Session {
+    pub id: u64,
+    pub origin: Origin,
+    pub name: Box<[u8]>,
+    /// The name and the version of the client's library.
+    pub library: Option<Box<[Box<[u8]>; 2]>>,
+    pub user: Box<[u8]>,
+    /// When it was answered, and what it ran.
+    pub last_request: Option<(Time, Option<&'static Command>)>,
+    /// None until it has authenticated. Until then it is an unauthenticated client.
+    pub role: Option<Role>,
+    pub requests_as_unauthenticated: u8,
+    pub was_seen_as_unauthenticated: bool,
+    /// The client would rather retry than have a request held.
+    pub no_hold: bool,
+    /// It has sent `CLIENT ORDERED ON`.
+    pub is_ordered: bool,
+    /// The version that it gave with that. A node with an older map does not publish for it.
+    pub map_version_min: u64,
+    /// What it last gave to `CLIENT FENCE`.
+    pub fence: Option<Box<Fence>>,
+    pub transaction: Option<Box<Transaction>>,
+    pub watched: Watched,
+    pub subscribed: Subscribed,
+    /// Since when a subscription has been waiting for other nodes to know of it.
+    pub subscribing_since: Option<Time>,
+    /// The last request, if the port has yet to answer it.
+    pub inquiry: Option<Box<Inquiry>>,
+    /// How far an unfinished `FLUSHALL` has come.
+    pub flush_cursor: Option<u64>,
+    pub listing: Option<Box<Listing>>,
+    /// Since when `CLUSTER NEXTMAP` has been waiting.
+    pub awaits_map_since: Option<Time>,
+    /// How many requests it has finished.
+    pub requests: u64,
+    /// When the front request was first run, if that was in an earlier turn.
+    pub began: Option<Time>,
+    pub freshness: Freshness,
+    /// What the front request is blocked for.
+    pub wait: Option<Box<Wait>>,
+    /// The client sends nothing more, and may have gone.
+    pub has_hung_up: bool,
+    /// Nothing more is run, and the connection ends when its replies are sent.
+    pub quitting: bool,
+}
+
+/// What stays the same for as long as a connection is open.
+#[derive(Clone, Copy, Default)]
+pub struct Origin {
+    pub client: ClientId,
+    pub addr: Option<Addr>,
+    pub opened_at: Time,
+}
+
+impl Session {
+    pub fn new(id: u64, origin: Origin, config: &Config) -> Session {
+        Session {
+            id,
+            origin,
+            role: config.users.is_empty().then_some(Role::Admin),
+            ..Session::default()
+        }
+    }
+
+    /// Ends its watches and subscriptions. They leave the node's tables over the next turns.
+    pub fn unregister(&mut self, shared: &mut Shared) {
+        self.watched.clear(&mut shared.watches);
+        if !self.subscribed.is_empty() {
+            let ended = (self.origin.client, std::mem::take(&mut self.subscribed));
+            shared.ended_subscriptions.push(ended);
+        }
+    }
+}

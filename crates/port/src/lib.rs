@@ -1,0 +1,32 @@
+//! A node's client port: its connections and whose turn it is, without I/O.
+//!
+//! Bytes come in through [`Clients`], which takes turns among the connections, and has the `commands`
+//! crate run their requests. A reply stays in the connection's `Output` until all that it shows is saved.
+//!
+//! | file | concept |
+//! |---|---|
+//! | `clients` | the loop that serves all connections: start here |
+//! | `connections`, `ended` | the table of open ones, and tidying up after closed ones |
+//! | `scheduler`, `queue` | whose turn it is |
+//! | `connection`, `hold` | one of them, and how long its request may be held |
+//! | `sender` | until when the node vouches for a client's writes |
+//! | `input` | from bytes to requests |
+//! | `output` | from replies to bytes, once they are saved |
+//! | `latency` | how long requests take, for the metrics |
+
+#![warn(missing_docs)]
+
+mod clients;
+mod connection;
+mod connections;
+mod ended;
+mod hold;
+mod input;
+mod latency;
+mod output;
+mod queue;
+mod scheduler;
+mod sender;
+
+pub use clients::{ClientStats, Clients};
+pub use latency::{CommandLatency, Latencies};
