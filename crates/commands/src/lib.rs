@@ -46,7 +46,7 @@ pub mod shared;
 mod stats;
 pub mod sweeper;
 mod table;
-pub mod timer;
+mod timer;
 mod users;
 mod walks;
 mod watches;

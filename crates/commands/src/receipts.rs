@@ -32,6 +32,14 @@ const GIVEN_UP: &[u8] = b"-ERR this request was given up before it had run\r\n";
 const LATE_MS: u64 = 10_000;
 const WITHDRAWN_MAX: usize = 1 << 16;
 
+/// What the node keeps about `ONCE` outside its log.
+#[derive(Default)]
+pub struct Ledger {
+    /// How many requests found no receipts of their client in their slot, since the sweeper last looked.
+    pub begun: usize,
+    pub withdrawn: Withdrawn,
+}
+
 /// The requests that were last named in `CLIENT WITHDRAW`. They may be waiting on any connection.
 /// Settling one would be a write, and would wait for the same backlog.
 #[derive(Default)]
@@ -113,7 +121,7 @@ pub fn run_once<'a, 'log>(
     let mut receipts = match call.keys.get(key)? {
         Some(value) => Receipts::decode(value.bytes)?,
         None => {
-            call.shared.receipts_begun += 1;
+            call.ledger.begun += 1;
             Receipts {
                 dedup_watermark_ms: dedup_watermark_ms(&mut call.keys)?,
                 ..Receipts::default()
@@ -148,7 +156,7 @@ pub fn run_once<'a, 'log>(
         ));
     }
     // Its receipt would stay until that time had passed. But a doubt must be settled all the same.
-    let lead_ms_max = call.shared.config.receipts_kept.as_millis() as u64 / 2;
+    let lead_ms_max = call.receipts_kept.as_millis() as u64 / 2;
     if !id.is_settling
         && id.sent_ms > call.keys.wall_ms.saturating_add(lead_ms_max)
         && id.sent_ms > dedup_watermark_ms(&mut call.keys)?.saturating_add(1)
@@ -158,7 +166,7 @@ pub fn run_once<'a, 'log>(
     let reply = if id.is_settling {
         answer_settling(call, GIVEN_UP);
         GIVEN_UP
-    } else if call.shared.withdrawn.contains(id) {
+    } else if call.ledger.withdrawn.contains(id) {
         return Err(refused("TRYAGAIN this request was withdrawn"));
     } else {
         body(call)?;

@@ -6,20 +6,24 @@ use crate::departed::Ahead;
 use crate::families::{auth, channels, transactions};
 use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
-use crate::pubsub::{Publication, Stamp};
+use crate::pubsub::{PubSub, Publication, Stamp};
+use crate::receipts::Ledger;
 use crate::reply::Reply;
+use crate::script_cache::ScriptCache;
 use crate::session::Session;
 use crate::session::refusals::Refusals;
 use crate::shared::Shared;
+use crate::stats::Stats;
 use crate::table::{Command, Run};
 use crate::users::Role;
 use crate::view::{Effects, FRESH_BYTE_WORK, REQUEST_WORK_MAX, STEP_WORK, View};
-use crate::written;
+use crate::written::{self, Written};
 use bumpalo::Bump;
 use scatterback_log::{AppendError, Kind, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::late;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
+use std::time::Duration;
 
 /// One request, and all that it may touch. Commands about the node or the connection are given
 /// this.
@@ -89,13 +93,12 @@ pub struct Tally {
     pub may_have_published: bool,
 }
 
-/// All that a command on keys is given.
+/// All that a command on keys is given. Most need only the first three fields.
 pub struct Call<'a: 'log, 'log> {
     pub args: Args<'a>,
     pub keys: View<'a, 'log>,
     pub reply: &'log mut Reply,
     pub attempt: Attempt<'a>,
-    pub shared: &'log mut Shared,
     /// None if the request has named no key. The view must then not be used.
     pub slot: Option<Slot>,
     /// Its slot, if it has one, is that of the first key that a script of it has touched.
@@ -113,6 +116,15 @@ pub struct Call<'a: 'log, 'log> {
     pub is_repeated: bool,
     /// The client knows of a death that this node's map may not show.
     pub is_map_behind: bool,
+    /// For the commands that publish, or ask about subscribers.
+    pub(crate) pubsub: &'log PubSub,
+    /// For scripts, which count the commands that they run.
+    pub(crate) scripts: &'log mut ScriptCache,
+    pub(crate) stats: &'log mut Stats,
+    /// For `ONCE`.
+    pub(crate) ledger: &'log mut Ledger,
+    pub(crate) receipts_kept: Duration,
+    written: &'log mut Written,
     stamp: late::Stamp,
 }
 
@@ -268,7 +280,12 @@ impl<'a> Request<'a> {
             keys,
             reply: self.reply,
             attempt: Attempt::default(),
-            shared: self.shared,
+            pubsub: &self.shared.pubsub,
+            scripts: &mut self.shared.scripts,
+            stats: &mut self.shared.stats,
+            ledger: &mut self.shared.ledger,
+            receipts_kept: self.shared.config.receipts_kept,
+            written: &mut self.shared.written,
             slot,
             names_no_key: slot.is_none() || self.tally.found_slot.is_some(),
             script_seed: None,
@@ -420,7 +437,7 @@ impl<'a> Request<'a> {
             }
         }
         Mark::WriteOutOfMemory.hit();
-        self.shared.last_out_of_memory = Some(self.clock.now);
+        self.shared.census.last_out_of_memory = Some(self.clock.now);
         refused("OOM command not allowed: there is no room for more data")
     }
 
@@ -578,7 +595,7 @@ impl<'a> Call<'a, '_> {
             outcome => outcome?,
         }
         if let Some(overwrites) = overwrites {
-            let written = &mut self.shared.written;
+            let written = &mut *self.written;
             (command.keys_in(args)).for_each(|key| written.name(key, overwrites));
         }
         let replied = self.reply.written().len() - before;
@@ -589,7 +606,7 @@ impl<'a> Call<'a, '_> {
     /// It is as if they had been written just before that.
     #[cold]
     fn skip_overwritten(&mut self, stride: usize) -> Outcome {
-        let (written, stamp) = (&mut self.shared.written, self.stamp);
+        let (written, stamp) = (&mut *self.written, self.stamp);
         let kept =
             (self.args[1..].chunks(stride)).filter(|it| !written.is_overwritten(it[0], stamp));
         let args: Vec<_> = self.args[..1]

@@ -20,6 +20,8 @@ pub struct ScriptCache {
     /// its origin is in both.
     queues: [VecDeque<(Digest, usize)>; 2],
     bytes: [usize; 2],
+    /// It is made for the first script, and taken while one runs.
+    pub sandbox: Option<scatterback_lua::Sandbox>,
 }
 
 /// A client that makes up a new script for every `EVAL` must not push out those that were loaded.

@@ -7,7 +7,7 @@ use crate::families::slowlog::Slowlog;
 use crate::new_keys::NewKeys;
 use crate::next_map::EncodedMap;
 use crate::pubsub::{PubSub, Subscribed};
-use crate::receipts::Withdrawn;
+use crate::receipts::Ledger;
 use crate::script_cache::ScriptCache;
 use crate::stats::Stats;
 use crate::timer::{TimeLimit, Timer};
@@ -16,7 +16,6 @@ use crate::walks::Walks;
 use crate::watches::Watches;
 use crate::written::Written;
 use scatterback_keyspace::read_ahead::Hint;
-use scatterback_lua::Sandbox;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{FeatureLevel, Time};
 use std::time::Duration;
@@ -39,44 +38,57 @@ pub struct Config {
     pub time_limit: Option<TimeLimit>,
 }
 
-/// What commands share among connections.
+/// What lasts from one request to the next, on any connection. Only commands about the node or the
+/// connection see it. The port uses the public fields.
 #[derive(Default)]
 pub struct Shared {
     pub config: Config,
     pub timer: Timer,
+    pub census: Census,
+    pub stats: Stats,
+    pub slowlog: Slowlog,
     pub watches: Watches,
     pub waiters: Waiters,
-    pub map_replies: MapReplies,
-    pub encoded_map: EncodedMap,
-    /// What was last found by reading ahead.
-    pub hints: Vec<Hint>,
-    pub slowlog: Slowlog,
+    pub departed: Departed,
+    pub walks: Walks,
     pub pubsub: PubSub,
     /// The subscriptions of closed connections, which `pubsub` still has.
     pub ended_subscriptions: Vec<(ClientId, Subscribed)>,
-    pub scripts: ScriptCache,
-    /// It is made for the first script, and taken while one runs.
-    pub sandbox: Option<Sandbox>,
-    pub stats: Stats,
+    /// What was last found by reading ahead.
+    pub hints: Vec<Hint>,
     /// The cluster's, by the last map that this node had.
     pub feature_level: Option<FeatureLevel>,
+    pub(crate) map_replies: MapReplies,
+    pub(crate) encoded_map: EncodedMap,
+    pub(crate) scripts: ScriptCache,
+    pub(crate) ledger: Ledger,
+    pub(crate) written: Written,
+    pub(crate) new_keys: NewKeys,
+    /// How many pages of collections were written since the sweeper last looked.
+    pub(crate) pages_written: usize,
+}
+
+/// The figures that `CONFIG RESETSTAT` leaves alone.
+#[derive(Clone, Copy, Default)]
+pub struct Census {
     pub started_at: Option<Time>,
     pub connections: usize,
     pub connections_ever: u64,
     pub connections_held: usize,
     pub requests: u64,
     pub buffer_bytes: usize,
-    /// How many pages of collections were written since the sweeper last looked.
-    pub pages_written: usize,
-    /// Likewise, how many requests within `ONCE` found no receipts of their client in their slot.
-    pub receipts_begun: usize,
-    pub withdrawn: Withdrawn,
-    pub written: Written,
-    pub departed: Departed,
-    pub walks: Walks,
-    pub new_keys: NewKeys,
     /// When a write was last refused for lack of memory.
     pub last_out_of_memory: Option<Time>,
+}
+
+impl Shared {
+    pub fn new(config: Config) -> Shared {
+        Shared {
+            timer: Timer::new(config.time_limit),
+            config,
+            ..Shared::default()
+        }
+    }
 }
 
 impl Default for Config {

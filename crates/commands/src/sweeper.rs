@@ -156,7 +156,7 @@ impl ReceiptSweeper {
         if now < self.next_turn {
             return;
         }
-        let earned = std::mem::take(&mut context.shared.receipts_begun) * CREDIT_PER_RECEIPTS;
+        let earned = std::mem::take(&mut context.shared.ledger.begun) * CREDIT_PER_RECEIPTS;
         self.credit = self.credit.saturating_add(earned);
         let is_steady = self.is_steady(context.clock, context.shared.config.receipts_kept);
         if !context.host.log().has_receipts() {

@@ -13,9 +13,8 @@ use scatterback_commands::blocking;
 use scatterback_commands::families::client::{self, Action, Inquiry};
 use scatterback_commands::next_map::MapWaiters;
 use scatterback_commands::session::{Origin, Session};
-use scatterback_commands::shared::{Config, Shared};
+use scatterback_commands::shared::{Census, Config, Shared};
 use scatterback_commands::sweeper::{self, Sweeper};
-use scatterback_commands::timer::Timer;
 use scatterback_commands::{Access, Conditions, Host};
 use scatterback_keyspace::outcome::Cause;
 use scatterback_keyspace::view::LOOKUP_WORK;
@@ -99,11 +98,7 @@ impl Clients {
             has_news: false,
             shards_checked: None,
             moved_shards: BTreeSet::new(),
-            shared: Shared {
-                timer: Timer::new(config.time_limit),
-                config,
-                ..Shared::default()
-            },
+            shared: Shared::new(config),
             sweeper: Sweeper::default(),
             latencies: Latencies::default(),
             lookahead_parser: Parser::default(),
@@ -116,11 +111,11 @@ impl Clients {
     /// to be called again if nothing else happens.
     pub fn serve(&mut self, clock: Clock, host: &mut impl Host) -> Time {
         (self.now, self.has_news) = (clock.now, false);
-        self.shared.started_at.get_or_insert(clock.now);
+        self.shared.census.started_at.get_or_insert(clock.now);
         if let Some(map) = host.map() {
             self.shared.feature_level = Some(map.feature_level);
         }
-        (self.shared.walks).follow(host, self.shared.connections_ever, clock.now);
+        (self.shared.walks).follow(host, self.shared.census.connections_ever, clock.now);
         ended::forget(&mut self.shared, &self.connections, SERVE_WORK);
         self.release_saved(host);
         self.end_moved_shards(host);
@@ -136,7 +131,7 @@ impl Clients {
         let on_due = |client| self.shared.waiters.offer_reserved(client);
         let mut wake = self.scheduler.retry_held(clock.now, conditions_of, on_due);
         wake = wake.min(self.unauthenticated_due);
-        self.shared.connections_held = self.scheduler.held().len();
+        self.shared.census.connections_held = self.scheduler.held().len();
         for client in self.map_waiters.take_due(clock.now, host) {
             self.schedule(client);
         }
@@ -214,18 +209,18 @@ impl Clients {
 
     /// When a write was last refused for lack of memory.
     pub fn last_out_of_memory(&self) -> Option<Time> {
-        self.shared.last_out_of_memory
+        self.shared.census.last_out_of_memory
     }
 
     /// The counters as they are now.
     pub fn stats(&self) -> ClientStats {
-        let Shared {
+        let Census {
             connections,
             connections_held,
             requests,
             buffer_bytes,
             ..
-        } = self.shared;
+        } = self.shared.census;
         let slow_requests = self.shared.slowlog.count;
         ClientStats {
             connections,
@@ -655,7 +650,7 @@ impl Clients {
 
     fn note_change(&mut self, client: ClientId, before: Visible) {
         let is_over_limit = self.connections.note_change(client, before);
-        self.shared.buffer_bytes = self.connections.buffer_bytes();
+        self.shared.census.buffer_bytes = self.connections.buffer_bytes();
         if is_over_limit {
             self.evict_largest();
         }
@@ -691,14 +686,18 @@ impl ClientPort for Clients {
     fn open(&mut self, client: ClientId) {
         self.has_news = true;
         self.close(client);
-        self.shared.connections += 1;
-        self.shared.connections_ever += 1;
+        self.shared.census.connections += 1;
+        self.shared.census.connections_ever += 1;
         let origin = Origin {
             client,
             addr: None,
             opened_at: self.now,
         };
-        let session = Session::new(self.shared.connections_ever, origin, &self.shared.config);
+        let session = Session::new(
+            self.shared.census.connections_ever,
+            origin,
+            &self.shared.config,
+        );
         self.connections.open(client, session);
     }
 
@@ -750,8 +749,8 @@ impl ClientPort for Clients {
         self.scheduler.forget(client);
         self.shared.departed.leave(client);
         self.shared.waiters.remove(client);
-        self.shared.connections -= 1;
-        self.shared.buffer_bytes = self.connections.buffer_bytes();
+        self.shared.census.connections -= 1;
+        self.shared.census.buffer_bytes = self.connections.buffer_bytes();
     }
 
     fn wants_input(&self, client: ClientId) -> bool {

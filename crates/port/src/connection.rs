@@ -277,7 +277,7 @@ impl Connection {
         if let [b'-', error @ ..] = reply {
             stats.count_error(error);
         }
-        context.shared.requests += 1;
+        context.shared.census.requests += 1;
         self.session.last_request = Some((context.clock.now, command));
     }
 
@@ -449,7 +449,8 @@ impl Connection {
         if until <= context.clock.now && !self.session.has_hung_up {
             // Reading on must not get a connection closed for lack of memory.
             let shared = &context.shared;
-            if self.input.has_read_on() || shared.buffer_bytes > shared.config.buffer_bytes_max / 4
+            if self.input.has_read_on()
+                || shared.census.buffer_bytes > shared.config.buffer_bytes_max / 4
             {
                 until = Time::NEVER;
             }

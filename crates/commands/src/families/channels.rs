@@ -68,10 +68,7 @@ pub fn pubsub(call: &mut Call) -> Outcome {
             _ => {}
         }
     }
-    let (subscriptions, subcommand) = (
-        call.shared.pubsub.subscriptions(),
-        Keyword::new(call.args[1]),
-    );
+    let (subscriptions, subcommand) = (call.pubsub.subscriptions(), Keyword::new(call.args[1]));
     let (scope, question) = match subcommand.as_str().strip_prefix("shard") {
         Some(question) => (Scope::Shard, question),
         None => (Scope::Channel, subcommand.as_str()),
@@ -160,7 +157,7 @@ fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
     if channel.len() > CHANNEL_BYTES_MAX {
         return Err(NAME_TOO_LONG);
     }
-    if !call.shared.pubsub.has_room() {
+    if !call.pubsub.has_room() {
         return Err(refused(
             "TRYAGAIN too many messages are waiting to be delivered",
         ));
@@ -170,7 +167,7 @@ fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
         return Err(refused("TRYAGAIN this node does not have that map yet"));
     }
     let publication = Publication::new(channel, payload, is_sharded);
-    let (receivers, work) = call.shared.pubsub.subscriptions().count(&publication);
+    let (receivers, work) = call.pubsub.subscriptions().count(&publication);
     call.keys.charge(work + 4 * publication.footprint())?;
     call.publications.push(publication);
     call.reply.integer(receivers);

@@ -118,7 +118,11 @@ pub fn client(request: &mut Request) -> Outcome {
                     "NOPERM only a user who may write can withdraw a write",
                 ));
             }
-            request.shared.withdrawn.add(client, integer(seq)? as u64);
+            request
+                .shared
+                .ledger
+                .withdrawn
+                .add(client, integer(seq)? as u64);
             reply.ok();
         }
         // No key is ever evicted.

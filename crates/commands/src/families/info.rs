@@ -67,7 +67,7 @@ fn lines<const N: usize>(lines: [(&str, &dyn ToString); N]) -> Lines {
 
 fn server(request: &mut Request) -> Lines {
     let now = request.clock.now;
-    let uptime_s = (now - request.shared.started_at.unwrap_or(now)).as_secs();
+    let uptime_s = (now - request.shared.census.started_at.unwrap_or(now)).as_secs();
     let port = request
         .host
         .myself()
@@ -87,10 +87,10 @@ fn server(request: &mut Request) -> Lines {
 
 fn clients(request: &mut Request) -> Lines {
     lines([
-        ("connected_clients", &request.shared.connections),
+        ("connected_clients", &request.shared.census.connections),
         ("blocked_clients", &request.shared.waiters.clients()),
         ("total_blocking_keys", &request.shared.waiters.keys()),
-        ("held_clients", &request.shared.connections_held),
+        ("held_clients", &request.shared.census.connections_held),
     ])
 }
 
@@ -105,7 +105,11 @@ fn memory(request: &mut Request) -> Lines {
         ("used_memory_dataset", &usage.live_bytes),
         (
             "used_memory_lua",
-            &shared.sandbox.as_ref().map_or(0, |it| it.footprint()),
+            &shared
+                .scripts
+                .sandbox
+                .as_ref()
+                .map_or(0, |it| it.footprint()),
         ),
         ("used_memory_scripts", &shared.scripts.footprint()),
         ("number_of_cached_scripts", &shared.scripts.len()),
@@ -114,7 +118,7 @@ fn memory(request: &mut Request) -> Lines {
         ("mem_allocator", &"log"),
         ("log_live_entry_bytes", &usage.live_entry_bytes),
         ("log_disk_bytes", &usage.disk_bytes),
-        ("mem_clients_normal", &shared.buffer_bytes),
+        ("mem_clients_normal", &shared.census.buffer_bytes),
     ])
 }
 
@@ -125,8 +129,11 @@ fn stats(request: &mut Request) -> Lines {
     let swept_before = stats.swept_before.filter(|it| Some(it.0) == log);
     let expired_unread = expired_unread - swept_before.map_or(0, |it| it.1);
     lines([
-        ("total_connections_received", &shared.connections_ever),
-        ("total_commands_processed", &shared.requests),
+        (
+            "total_connections_received",
+            &shared.census.connections_ever,
+        ),
+        ("total_commands_processed", &shared.census.requests),
         ("total_net_input_bytes", &stats.input_bytes),
         ("total_net_output_bytes", &stats.output_bytes),
         ("expired_keys", &(stats.expired + expired_unread)),

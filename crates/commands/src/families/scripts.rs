@@ -81,7 +81,7 @@ pub fn evalsha_ro(call: &mut Call) -> Outcome {
 }
 
 pub fn script(call: &mut Call) -> Outcome {
-    let cache = &mut call.shared.scripts;
+    let cache = &mut *call.scripts;
     match (Keyword::new(call.args[1]).as_str(), &call.args[2..]) {
         ("load", [source]) => call
             .reply
@@ -106,7 +106,9 @@ pub fn script(call: &mut Call) -> Outcome {
             if mode.len() > 1 || !mode.iter().all(|it| is_mode(it)) {
                 return Err(error("ERR SCRIPT FLUSH only support SYNC|ASYNC option"));
             }
+            let sandbox = cache.sandbox.take();
             *cache = ScriptCache::default();
+            cache.sandbox = sandbox;
             call.reply.ok();
         }
         // A script that takes too long is ended without being asked.
@@ -122,7 +124,6 @@ pub fn script(call: &mut Call) -> Outcome {
 fn run_text(call: &mut Call, may_write: bool) -> Outcome {
     let lists = split_arguments(call.args)?;
     let (_, compiled) = call
-        .shared
         .scripts
         .add(call.args[1], Origin::Evaluated, &mut call.keys)?;
     run(call, &compiled, lists, may_write)
@@ -133,7 +134,7 @@ fn run_cached(call: &mut Call, may_write: bool) -> Outcome {
     if call.args[1].len() == 40 {
         split_arguments(call.args)?;
     }
-    match call.shared.scripts.get(call.args[1]) {
+    match call.scripts.get(call.args[1]) {
         Some(compiled) => run(call, &compiled, split_arguments(call.args)?, may_write),
         // This answer must not be kept as the request's, which is to be sent again with the text.
         None if call.first_sent_ms.is_some() => Err(refused(NO_SCRIPT)),
@@ -165,7 +166,7 @@ fn run(
         deadline: call.keys.deadline,
     };
     call.script_seed = call.script_seed.map(|seed| seed.wrapping_add(1));
-    let (mut sandbox, mut reply) = (call.shared.sandbox.take().unwrap_or_default(), Vec::new());
+    let (mut sandbox, mut reply) = (call.scripts.sandbox.take().unwrap_or_default(), Vec::new());
     call.is_scripted = true;
     let mut gateway = Gateway {
         replied: call.reply.written().len(),
@@ -182,7 +183,7 @@ fn run(
         stop,
         ..
     } = gateway;
-    (call.shared.sandbox, call.is_scripted) = (Some(sandbox), false);
+    (call.scripts.sandbox, call.is_scripted) = (Some(sandbox), false);
     call.reply.rewind(replied);
     call.reply.resp3 = invocation.resp3;
     let paid = call.keys.charge(work.saturating_sub(charged));
@@ -274,7 +275,6 @@ impl Gateway<'_, '_, '_> {
             self.call.reply.integer(0);
         }
         self.call
-            .shared
             .stats
             .count(command, 0, &self.call.reply.written()[self.replied..]);
         Ok(())
