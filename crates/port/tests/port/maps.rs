@@ -383,8 +383,10 @@ fn a_node_that_joins_during_a_recovery_under_an_old_coordinator_waits_for_its_en
         ..Heirs::default()
     };
     rig.clients.hear_of_walks(heirs, None);
-    rig.serve();
-    rig.wait_ms(2000);
+    // The first step waits for a ping that could spare it the error.
+    assert_eq!(rig.ask("SCAN 0"), "");
+    rig.wait_ms(1000);
+    assert!(rig.read(0).starts_with("-ERR this node's slots"));
     assert!((0..3).all(|_| is_outrun(&mut rig, 0, "SCAN 0")));
     change_unreported(&mut rig, [assignment(2, 0, 9)]);
     assert!(is_outrun(&mut rig, 0, "SCAN 0"));

@@ -88,6 +88,7 @@ impl Client {
                 (0, "$300") => continue,
                 (0, echo) => assert_eq!(echo.parse(), Ok(self.answered)),
                 (_, refusal) if refusal.starts_with("-TRYAGAIN") => {}
+                (_, refusal) if refusal.starts_with("-UNAVAILABLE an earlier command") => {}
                 (_, count) => {
                     self.increments += 1;
                     assert_eq!(count, format!(":{}", self.increments));
