@@ -476,7 +476,8 @@ impl<'a> Request<'a> {
             return Ok(());
         }
         let is_inherited = stamp.until < self.host.inherited_until();
-        let is_late = is_inherited || self.shared.written.conflicts(stamp);
+        let is_late = is_inherited && !Mutant::IgnoreEarlierOwner.is_on()
+            || self.shared.written.conflicts(stamp) && !Mutant::RunLateWrites.is_on();
         match is_late {
             true if self.standing.is_forwarded => Err(Stop::Refused(late(self.clock.now).into())),
             true => Err(Stop::Held(slot, Cause::Late)),
@@ -500,6 +501,7 @@ impl<'a> Request<'a> {
         let (departed, number) = (&mut self.shared.departed, self.standing.number);
         let cause = match departed.ahead_of(number, slot) {
             None => return Ok(()),
+            Some(_) if Mutant::OvertakeDeparted.is_on() => return Ok(()),
             Some(Ahead::Running) => Cause::Departed,
             Some(Ahead::Held) => Cause::NotReady,
         };

@@ -8,6 +8,7 @@
 use crate::arguments::{Args, Keyword};
 use crate::table::Command;
 use foldhash::fast::FixedState;
+use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::late::Stamp;
 use std::collections::VecDeque;
@@ -104,7 +105,9 @@ impl Written {
                 && let Some(oldest) = self.ring.pop_front()
             {
                 self.dropped += 1;
-                self.known_since = self.known_since.max(Time(oldest.at.0 + 1));
+                if !Mutant::ForgetOldWrites.is_on() {
+                    self.known_since = self.known_since.max(Time(oldest.at.0 + 1));
+                }
             }
             self.ring.push_back(Entry { key, writer, at });
         }

@@ -518,7 +518,8 @@ impl Connection {
             &mut self.session,
             context.shared,
         );
-        if Refusals::are_needed_after(text) && !self.session.no_hold {
+        let keeps_own_order = self.session.no_hold || Mutant::OvertakeRefused.is_on();
+        if Refusals::are_needed_after(text) && !keeps_own_order {
             let refusals = self.refusals.get_or_insert_default();
             let may_write = tally
                 .command

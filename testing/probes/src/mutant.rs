@@ -17,6 +17,16 @@ listed_enum! {
         /// A request that was appended to a log that died is told that it had no effect
         /// (rule: appended-is-never-refused).
         RefuseAfterAppend,
+        /// A write runs although another has written its key since its stamp (rule: no-late-writes).
+        RunLateWrites,
+        /// A write is not late for what its slot's earlier owner may have written (rule: no-late-writes).
+        IgnoreEarlierOwner,
+        /// A write is not late for what the master has forgotten (rule: no-late-writes).
+        ForgetOldWrites,
+        /// A write passes the older ones of a client that has hung up (rule: no-late-writes).
+        OvertakeDeparted,
+        /// The requests behind a refused one run (rule: refusals-are-not-overtaken).
+        OvertakeRefused,
         /// A key is served during replay before it is final (rule: only-settled-keys-are-read).
         ServeBeforeFinal,
         /// A key is shown as expired without a tombstone, so a slower clock can revive it

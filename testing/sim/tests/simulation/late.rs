@@ -47,6 +47,7 @@ fn expect_value(world: &mut World, subject: Subject, key: &str, value: &str) {
 
 /// A stamp that expires now, for each node but the paused one.
 fn stamps(world: &mut World, paused: Option<Id>) -> Vec<Time> {
+    let nodes = world.nodes();
     let read = |node| {
         let listener = world.listen(node, "CLIENT CLOCK");
         match (Some(node) != paused).then(|| await_replies(world, listener, 1)) {
@@ -54,7 +55,7 @@ fn stamps(world: &mut World, paused: Option<Id>) -> Vec<Time> {
             _ => Time(0),
         }
     };
-    (0..6).map(read).collect()
+    nodes.map(read).collect()
 }
 
 /// Sends `SET key old` to the subject's owner, as a proxy would whose client was last seen at those times.

@@ -3,8 +3,8 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
 use crate::{
-    clocks, ends, exits, handovers, hidden_pauses, limits, losses, messages, old_stores, on_demand,
-    racks, room, second_ends, stranded, torn,
+    clocks, ends, exits, handovers, hidden_pauses, late, limits, losses, messages, old_stores,
+    on_demand, racks, room, second_ends, stranded, torn,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -217,6 +217,11 @@ fn script(mutant: Mutant) -> Option<Script> {
         LateWatermark => losses::all_three_disks_of_a_head_are_cut_short_and_have_old_journals,
         IgnoreOldStore => losses::store_goes_back,
         TrustStoreUnasked => losses::store_goes_back_and_an_empty_node_answers_first,
+        RunLateWrites => late::write_is_overtaken_at_its_master,
+        IgnoreEarlierOwner => late::write_is_overtaken_before_a_crash,
+        ForgetOldWrites => late::write_is_overtaken_long_ago,
+        OvertakeDeparted => late::clients_hang_up_and_write_again,
+        OvertakeRefused => late::pipeline_meets_a_slow_replay,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
         _ => return None,
     };
