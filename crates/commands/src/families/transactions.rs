@@ -176,7 +176,7 @@ pub fn not_in_transaction(args: Args) -> String {
 }
 
 impl Transaction {
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.queued.len()
     }
 
