@@ -60,3 +60,12 @@ Our wrong guess had been that a look-up costs as much as copying 512 bytes. That
 - Redis's `INCRBYFLOAT` depends on x86's 80-bit floats, in which 0.1 + 0.2 is 0.3. So we do that arithmetic in software.
 - A reader noticed that the idle connections of a client whose machine had lost power were never freed. The port now
   sends TCP keepalive probes after five minutes (bb6cabf). No test waits for that.
+
+## Three crates
+
+The port had grown into one circle of 41 files, in which every command could reach a `Shared` with 29 public fields. It is now three crates, each of which depends only on those before it: `pubsub`, `commands` and `port`.
+
+The circle came from two things. `Session` lay beside `Connection`, and `CLIENT LIST` read a whole connection where three sizes would do. With those parted, the rest was a move.
+A command on keys now has no `Shared`, but only the tables for publishing, scripts and `ONCE`. Commands about the node still see it, since `INFO` and `CLIENT` are about all of it. The port uses 13 of its fields.
+
+The line of departed clients, the blocked ones and the sweeper stayed with the commands, because `Request::on_slot` consults them between a command and its append. A trait for those calls would have had one implementation.

@@ -41,13 +41,15 @@ A server sees only packets and their times. In each row, two clients cause the s
   With the manifest's own arrival as the start, a client that half-closed during an outage lost the write to its own key. A move starts the ring at its first chunk.
   The start is one time for the whole node, since a needless conflict costs only a round trip. Beside a backup or a coordinator of release 0.1.0 it is merely later.
 - **The node as a sender.** The driver tells of each hang-up before a turn, so an open socket that is not full needs no stamp and no system call. Only a loader's socket is looked at.
-- **The line.** A client that hangs up gets a number, and later writes wait for it. The bound is 20,000 small requests' work and no time, so a pause cannot use it up. While it waits for a key, only its own slots wait.
+- **The line.** A client that hangs up gets a number, and later writes wait for it. The bound is 20,000 small requests' work and no time, so a pause cannot use it up. Beyond that bound, or once it waits for a key, the rest of its input is read and scouted, and only the slots that it has yet to write wait.
+  A client that has given way must also acknowledge a reply before a contested write runs, which covers scripts that name no key.
 
 The stamp travels in a word of `ONCE`. A command of its own would cost a parse for each write, and a stamp in the sender's clock would become *later* with each delay, which is the unsafe side.
 
 ## Wrong guesses
 
 - **That only the slot of the held request need wait.** Random clients in `departures.rs` showed a write passing one that lay behind the held request, for another slot. The line now parses ahead for those slots.
+- **That the order could simply end at the bound.** A review of the changed tests showed that release 0.1.0 had kept it. Scouting keeps it for the price of the named slots' waits.
 - **That a client which awaits an acknowledgement may leave the line.** It was then passed, proved alive, and ran last.
 - **That a client still in line needs no check.** That would spare some half-closed clients their `-LATE`. But a close and a newer write can both come between one poll and its reads, so it was not built.
 - **That a stuck close is best found by reading on.** That alone would keep 16 MiB for each loader of a hot key. An acknowledged reply vouches for a full socket for nothing, so reading on is the last resort.
@@ -62,6 +64,7 @@ The machine was too busy to show a difference. Behind clients that keep hanging 
 ## What is left
 
 - After a `-LATE`, an open client gets 20 ms more, or a hot key could starve it. A client that gives up and writes again within those can be overtaken. The model states that exception.
-- A client that closes at once is not ordered if it is behind over 128 connections in the listener's queue, or has more than the line's bound to do. Keeping the first made every write wait for a flood of connections.
-- A node that is short of buffer memory stops reading on, and runs the write.
+- A client that closes at once is not ordered if it is behind over 128 connections in the listener's queue. Keeping that made every write wait for a flood of connections.
+- A client that only ends its input loses its place if it leaves 8 MiB of replies unread, or for a script that names no key beyond the bound. Otherwise it could stop others' writes for ever.
+- A node that is short of buffer memory stops reading on. It then runs a write whose close may be stuck, and scouts only what it has.
 - A relay that acknowledges data for a closed client makes it look alive.

@@ -1,6 +1,6 @@
 # A busy node ran a closed client's pipeline over a newer value
 
-**State:** partly fixed. The lost value is fixed together with [the order of such writes](precedence.md). A loader can still be refused needlessly.
+**State:** fixed, as far as a server can. [One rule](../late-writes.md) has replaced the fix that is described here.
 
 **How it showed.** On a very busy machine, the audit's `gone-clients` broke P81 in three of five runs. While the backups' disks hung, a client sent 6,200 `SET`s to a node, and closed after 200 ms without a reply. Its next value was acknowledged, and then replaced.
 It is not the known issue of a close that cannot leave its machine, since the audit leaves out clients with unsent data.

@@ -1,6 +1,6 @@
 # A client that shut down its sending side got no replies, and most of its requests were dropped
 
-**State:** partly fixed.
+**State:** fixed, as far as a server can. [One rule](../late-writes.md) has replaced the fix that is described here.
 
 **How it showed.** Of 100 `INCR`s followed by `shutdown(SHUT_WR)`, 47 ran and none was answered (`ops/half_closed_client`).
 

@@ -47,3 +47,10 @@ A second reader compared `departures.rs`, `holding.rs`, `prices.rs`, `hanging_up
 - **The tests of input "that takes over a second" are not replaced by ones as strict.** Their clients closed at once, and the new ones have waited.
   `departures.rs` avoids the same case: its clients that close at once now have only quick input. The scene is back as an expected failure, `known_bug_a_client_that_has_closed_at_once_with_much_left_to_run_replaces_a_later_write`.
 - The rows marked "given up" and "weaker" are as they say, and are not approved as equal. No test is left for them.
+
+## After the review
+
+The expected failure that the review added now passes with its scene unchanged, as `a_client_that_has_closed_at_once_with_much_left_to_run_replaces_no_later_write`.
+Beyond the line's bound, the slots that a departed client has yet to write go on waiting. So the three tests that need a client to be passed now fill its output for that, where they gave it much work.
+
+The port's `ordering.rs` now also takes the `-UNAVAILABLE` behind a refusal for a write without effect, which its count then checks.

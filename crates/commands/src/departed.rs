@@ -2,22 +2,25 @@
 //!
 //! A client that closes at once has not given up, so its writes must run. But it may be writing again
 //! over another connection. Running both in the order of their arrival is right either way.
+//!
+//! At first all later writes wait for such a client. If it takes long, the rest of its input is *scouted*,
+//! and then only the slots that it is going to write wait.
 
+use crate::outcome::Cause;
 use scatterback_protocol::Slot;
 use scatterback_protocol::machine::ClientId;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// No write waits for more than so much of the departed clients' work, which is about 20,000 small
-/// requests. The rest of their input then takes turns like any other.
+/// A client is scouted after so much of the departed clients' work, which is about 20,000 small requests.
 const WORK_MAX: u64 = 64 << 20;
 
 #[derive(Default)]
 pub struct Departed {
     places: BTreeMap<ClientId, Place>,
-    /// By their numbers, those who can go on, or wait for something that all writes wait for.
-    running: BTreeMap<u64, ClientId>,
-    /// The slots of those who have had to wait for one. Meanwhile only those slots' writes wait for them.
-    held: BTreeSet<(Slot, u64)>,
+    /// The numbers of those that all writes wait for.
+    running: BTreeSet<u64>,
+    /// The slots that the scouted ones have yet to write.
+    claims: BTreeSet<(Slot, u64)>,
     next_number: u64,
     /// Each other client's input up to this offset had arrived before that number was given out.
     numbered: BTreeMap<ClientId, (usize, u64)>,
@@ -28,16 +31,15 @@ pub struct Departed {
     has_moved: bool,
 }
 
+#[derive(Default)]
 struct Place {
     number: u64,
-    slots: Vec<Slot>,
     lapses_at_work: u64,
-}
-
-/// What a write has to wait for.
-pub enum Ahead {
-    Running,
-    Held,
+    /// How far in its stream it has been scouted.
+    scouted: usize,
+    /// Where its last write to each slot ends, and the same in the order of the stream.
+    last_writes: BTreeMap<Slot, usize>,
+    by_end: BTreeSet<(usize, Slot)>,
 }
 
 impl Departed {
@@ -58,14 +60,19 @@ impl Departed {
         numbered.1
     }
 
+    /// Whether all later writes wait for this client.
+    pub fn is_running(&self, client: ClientId) -> bool {
+        (self.places.get(&client)).is_some_and(|it| self.running.contains(&it.number))
+    }
+
     pub fn join(&mut self, client: ClientId) {
         let place = Place {
             number: self.next_number,
-            slots: Vec::new(),
             lapses_at_work: self.work + WORK_MAX,
+            ..Place::default()
         };
         self.next_number += 1;
-        self.running.insert(place.number, client);
+        self.running.insert(place.number);
         self.places.insert(client, place);
     }
 
@@ -73,55 +80,67 @@ impl Departed {
         self.numbered.remove(&client);
         if let Some(place) = self.places.remove(&client) {
             self.running.remove(&place.number);
-            for slot in place.slots {
-                self.held.remove(&(slot, place.number));
+            for &slot in place.last_writes.keys() {
+                self.claims.remove(&(slot, place.number));
             }
             self.has_moved = true;
         }
     }
 
-    /// The client waits for a slot. `slots_behind` gives those of its further requests, and is asked once.
-    pub fn note_hold(
-        &mut self,
-        client: ClientId,
-        slot: Slot,
-        slots_behind: impl FnOnce() -> Vec<Slot>,
-    ) {
+    /// The client has had a turn with so much work, and has run its stream up to `done`. Returns whether
+    /// it has kept all writes waiting for long enough, unless it is not in the line.
+    pub fn note_turn(&mut self, client: ClientId, work: usize, done: usize) -> Option<bool> {
+        let place = self.places.get_mut(&client)?;
+        while let Some(&(end, slot)) = place.by_end.first()
+            && end <= done
+        {
+            place.by_end.pop_first();
+            place.last_writes.remove(&slot);
+            self.has_moved |= self.claims.remove(&(slot, place.number));
+        }
+        if self.running.contains(&place.number) {
+            self.work += work as u64;
+        }
+        Some(place.lapses_at_work <= self.work)
+    }
+
+    /// How far in its stream the client has been scouted.
+    pub fn scouted(&mut self, client: ClientId) -> Option<&mut usize> {
+        Some(&mut self.places.get_mut(&client)?.scouted)
+    }
+
+    /// The client has a write to this slot, which ends at that offset of its stream.
+    pub fn claim(&mut self, client: ClientId, slot: Slot, end: usize) {
         let Some(place) = self.places.get_mut(&client) else {
             return;
         };
-        self.has_moved |= self.running.remove(&place.number).is_some();
-        let behind = place.slots.is_empty().then(slots_behind);
-        let slots = behind.into_iter().flatten().chain([slot]);
-        (place.slots).extend(slots.filter(|&it| self.held.insert((it, place.number))));
+        let last = place.last_writes.entry(slot).or_default();
+        place.by_end.remove(&(*last, slot));
+        *last = end.max(*last);
+        place.by_end.insert((*last, slot));
+        self.claims.insert((slot, place.number));
     }
 
-    /// The client has had a turn with so much work, and can go on.
-    pub fn note_turn(&mut self, client: ClientId, work: usize) {
-        let Some(place) = self.places.get(&client) else {
-            return;
-        };
-        self.running.insert(place.number, client);
-        self.work += work as u64;
-        while let Some((_, &first)) = self.running.first_key_value()
-            && self.places[&first].lapses_at_work <= self.work
-        {
-            self.leave(first);
-        }
+    /// From now on, writes wait only for the client's claims.
+    pub fn give_way(&mut self, client: ClientId) {
+        let place = self.places.get(&client);
+        self.has_moved |= place.is_some_and(|it| self.running.remove(&it.number));
     }
 
-    /// Whether a write with this number has to wait. Without a slot, it is for all of them.
+    /// What a write with this number has to wait for, if anything. Without a slot, it is for all of them.
     #[inline]
-    pub fn ahead_of(&self, number: u64, slot: Option<Slot>) -> Option<Ahead> {
+    pub fn ahead_of(&self, number: u64, slot: Option<Slot>) -> Option<Cause> {
         if self.places.is_empty() {
             return None;
         }
-        let is_held = match slot {
-            Some(slot) => (self.held.range((slot, 0)..(slot, number)).next()).is_some(),
-            None => self.held.iter().any(|it| it.1 < number),
+        if self.running.first().is_some_and(|&it| it < number) {
+            return Some(Cause::Departed);
+        }
+        let is_claimed = match slot {
+            Some(slot) => (self.claims.range((slot, 0)..(slot, number)).next()).is_some(),
+            None => self.claims.iter().any(|it| it.1 < number),
         };
-        let is_running = self.running.range(..number).next().is_some();
-        (is_running.then_some(Ahead::Running)).or(is_held.then_some(Ahead::Held))
+        is_claimed.then_some(Cause::Claimed)
     }
 
     pub fn add_waiter(&mut self, number: u64, client: ClientId) {

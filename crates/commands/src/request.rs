@@ -2,7 +2,6 @@
 
 use crate::arguments::{Args, Keyword};
 use crate::blocking::{self, Attempt};
-use crate::departed::Ahead;
 use crate::families::{auth, channels, transactions};
 use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
@@ -502,8 +501,7 @@ impl<'a> Request<'a> {
         let cause = match departed.ahead_of(number, slot) {
             None => return Ok(()),
             Some(_) if Mutant::OvertakeDeparted.is_on() => return Ok(()),
-            Some(Ahead::Running) => Cause::Departed,
-            Some(Ahead::Held) => Cause::NotReady,
+            Some(cause) => cause,
         };
         departed.add_waiter(number, self.session.origin.client);
         Err(Stop::Held(slot.unwrap_or_default(), cause))

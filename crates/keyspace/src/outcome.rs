@@ -49,6 +49,8 @@ pub enum Cause {
     Late,
     /// The requests of a client that has hung up are to run first.
     Departed,
+    /// Such a client takes long, and has yet to write this slot.
+    Claimed,
     /// A scan or flush is to begin, and the map may lack slots that this node has got.
     OldMap,
     /// `CLUSTER NEXTMAP` waits for the map to change.

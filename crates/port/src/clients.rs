@@ -16,7 +16,6 @@ use scatterback_commands::session::{Origin, Session};
 use scatterback_commands::shared::{Census, Config, Shared};
 use scatterback_commands::sweeper::{self, Sweeper};
 use scatterback_commands::{Access, Conditions, Host};
-use scatterback_keyspace::outcome::Cause;
 use scatterback_keyspace::view::LOOKUP_WORK;
 use scatterback_probes::Mark;
 use scatterback_protocol::late::Sighting;
@@ -571,7 +570,13 @@ impl Clients {
                 }
             }
         }
-        self.note_departed_turn(client, work, held);
+        if let Some(connection) = self.connections.get_mut(client)
+            && connection.session.has_hung_up
+            && let Some(more) = connection.keep_place(work, held, &mut self.shared)
+        {
+            work += more;
+            self.schedule(client);
+        }
         self.note_change(client, before);
         let inquiry = self
             .connections
@@ -582,28 +587,6 @@ impl Clients {
             work += usize::from(self.shared.timer.end_request()) * SERVE_WORK;
         }
         work
-    }
-
-    /// Others wait for a departed client only while it can go on, or waits as they would.
-    #[inline]
-    fn note_departed_turn(&mut self, client: ClientId, work: usize, held: Option<(Slot, Cause)>) {
-        let Some(connection) = (self.connections.get(client)).filter(|it| it.session.has_hung_up)
-        else {
-            return;
-        };
-        let departed = &mut self.shared.departed;
-        match held {
-            _ if connection.session.quitting || !connection.has_room() => departed.leave(client),
-            None | Some((_, Cause::Backlog | Cause::Unconfirmed | Cause::Departed)) => {
-                departed.note_turn(client, work)
-            }
-            // Its replies may never be acknowledged, so each look counts as a whole turn.
-            Some((_, Cause::Late)) => departed.note_turn(client, TURN_WORK),
-            Some((slot, Cause::NotReady | Cause::Cleaner)) => {
-                departed.note_hold(client, slot, || connection.input.slots())
-            }
-            Some(_) => departed.leave(client),
-        }
     }
 
     /// Changes a connection in a way that may show that its client has hung up.

@@ -28,16 +28,14 @@ use scatterback_resp::parser::{Parsed, Parser};
 const NOT_JOINED: &str = "TRYAGAIN this node has not joined the cluster; after a power cut, an operator must run `scatterback confirm-disks`";
 /// What parsing and answering a request costs, in bytes copied.
 const REQUEST_WORK: usize = 1024;
+/// What scouting a window of small requests costs.
+const SCOUTING_WORK: usize = 2 << 20;
 
 #[derive(Default)]
 pub struct Connection {
     pub input: Input,
     pub output: Output,
     pub session: Session,
-    /// It is to be closed without waiting for its replies to be sent.
-    aborted: bool,
-    /// All that the client will ever send has been read.
-    has_input_ended: bool,
     sender: Sender,
     refusals: Option<Box<Refusals>>,
 }
@@ -114,7 +112,7 @@ impl Connection {
         let (outcome, tally) = match parsed {
             Ok(Parsed::Incomplete) if is_partly_parsed => return Step::Worked(WINDOW_BYTES),
             Ok(Parsed::Incomplete) => {
-                self.session.quitting = self.has_input_ended;
+                self.session.quitting = self.sender.has_input_ended;
                 return Step::Idle;
             }
             Ok(Parsed::Request) => self.run(context),
@@ -149,7 +147,7 @@ impl Connection {
                 outcome,
                 Err(Stop::Held(
                     _,
-                    Cause::Departed | Cause::Late | Cause::Unconfirmed
+                    Cause::Departed | Cause::Claimed | Cause::Late | Cause::Unconfirmed
                 ))
             )
         {
@@ -164,7 +162,7 @@ impl Connection {
         {
             return step;
         }
-        if self.aborted {
+        if self.output.is_cut_off() {
             return Step::Idle;
         }
         self.count(tally.command, has_run.then_some(work), context);
@@ -301,7 +299,7 @@ impl Connection {
         (self.session.transaction, self.session.flush_cursor) = (None, None);
         (self.session.wait, self.session.inquiry) = (None, None);
         self.session.listing = None;
-        (self.session.quitting, self.aborted) = (true, true);
+        self.session.quitting = true;
     }
 
     /// The driver has read these bytes, and before that had last polled at `polled_at`.
@@ -329,6 +327,58 @@ impl Connection {
         }
     }
 
+    /// Keeps the line of departed clients up to date with this one, which has had a turn with so much `work`
+    /// and may be `held`. Returns the work of scouting it, if that is to go on in another turn.
+    pub fn keep_place(
+        &mut self,
+        work: usize,
+        held: Option<(Slot, Cause)>,
+        shared: &mut Shared,
+    ) -> Option<usize> {
+        let (client, cause) = (self.session.origin.client, held.map(|it| it.1));
+        let (is_memory_short, departed) = (is_memory_short(shared), &mut shared.departed);
+        let work = match cause {
+            // Its replies may never be acknowledged, so each look counts for much.
+            Some(Cause::Late) => 2 * WINDOW_BYTES,
+            _ => work,
+        };
+        // A transaction's writes take effect with its end.
+        let done = if self.session.transaction.is_some() {
+            0
+        } else {
+            self.input.offset()
+        };
+        let has_lapsed = departed.note_turn(client, work, done)?;
+        // Nobody waits for a client that waits for itself.
+        if self.session.quitting || !self.has_room() || has_lapsed && cause == Some(Cause::Late) {
+            departed.leave(client);
+            return None;
+        }
+        let holds_up_all = matches!(
+            cause,
+            None | Some(Cause::Backlog | Cause::Unconfirmed | Cause::Departed | Cause::Late)
+        );
+        if !departed.is_running(client) || holds_up_all && !has_lapsed && !self.sender.is_scouted {
+            return None;
+        }
+        self.sender.is_scouted = !is_memory_short;
+        if !self.sender.has_input_ended && !is_memory_short {
+            return None;
+        }
+        let begun = self.session.transaction.as_ref().and_then(|it| it.slot());
+        for slot in begun.into_iter().chain(held.map(|it| it.0)) {
+            departed.claim(client, slot, self.input.offset() + 1);
+        }
+        let from = *departed.scouted(client)?;
+        let (to, has_more) =
+            (self.input).scout(from, |slot, end| departed.claim(client, slot, end));
+        *departed.scouted(client)? = to;
+        if !has_more {
+            departed.give_way(client);
+        }
+        has_more.then_some(SCOUTING_WORK)
+    }
+
     pub fn wants_look(&self, now: Time) -> bool {
         self.sender.wants_look(self.refusals.is_some(), now)
     }
@@ -339,7 +389,7 @@ impl Connection {
     }
 
     pub fn end_input(&mut self, now: Time) {
-        self.has_input_ended = true;
+        self.sender.has_input_ended = true;
         if !self.session.has_hung_up {
             let sighting = Sighting {
                 socket: Socket::HungUp,
@@ -366,14 +416,16 @@ impl Connection {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.aborted || self.session.quitting && self.output.is_empty()
+        self.output.is_cut_off() || self.session.quitting && self.output.is_empty()
     }
 
     /// A client that is blocked, or may be late, is read on, since that shows whether it is still there.
     pub fn wants_input(&self) -> bool {
-        let has_room =
-            self.input.has_room() || self.session.wait.is_some() || self.sender.is_undecided;
-        has_room && !self.session.quitting && !self.has_input_ended
+        let has_room = self.input.has_room()
+            || self.session.wait.is_some()
+            || self.sender.is_undecided
+            || self.sender.is_scouted;
+        has_room && !self.session.quitting && !self.sender.has_input_ended
     }
 
     /// The memory that counts against [`Config::buffer_bytes_max`].
@@ -445,15 +497,19 @@ impl Connection {
 
     #[inline]
     fn stamp(&mut self, context: &Context) -> Stamp {
+        if self.session.has_hung_up
+            && !context
+                .shared
+                .departed
+                .is_running(self.session.origin.client)
+            && !std::mem::replace(&mut self.sender.is_passed, true)
+        {
+            (self.sender.presence).demand_acknowledgement(!self.output.is_empty());
+        }
         let mut until = self.sender.vouch(context.clock.now);
-        if until <= context.clock.now && !self.session.has_hung_up {
-            // Reading on must not get a connection closed for lack of memory.
-            let shared = &context.shared;
-            if self.input.has_read_on()
-                || shared.census.buffer_bytes > shared.config.buffer_bytes_max / 4
-            {
-                until = Time::NEVER;
-            }
+        let cannot_read_on = || self.input.has_read_on() || is_memory_short(context.shared);
+        if until <= context.clock.now && !self.session.has_hung_up && cannot_read_on() {
+            until = Time::NEVER;
         }
         Stamp {
             until,
@@ -537,6 +593,11 @@ impl Connection {
         if cause == Cause::Announcing {
             return Some(self.session.subscribing_since.unwrap_or(now) + ANNOUNCING_MAX);
         }
-        hold::retry_at(cause, self.input.waiting(now), self.session.no_hold, now)
+        hold::retry_at(cause, self.input.waiting(now), &self.session, now)
     }
+}
+
+/// Reading further than usual must not get a connection closed for lack of memory.
+fn is_memory_short(shared: &Shared) -> bool {
+    shared.census.buffer_bytes > shared.config.buffer_bytes_max / 4
 }

@@ -3,6 +3,7 @@
 //! The requests behind it wait with it. Refusing it sooner would not help them, since they must not
 //! overtake it (rule: refusals-are-not-overtaken).
 
+use scatterback_commands::session::Session;
 use scatterback_keyspace::outcome::Cause;
 use scatterback_protocol::Time;
 use std::time::Duration;
@@ -16,13 +17,14 @@ const FOR_BACKLOG: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(1);
 
 /// When to run a request again at the latest, or `None` if it is to be refused now. It has waited `since`
-/// then. A client that `prefers_refusal` would rather retry than wait for a slot.
-pub fn retry_at(cause: Cause, since: Time, prefers_refusal: bool, now: Time) -> Option<Time> {
+/// then. After `CLIENT NO-HOLD ON` a client would rather retry than wait for a slot, and one that has hung up cannot.
+pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Option<Time> {
     let deadline = match cause {
         Cause::Backlog | Cause::Cleaner | Cause::Late | Cause::Departed => since + FOR_BACKLOG,
         // Within a lease it is confirmed, or the slot is not served any more.
         Cause::Unconfirmed => Time::NEVER,
-        Cause::NotReady if prefers_refusal => now,
+        Cause::Claimed if session.has_hung_up => since + FOR_BACKLOG,
+        Cause::NotReady | Cause::Claimed if session.no_hold => now,
         _ => since + HOLD_MAX,
     };
     (now < deadline).then(|| match cause {

@@ -180,26 +180,39 @@ impl Input {
         Some((args, length))
     }
 
-    /// The slots of the whole requests behind the front one, as far as the window reaches.
-    pub fn slots(&self) -> Vec<Slot> {
-        // Parsing a typed line changes it.
-        let mut bytes = self.bytes[self.start + self.parser.extent()..self.window_end()].to_vec();
-        let (mut rest, mut parser, mut slots) = (&mut bytes[..], Parser::default(), Vec::new());
-        while let Ok(Parsed::Request) = parser.parse(rest) {
-            let args: Vec<_> = parser
-                .arguments()
-                .iter()
-                .map(|it| &rest[it.clone()])
-                .collect();
+    /// Goes through about a window of requests from the offset `from`, or else from the front, and tells
+    /// of each write's slot and where it ends. Returns how far that went, and whether any more can be found.
+    pub fn scout(&mut self, from: usize, mut found: impl FnMut(Slot, usize)) -> (usize, bool) {
+        // Parsing a typed line changes it, so it cannot be parsed twice.
+        let is_typed = !self.bytes[self.start..].starts_with(b"*");
+        let first = from.max(self.offset + if is_typed { self.parser.extent() } else { 0 });
+        let (mut offset, mut parser) = (first, Parser::default());
+        while offset < first + WINDOW_BYTES {
+            let (mut rest, mut line) = (
+                &mut self.bytes[self.start + offset - self.offset..],
+                Vec::new(),
+            );
+            if !rest.starts_with(b"*") {
+                line.extend(
+                    rest.split_inclusive(|&it| it == b'\n')
+                        .next()
+                        .unwrap_or_default(),
+                );
+                rest = &mut line;
+            }
+            let Ok(Parsed::Request) = parser.parse(rest) else {
+                return (offset, false);
+            };
+            let args = Vec::from_iter(parser.arguments().iter().map(|it| &rest[it.clone()]));
             let is_wrapped = args.len() > PREFIX_ARGS && args[0].eq_ignore_ascii_case(b"once");
             let args = &args[if is_wrapped { PREFIX_ARGS } else { 0 }..];
-            slots.extend(
-                args.first()
-                    .and_then(|_| Command::find(args).ok()?.slot(args).ok()?),
-            );
-            rest = &mut rest[parser.finish()..];
+            let command = args.first().and_then(|_| Command::find(args).ok());
+            offset += parser.finish();
+            if let Some(Ok(Some(slot))) = command.filter(|it| it.writes).map(|it| it.slot(args)) {
+                found(slot, offset);
+            }
         }
-        slots
+        (offset, true)
     }
 
     /// What is probably the key, if there is just one small request.

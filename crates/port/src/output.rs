@@ -121,6 +121,10 @@ impl Output {
         self.end = Some(self.offset + self.released_end());
     }
 
+    pub fn is_cut_off(&self) -> bool {
+        self.end.is_some()
+    }
+
     pub fn released(&self) -> &[u8] {
         &self.reply.bytes[self.sent..self.released_end()]
     }

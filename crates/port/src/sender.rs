@@ -9,6 +9,12 @@ pub struct Sender {
     pub presence: Presence,
     /// The client has had all its replies, and its next wait has yet to be dated.
     is_idle: bool,
+    /// All that the client will ever send has been read.
+    pub has_input_ended: bool,
+    /// It has hung up, and the rest of its input is wanted to see which slots that writes.
+    pub is_scouted: bool,
+    /// It has hung up, and later writes have stopped waiting for it.
+    pub is_passed: bool,
     /// The front request is held until a look, or more input, has shown whether the client is there.
     pub is_undecided: bool,
     /// There has been a look since the front request last ran.

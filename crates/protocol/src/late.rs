@@ -155,7 +155,7 @@ enum State {
     Emptied,
     /// It has hung up after a wait. The flag says that a reply has been sent since.
     Suspect(bool),
-    /// It has hung up, and wants all its writes. That never changes, or loaders would lose theirs.
+    /// It has hung up, and wants all its writes. That does not expire, or loaders would lose theirs.
     Patient,
     Gone,
 }
@@ -247,6 +247,15 @@ impl Presence {
             () if self.never_waits || closed_at < since + GRACE => State::Patient,
             () if is_reset => State::Gone,
             () => State::Suspect(false),
+        }
+    }
+
+    /// Others have gone ahead of a client that closed at once. If it has had replies, or `will_get_one`,
+    /// it must now show that it still reads.
+    pub fn demand_acknowledgement(&mut self, will_get_one: bool) {
+        let has_reply = self.replied_at > self.seen_at;
+        if self.state == State::Patient && !self.never_waits && (has_reply || will_get_one) {
+            self.state = State::Suspect(has_reply);
         }
     }
 

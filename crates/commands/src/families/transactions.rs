@@ -180,6 +180,11 @@ impl Transaction {
         self.queued.len()
     }
 
+    /// The slot of the first command that has one.
+    pub fn slot(&self) -> Option<Slot> {
+        self.queued.iter().find_map(|it| it.slot)
+    }
+
     pub fn footprint(&self) -> usize {
         self.bytes
     }

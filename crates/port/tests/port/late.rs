@@ -47,15 +47,13 @@ fn close_at_once(rig: &mut Rig, client: usize, requests: &str) {
     rig.hang_up(client, 0, true);
 }
 
-/// Client 1 has given up, and has so much to do that the others have stopped waiting for it.
+/// Client 1 has given up, and has had so many unsent replies that the others have stopped waiting for it.
 fn give_up_and_fall_behind(rig: &mut Rig, still_reads: bool) {
     rig.ask("SETRANGE large 1000000 v");
     rig.wait_ms(100);
     rig.hang_up(1, 100, still_reads);
-    for _ in 0..100 {
-        rig.send(1, "GET large");
-        rig.discard_output(1);
-    }
+    rig.send(1, &["GET large"; 9].join(";"));
+    rig.discard_output(1);
 }
 
 /// Client 1 sends these commands as a proxy would, the last of them in `ONCE`.
@@ -459,10 +457,8 @@ fn once_keeps_a_write_that_reaches_a_node_late_from_replacing_a_newer_one() {
     assert_eq!(rig.ask("GET k"), "$8 stranger");
 }
 
-/// Release 0.1.0 refused the older write, and with it those of a slow loader that sends the same packets.
 #[test]
-#[should_panic(expected = "an older value has come back")]
-fn known_bug_a_client_that_has_closed_at_once_with_much_left_to_run_replaces_a_later_write() {
+fn a_client_that_has_closed_at_once_with_much_left_to_run_replaces_no_later_write() {
     let mut rig = rig();
     rig.ask("SETRANGE large 1000000 v");
     close_at_once(&mut rig, 1, "PING\r\n");
@@ -473,7 +469,63 @@ fn known_bug_a_client_that_has_closed_at_once_with_much_left_to_run_replaces_a_l
     }
     rig.send(1, "SET k old");
     rig.clients.end_input(ClientId(1));
-    let replies = rig.ask("GET k");
-    assert_ne!(replies, "+OK $3 old", "an older value has come back");
-    assert_eq!(replies, "+OK $3 new");
+    assert_eq!(rig.ask("GET k"), "+OK $3 new");
+}
+
+/// Client 1 hangs up at once, with far more to do before its last write than all writes wait for. Returns
+/// how many turns the writes of `other` and of `k` took.
+fn write_behind_much_work(rig: &mut Rig, last: &[u8]) -> [usize; 2] {
+    rig.ask("SETRANGE large 1000000 v");
+    let input = [
+        &b"GET large\r\n".repeat(200),
+        &b"PING\r\n".repeat(50_000),
+        last,
+    ]
+    .concat();
+    let (mut unread, mut turns) = (input.chunks(65_536), [0; 2]);
+    rig.hang_up(1, 0, false);
+    rig.clients.receive(ClientId(2), b"SET other new\r\n");
+    rig.clients.receive(ClientId(0), b"SET k new\r\n");
+    for _ in 0..2000 {
+        match rig.clients.wants_input(ClientId(1)).then(|| unread.next()) {
+            Some(Some(bytes)) => rig.clients.receive(ClientId(1), bytes),
+            Some(None) => rig.clients.end_input(ClientId(1)),
+            None => {}
+        }
+        rig.clients.serve(rig.clock, &mut rig.host);
+        while let Some(appended) = rig.host.log.take_appended(1) {
+            rig.host.log.mark_saved(appended.last_seq);
+        }
+        rig.clock.now = rig.clock.now + Duration::from_micros(100);
+        rig.discard_output(1);
+        for (turns, client) in turns.iter_mut().zip([2, 0]) {
+            *turns += usize::from(rig.clients.output(ClientId(client)).is_empty());
+        }
+    }
+    turns
+}
+
+#[test]
+fn meanwhile_only_the_slots_that_it_is_going_to_write_wait() {
+    let once = format!("ONCE me 1 0 {START_MS} SET k old\r\n");
+    let typed = ["SET \"k\" old\r\n", "MULTI\r\nSET k old\r\nEXEC\r\n", &once].map(Vec::from);
+    for last in typed
+        .into_iter()
+        .chain([encode(&["SET", "k", &"v".repeat(300_000)])])
+    {
+        let mut rig = rig();
+        let [other, k] = write_behind_much_work(&mut rig, &last);
+        assert!(
+            other < 50 && k > 200 && rig.is_closed(1),
+            "{other} and {k} turns"
+        );
+        assert_eq!(rig.ask("GET k"), "+OK $3 new");
+    }
+}
+
+#[test]
+fn a_script_that_names_no_key_is_then_late_unless_its_client_still_reads() {
+    let mut rig = rig();
+    write_behind_much_work(&mut rig, b"EVAL \"redis.call('set', 'k', 'old')\" 0\r\n");
+    assert_eq!(rig.ask("GET k"), "+OK $3 new");
 }
