@@ -19,13 +19,7 @@ use std::time::Duration;
 /// With so many, a stale read takes three machines whose clocks stand still together.
 const CLOCKS_MIN: usize = 2;
 
-/// Only for measuring other ways to ask: `single`, `paced`, `two`, `one` or `none`. The last three are unsafe.
-static TRIAL: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("TRY_ASKING").unwrap_or_default());
-
 pub struct Confirmations {
-    /// When it last asked, when it last counted an answer, and what was wanted in the last turn.
-    trial: (Time, Time, Time),
     log: LogId,
     timing: Timing,
     trusts_clocks: bool,
@@ -68,7 +62,6 @@ impl Confirmations {
             log,
             timing,
             trusts_clocks,
-            trial: Default::default(),
             confirmed: Time(0),
             wanted: Time(0),
             trip: Duration::ZERO,
@@ -78,7 +71,7 @@ impl Confirmations {
     }
 
     pub fn confirmed(&self) -> Time {
-        if Mutant::RestoreWithoutLease.is_on() || *TRIAL == "none" {
+        if Mutant::RestoreWithoutLease.is_on() {
             return Time::NEVER;
         }
         self.confirmed
@@ -132,11 +125,7 @@ impl Confirmations {
                 let witness = self.witnesses.iter().find(|it| it.backup == backup);
                 witness.map_or(Time(0), |it| it.answered)
             };
-            let answers = provers
-                .into_iter()
-                .flatten()
-                .map(answered)
-                .take(asked_max());
+            let answers = provers.into_iter().flatten().map(answered);
             let by_all = match Mutant::ConfirmByOneBackup.is_on() {
                 true => answers.max(),
                 false => answers.min(),
@@ -148,7 +137,6 @@ impl Confirmations {
         }
         if self.confirmed > before {
             self.again = Retry::NEVER;
-            self.trial.1 = now;
         }
     }
 
@@ -192,20 +180,6 @@ impl Confirmations {
         } else if now < wanted {
             return wanted;
         }
-        let (asked, counted, seen) = self.trial;
-        let is_recent = now < asked + Duration::from_micros(250);
-        self.trial.2 = wanted;
-        if asked < wanted && is_recent {
-            if matches!(&**TRIAL, "single" | "paced") && self.confirmed < asked {
-                return asked + Duration::from_micros(250);
-            }
-            if *TRIAL == "paced" && (counted == now || seen < wanted && seen > asked) {
-                return now;
-            }
-        }
-        if asked < wanted {
-            self.trial.0 = now;
-        }
         let longest = self.timing.renewal();
         let first = (self.trip * 2).clamp(self.timing.confirmation(), longest);
         let is_repeat = self.again.fire(now, Backoff { first, longest });
@@ -213,17 +187,7 @@ impl Confirmations {
             self.again = Retry::at(now + first);
         }
         let mut due = self.again.due();
-        let count = if self.witnesses.len() > 3 {
-            usize::MAX
-        } else {
-            asked_max()
-        };
-        for it in self
-            .witnesses
-            .iter_mut()
-            .take(count)
-            .filter(|it| it.answered < wanted)
-        {
+        for it in self.witnesses.iter_mut().filter(|it| it.answered < wanted) {
             it.answers_datagrams &= !is_repeat;
             let question = |is_datagram| {
                 ToBackup::Confirm(Confirm {
@@ -249,14 +213,6 @@ impl Confirmations {
             due = due.min(late_at.unwrap_or(Time::NEVER));
         }
         due
-    }
-}
-
-fn asked_max() -> usize {
-    match &**TRIAL {
-        "one" => 1,
-        "two" => 2,
-        _ => usize::MAX,
     }
 }
 
