@@ -256,6 +256,11 @@ impl Master {
         self.writes_held_until.is_some()
     }
 
+    /// How the backups have confirmed reads.
+    pub fn answers(&self) -> replication::Answers {
+        self.replication.answers()
+    }
+
     pub fn head_backups(&self) -> impl Iterator<Item = NodeId> {
         self.replication.head_backups()
     }

@@ -176,6 +176,7 @@ impl Host for NodeHost<'_> {
         let health = master
             .map(|master| master.health(self.now))
             .unwrap_or_default();
+        let answers = master.map(Master::answers).unwrap_or_default();
         vec![
             ("name", self.config.profile.name.clone()),
             ("machine", self.config.profile.machine.clone()),
@@ -200,6 +201,11 @@ impl Host for NodeHost<'_> {
                 master.map_or(0, Master::slots_restoring).to_string(),
             ),
             ("head_backups", backups.join(",")),
+            ("confirmations_by_datagram", answers.by_datagram.to_string()),
+            (
+                "confirmations_by_connection",
+                answers.by_connection.to_string(),
+            ),
             (
                 "segments_short",
                 master

@@ -140,8 +140,8 @@ impl Chain {
         now.max(self.driven + Duration::from_nanos(1))
     }
 
-    pub fn confirmed_at(&self) -> Time {
-        self.confirmations.confirmed()
+    pub fn confirmations(&self) -> &Confirmations {
+        &self.confirmations
     }
 
     pub fn ask_confirmation(&mut self, ticket: Time) {

@@ -31,6 +31,14 @@ pub struct Confirmations {
     again: Retry,
     /// The backups of the head, and of those that are being closed.
     witnesses: Vec<Witness>,
+    answers: Answers,
+}
+
+/// How many questions the backups have answered, and how.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Answers {
+    pub by_datagram: u64,
+    pub by_connection: u64,
 }
 
 struct Witness {
@@ -67,6 +75,7 @@ impl Confirmations {
             trip: Duration::ZERO,
             again: Retry::NEVER,
             witnesses: Vec::new(),
+            answers: Answers::default(),
         }
     }
 
@@ -75,6 +84,10 @@ impl Confirmations {
             return Time::NEVER;
         }
         self.confirmed
+    }
+
+    pub fn answers(&self) -> Answers {
+        self.answers
     }
 
     pub fn want(&mut self, ticket: Time) {
@@ -102,6 +115,11 @@ impl Confirmations {
         let Some(it) = witnesses.find(|it| it.backup.incarnation == testimony.incarnation) else {
             return;
         };
+        if testimony.is_datagram {
+            self.answers.by_datagram += 1;
+        } else if testimony.ticket == it.asked_by_connection {
+            self.answers.by_connection += 1;
+        }
         it.answered = it.answered.max(testimony.ticket.min(now));
         it.behind.take_if(|(ticket, _)| *ticket <= it.answered);
         it.answers_datagrams |= testimony.is_datagram;

@@ -33,6 +33,8 @@ mod racks;
 mod segments;
 mod spreading;
 
+pub use confirmation::Answers;
+
 use crate::{Config, Turn};
 use chain::{Chain, Parts};
 use confirmation::Testimony;
@@ -81,7 +83,11 @@ impl Replication {
     }
 
     pub fn lease_confirmed_at(&self) -> Time {
-        self.chain.confirmed_at()
+        self.chain.confirmations().confirmed()
+    }
+
+    pub fn answers(&self) -> Answers {
+        self.chain.confirmations().answers()
     }
 
     pub fn grant(&self) -> Grant {

@@ -134,16 +134,116 @@ impl Keyring {
         let secret =
             session.export_keying_material([0; 32], b"EXPORTER-scatterback-datagrams", None);
         let key = Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &secret.ok()?));
+        self.insert(peer, &key);
+        Some(key)
+    }
+
+    fn insert(&self, peer: Addr, key: &Key) {
         let mut all = self.0.write().expect("no thread panics");
         let keys = all.entry(peer).or_default();
         keys.retain(|it| it.strong_count() > 0);
-        keys.push(Arc::downgrade(&key));
-        Some(key)
+        keys.push(Arc::downgrade(key));
     }
 
     fn find<T>(&self, peer: Addr, mut with: impl FnMut(&hmac::Key) -> Option<T>) -> Option<T> {
         let all = self.0.read().expect("no thread panics");
         let mut keys = all.get(&peer)?.iter().rev().filter_map(Weak::upgrade);
         keys.find_map(|key| with(&key))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use scatterback_protocol::LogId;
+    use scatterback_protocol::lease::Confirm;
+    use scatterback_protocol::message::{ToBackup, ToMaster};
+
+    const CLUSTER: ClusterId = ClusterId(7);
+    const QUESTION: Confirm = Confirm {
+        log: LogId(1),
+        incarnation: LogId(2),
+        ticket: 3,
+        is_datagram: true,
+    };
+
+    /// A socket on a free port. Peers know its process as `addr`, or else by that port.
+    fn socket(addr: Option<Addr>, keyring: Option<Keyring>) -> Datagrams {
+        let (any, poll) = (Addr::from(([127, 0, 0, 1], 0)), mio::Poll::new().unwrap());
+        let mut it = Datagrams::bind((any, any), keyring, (poll.registry(), Token(0))).unwrap();
+        it.addr = addr.unwrap_or(it.socket.local_addr().unwrap());
+        it
+    }
+
+    fn trust(one: &Datagrams, other: &Datagrams, secret: u8) -> Key {
+        let key = Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &[secret]));
+        for (own, peer) in [(one, other), (other, one)] {
+            own.keyring.as_ref().unwrap().insert(peer.addr, &key);
+        }
+        key
+    }
+
+    /// Loopback has delivered a datagram by the time that it is sent.
+    fn senders(receiver: &mut Datagrams) -> Vec<Addr> {
+        let mut inputs = Vec::new();
+        receiver.receive(&mut inputs);
+        let sender = |input| match input {
+            Input::Message { from, .. } => from,
+            other => panic!("{other:?}"),
+        };
+        inputs.into_iter().map(sender).collect()
+    }
+
+    #[test]
+    fn an_answer_goes_to_the_thread_that_asked_and_a_question_to_the_peer_port() {
+        let (mut port, mut backup) = (socket(None, None), socket(None, None));
+        let mut thread = socket(Some(port.addr), None);
+        thread.send(backup.addr, CLUSTER, ToBackup::Confirm(QUESTION).into());
+        assert_eq!(senders(&mut backup), [port.addr]);
+        let (question, clock) = (QUESTION, 4);
+        backup.send(
+            port.addr,
+            CLUSTER,
+            ToMaster::Confirmed { question, clock }.into(),
+        );
+        assert_eq!(
+            (senders(&mut port).len(), senders(&mut thread).len()),
+            (0, 1)
+        );
+        backup.send(port.addr, CLUSTER, ToBackup::Confirm(QUESTION).into());
+        assert_eq!(
+            (senders(&mut port).len(), senders(&mut thread).len()),
+            (1, 0)
+        );
+    }
+
+    #[test]
+    fn no_other_kind_of_message_is_taken() {
+        let (mut one, mut other) = (socket(None, None), socket(None, None));
+        one.send(other.addr, CLUSTER, ToBackup::Seal { log: LogId(1) }.into());
+        assert_eq!(senders(&mut other), []);
+    }
+
+    #[test]
+    fn with_tls_only_what_an_open_connections_key_has_signed_is_taken() {
+        let [mut one, mut other] = [(); 2].map(|()| socket(None, Some(Keyring::default())));
+        let mut unsigned = socket(Some(one.addr), None);
+        let key = trust(&one, &other, 1);
+        unsigned.send(other.addr, CLUSTER, ToBackup::Confirm(QUESTION).into());
+        assert_eq!(senders(&mut other), []);
+        one.send(other.addr, CLUSTER, ToBackup::Confirm(QUESTION).into());
+        assert_eq!(senders(&mut other), [one.addr]);
+
+        let genuine = one.bytes.clone();
+        assert!(one.open(&genuine).is_none(), "it was reflected");
+        for at in 0..genuine.len() {
+            let mut changed = genuine.clone();
+            changed[at] ^= 1;
+            assert!(other.open(&changed).is_none() && other.open(&genuine[..at]).is_none());
+        }
+        let _newer = trust(&one, &other, 2);
+        assert!(other.open(&genuine).is_some());
+        drop(key);
+        assert!(other.open(&genuine).is_none());
     }
 }

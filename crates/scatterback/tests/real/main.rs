@@ -2,6 +2,7 @@
 
 mod apart;
 mod browser;
+mod confirmations;
 mod damaged_memory;
 mod deployment;
 mod differential;

@@ -1,0 +1,103 @@
+//! How a real master has its reads confirmed: by datagram, over connections, or not at all.
+
+use crate::harness::eventually;
+use crate::secure::Secured;
+use scatterback::local::Settings;
+use scatterback_client::{Client, Command, Slot};
+use std::net::UdpSocket;
+
+const KEY: &str = "key";
+
+/// Restarts each node with these further flags. `meanwhile` comes while it is down.
+fn cluster<T>(tls: bool, flags: &[&str], meanwhile: impl Fn(&str) -> T) -> (Secured, Vec<T>) {
+    let mut secured = Secured::new(Settings {
+        tls,
+        auth: tls,
+        nodes: 5,
+        ..Secured::settings()
+    });
+    let mut kept = Vec::new();
+    for node in secured.cluster.nodes().to_vec() {
+        let mut argv = node.argv.clone();
+        if let Some(at) = argv.iter().position(|it| it == "--replication-thread") {
+            argv.drain(at..at + 2);
+        }
+        argv.extend(flags.iter().map(|&it| it.into()));
+        secured.cluster.terminate(&node.name).unwrap();
+        kept.push(meanwhile(&node.peer_addr.to_string()));
+        secured.cluster.restart_with(&node.name, argv).unwrap();
+        secured.cluster.wait_until_ready(|_| Ok(())).unwrap();
+    }
+    secured.set(KEY, "value");
+    (secured, kept)
+}
+
+/// Reads so often on each of so many connections. Returns how many answers the master has had for
+/// that by datagram, and how many over connections.
+fn read(secured: &Secured, connections: usize, reads: usize) -> [u64; 2] {
+    let connect = async || {
+        let (addrs, options) = (
+            secured.cluster.client_addrs(),
+            secured.cluster.client_options(),
+        );
+        Client::connect(&addrs, options.unwrap()).await.unwrap()
+    };
+    let count = async |client: &Client| {
+        let master = client.owner(Slot::of(KEY.as_bytes()));
+        let info = client.call_node(master, Command::keyless("INFO")).await;
+        let info = String::from_utf8(info.unwrap().into_bytes().unwrap()).unwrap();
+        ["confirmations_by_datagram:", "confirmations_by_connection:"].map(|name| {
+            let number = info.lines().find_map(|line| line.strip_prefix(name));
+            number.unwrap().parse::<u64>().unwrap()
+        })
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build();
+    runtime.unwrap().block_on(async {
+        let observer = connect().await;
+        let before = count(&observer).await;
+        for _ in 0..connections {
+            let client = connect().await;
+            for _ in 0..reads {
+                assert_eq!(client.get(KEY).await.unwrap().unwrap(), b"value");
+            }
+        }
+        let after = count(&observer).await;
+        [0, 1].map(|way| after[way].saturating_sub(before[way]))
+    })
+}
+
+#[test]
+fn reads_are_confirmed_by_datagram_with_and_without_tls_and_a_second_thread() {
+    for (tls, thread) in [(true, "on"), (true, "off"), (false, "on")] {
+        let (secured, _) = cluster(tls, &["--replication-thread", thread], |_| ());
+        // A connection's first read has no stamp that can be used.
+        eventually("datagrams do most of the work", || {
+            match read(&secured, 20, 1) {
+                [(40..), (..20)] => Ok(()),
+                answers => Err(answers),
+            }
+        });
+    }
+}
+
+#[test]
+fn nodes_that_cannot_use_udp_confirm_reads_over_their_connections() {
+    let (secured, _sockets) = cluster(false, &[], |addr| UdpSocket::bind(addr).unwrap());
+    let [by_datagram, by_connection] = read(&secured, 20, 1);
+    assert!(by_datagram == 0 && by_connection >= 20, "{by_connection}");
+}
+
+#[test]
+fn stamps_spare_the_rust_client_most_confirmations_unless_the_node_trusts_no_clock() {
+    const READS: u64 = 20_000;
+    let answers = |secured: &Secured| read(secured, 1, READS as usize).iter().sum::<u64>();
+    let (secured, _) = cluster(false, &[], |_| ());
+    eventually("most reads need no answer", || match answers(&secured) {
+        ..READS => Ok(()),
+        answers => Err(answers),
+    });
+    let (secured, _) = cluster(false, &["--confirm-lease", "on"], |_| ());
+    assert!(answers(&secured) >= 2 * READS);
+}
