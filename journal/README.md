@@ -28,6 +28,7 @@ master's keys waited until its whole log had been replayed.
 - [on-demand.md](on-demand.md): answering any key from the backups' disks while the replay goes on
 - [after-a-power-cut.md](after-a-power-cut.md): why keys took seconds to answer after every machine lost power
 - [watcher.md](watcher.md): proving that a process has exited, so that nobody waits for its lease
+- [hidden-pauses.md](hidden-pauses.md): confirming reads by datagram, or by another machine's clock, since the master's may have stood still
 - [core-protocol.md](core-protocol.md): where the protocol departs from RAMCloud's, and why
 - [replay.md](replay.md): how fast a master replays its share of a dead one's log
 - [full-size.md](full-size.md): 400 and 1,000 masters of 60 GB, simulated

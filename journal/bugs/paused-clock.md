@@ -1,6 +1,6 @@
 # A master whose clocks stand still while it is paused serves a stale read
 
-**State:** partly fixed.
+**State:** fixed. Reads are now confirmed by default ([the decision](../hidden-pauses.md)), and the test is `a_master_serves_no_stale_read_after_a_hidden_pause`. The rest of this page is about the first fix, which was a setting.
 
 **How it showed.** In `loss/paused_clock`, a master was stopped for 3 s, and that time was taken off its clocks, as a hypervisor may do. It had been declared dead, and answered a `GET` with a value that had been overwritten.
 
