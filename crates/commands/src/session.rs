@@ -4,7 +4,7 @@ pub mod freshness;
 pub mod refusals;
 
 use crate::blocking::Wait;
-use crate::families::client::{Fence, Inquiry};
+use crate::families::client::{Generation, Inquiry};
 use crate::families::scans::Listing;
 use crate::families::transactions::Transaction;
 use crate::pubsub::Subscribed;
@@ -37,7 +37,7 @@ pub struct Session {
     /// The version that it gave with that. A node with an older map does not publish for it.
     pub map_version_min: u64,
     /// What it last gave to `CLIENT FENCE`.
-    pub fence: Option<Box<Fence>>,
+    pub fence: Option<Box<Generation>>,
     pub transaction: Option<Box<Transaction>>,
     pub watched: Watched,
     pub subscribed: Subscribed,

@@ -28,12 +28,12 @@ pub struct Inquiry {
     kind: Option<Kind>,
     age_s_min: u64,
     skipped_id: Option<u64>,
-    fenced_by: Option<Fence>,
+    fenced_by: Option<Generation>,
 }
 
 /// A connection's place in a series, of which only the latest may have an effect.
 #[derive(Clone)]
-pub struct Fence {
+pub struct Generation {
     name: Vec<u8>,
     generation: i64,
 }
@@ -103,7 +103,7 @@ pub fn client(request: &mut Request) -> Outcome {
             if request.host.myself().map(|it| it.log) != Some(LogId(integer(log)? as u64)) {
                 return Err(refused("TRYAGAIN this node does not have that log"));
             }
-            let fence = Fence { name, generation };
+            let fence = Generation { name, generation };
             session.fence = Some(Box::new(fence.clone()));
             session.inquiry = Some(Box::new(Inquiry {
                 action: Action::Fence,
