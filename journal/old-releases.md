@@ -75,3 +75,7 @@ A ping's `can_tell_time` is still sent, since a node of 0.1.0 acts on it.
 | The same roll at 15,000 requests a second, on eight nodes and a busy machine | No error and no wrong answer in 1,638,304 operations. The longest wait during the roll was 52 ms, and outside it 55 ms. |
 | 1,385 keys of every type, stored by 0.1.0 and by a build at level 3, with both stores, after a clean stop and after a kill | None differed in any of the eight runs. The data of level 3 needed `confirm-disks`. |
 | 600 random seeds, whose mixed builds now also get stray clocks and dead disks | All passed. |
+
+The first three were repeated at `f2da06cd`, after the changes to leases, clocks and late writes, and passed again. The longest
+wait during the roll was then 92 ms, and outside it 55 ms. The median read took 1,333 µs and not 155 µs. Reads had begun to wait for the
+backups in between, but all eleven processes shared four cores on a machine with a load of 80, so this is no measurement of that.
