@@ -340,7 +340,7 @@ impl Sender {
     fn read_after_a_hidden_pause(mut self, world: &mut World, is_paused_too: bool) {
         let (paused_at, heard) = (world.now, world.heard(self.listener).len());
         depose_unawares(world, self.subject, &[], |world| {
-            self.lost = (world.now - paused_at) * u32::from(is_paused_too);
+            self.lost += (world.now - paused_at) * u32::from(is_paused_too);
             // The first stamp must not become the sample by which the second is judged.
             self.read(world);
             self.read(world);
@@ -374,6 +374,18 @@ fn a_stamp_shows_a_pause_that_the_masters_clock_hides() {
     play_with(roomy, |world| {
         let subject = settled_subject(world);
         Sender::new(world, subject, ELSEWHERE).read_after_a_hidden_pause(world, false);
+    });
+}
+
+/// So a hypervisor moves the guests off a host, one after the other.
+#[test]
+fn a_sender_that_was_paused_before_the_master_gets_no_stale_read() {
+    play_with(roomy, |world| {
+        let subject = settled_subject(world);
+        let mut sender = Sender::new(world, subject, ELSEWHERE);
+        sender.lost = SECOND * 10;
+        world.run_for(sender.lost + SECOND / 10);
+        sender.read_after_a_hidden_pause(world, false);
     });
 }
 
