@@ -265,7 +265,7 @@ impl Backup {
                 // A file whose sync failed may look whole in the page cache, but is never believed.
                 for key in housekeeping.done(&done.results, &mut cx) {
                     Mark::WriteFailed.hit();
-                    self.heads.reject(key, &self.seals, out);
+                    self.heads.reject(key, (&self.seals, now), out);
                     self.mark_damaged(key);
                 }
                 self.heads.follow_checkpoints(&self.checkpoints);
@@ -615,7 +615,7 @@ impl Backup {
                 let (catalog, directories) = (&mut self.catalog, &mut self.directories);
                 let scrubber = &mut self.scrubber;
                 if scrubber.finds_damage(now, (key, &scrub), read, catalog, directories) {
-                    self.heads.reject(key, &self.seals, out);
+                    self.heads.reject(key, (&self.seals, now), out);
                     self.mark_damaged(key);
                 }
             }

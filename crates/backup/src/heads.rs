@@ -135,7 +135,7 @@ impl Heads {
             replicas: cx.catalog.len(),
         };
         if !may_open(&open, standing) {
-            return self.refuse(master, key, cx.seals, out);
+            return self.refuse(master, key, (cx.seals, cx.now), out);
         }
         let terms = HeadHeader {
             backups: open.backups,
@@ -157,7 +157,7 @@ impl Heads {
             self.revive(master, key, cx);
         }
         let Some(watched) = self.open.get_mut(&key) else {
-            return self.refuse(master, key, cx.seals, out);
+            return self.refuse(master, key, (cx.seals, cx.now), out);
         };
         if let Some(counter) = append.counter.filter(|&it| it > cx.disk.counter) {
             cx.identity.demand(counter);
@@ -176,7 +176,7 @@ impl Heads {
                 .acknowledge(cx.disk, cx.now, out),
             Fit::Gap => {
                 Mark::AppendOutOfOrder.hit();
-                self.refuse(master, key, cx.seals, out);
+                self.refuse(master, key, (cx.seals, cx.now), out);
             }
         }
     }
@@ -195,7 +195,7 @@ impl Heads {
         let sync = || must_sync.then(|| cx.checkpoints.demand(key));
         let watched = self.open.get_mut(&key);
         if !watched.is_some_and(|watched| watched.head.close(segment, sync)) {
-            self.refuse(master, key, cx.seals, out);
+            self.refuse(master, key, (cx.seals, cx.now), out);
         }
     }
 
@@ -223,9 +223,9 @@ impl Heads {
     }
 
     /// Ends a head whose file cannot be believed, if it is open, and tells its master.
-    pub fn reject(&mut self, key: Key, seals: &Seals, out: &mut Outbox) {
+    pub fn reject(&mut self, key: Key, (seals, now): (&Seals, Time), out: &mut Outbox) {
         if let Some(Watched { head, .. }) = self.open.remove(&key) {
-            self.refuse(head.master(), key, seals, out);
+            self.refuse(head.master(), key, (seals, now), out);
         }
     }
 
@@ -400,7 +400,7 @@ impl Heads {
                 }
                 Outcome::WriteFailed | Outcome::SyncFailed => {
                     Mark::WriteFailed.hit();
-                    self.reject(key, cx.seals, out);
+                    self.reject(key, (cx.seals, cx.now), out);
                     damaged.push(key);
                 }
             }
@@ -411,7 +411,7 @@ impl Heads {
     fn end_early(&mut self, key: Key, cx: &mut Context, out: &mut Outbox) {
         if let Some(Watched { head, .. }) = self.open.get(&key) {
             Mark::WriteFailed.hit();
-            self.refuse(head.master(), key, cx.seals, out);
+            self.refuse(head.master(), key, (cx.seals, cx.now), out);
             self.give_up(|other| other == key, cx);
         }
     }
@@ -443,7 +443,15 @@ impl Heads {
                 if !Mutant::NoteOutlivesClose.is_on() {
                     out.notes.push(NoteChange::Clear(log, segment));
                 }
-                out.send(head.master(), ToMaster::Closed { log, segment });
+                let clock = Some(cx.now.0);
+                out.send(
+                    head.master(),
+                    ToMaster::Closed {
+                        log,
+                        segment,
+                        clock,
+                    },
+                );
                 self.open.remove(&key);
                 self.closed.push_front(key);
                 self.closed.truncate(CLOSES_REMEMBERED);
@@ -470,13 +478,21 @@ impl Heads {
         head
     }
 
-    fn refuse(&self, master: Addr, key: Key, seals: &Seals, out: &mut Outbox) {
+    fn refuse(&self, master: Addr, key: Key, (seals, now): (&Seals, Time), out: &mut Outbox) {
         let Key { log, segment, .. } = key;
         if seals.is_sealed(log) {
             Mark::SealedLogRefused.hit();
             out.send(master, ToMaster::Sealed { log });
         } else if self.closed.contains(&key) {
-            out.send(master, ToMaster::Closed { log, segment });
+            let clock = Some(now.0);
+            out.send(
+                master,
+                ToMaster::Closed {
+                    log,
+                    segment,
+                    clock,
+                },
+            );
         } else {
             out.send(master, ToMaster::Refused { log, segment });
         }

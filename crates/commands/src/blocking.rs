@@ -192,7 +192,7 @@ fn timeout(call: &Call, ms: i64) -> Outcome<Option<Duration>> {
     match ms {
         ..0 => Err(error("ERR timeout is negative")),
         0 => Ok(None),
-        _ if ms.checked_add_unsigned(call.keys.wall_ms).is_none() => {
+        _ if ms.checked_add_unsigned(call.keys.rough_ms()).is_none() => {
             Err(error("ERR timeout is out of range"))
         }
         _ => Ok(Some(Duration::from_millis(ms as u64))),

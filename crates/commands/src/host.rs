@@ -46,6 +46,11 @@ pub trait Host {
     /// Whether a write may be appended now.
     fn writes(&self) -> Writes;
 
+    /// False while requests that depend on the time are to be refused (rule: clocks-are-outvoted).
+    fn knows_time(&self) -> bool {
+        true
+    }
+
     /// Whether this wall time has passed for every later owner of any slot, whatever its clock
     /// says. If not, the node sees to it that it will.
     fn reach_expiry_watermark(&mut self, _wall_ms: u64) -> bool {

@@ -158,8 +158,10 @@ pub fn run_once<'a, 'log>(
     // Its receipt would stay until that time had passed. But a doubt must be settled all the same.
     let lead_ms_max = call.receipts_kept.as_millis() as u64 / 2;
     if !id.is_settling
-        && id.sent_ms > call.keys.wall_ms.saturating_add(lead_ms_max)
+        && id.sent_ms > call.keys.rough_ms().saturating_add(lead_ms_max)
         && id.sent_ms > dedup_watermark_ms(&mut call.keys)?.saturating_add(1)
+        // Only a node that knows the time may say so.
+        && id.sent_ms > call.keys.now_ms()
     {
         return Err(refused("ERR sent-ms is too far ahead of this node's clock"));
     }
@@ -173,8 +175,8 @@ pub fn run_once<'a, 'log>(
         call.reply.written()
     };
     receipts.replies.insert(place, (id.seq, reply));
-    if call.keys.wall_ms > id.sent_ms.saturating_add(LATE_MS) {
-        receipts.ran_late_ms = call.keys.wall_ms;
+    if call.keys.rough_ms() > id.sent_ms.saturating_add(LATE_MS) {
+        receipts.ran_late_ms = call.keys.rough_ms();
     }
     receipts.last_sent_ms = receipts.last_sent_ms.max(id.sent_ms);
     receipts.acknowledge(id.acked);
@@ -209,7 +211,7 @@ pub fn sweep<'a>(keys: &mut View<'a, '_>, key: &'a [u8], receipts: &[u8], kept_m
         ran_late_ms,
         ..
     } = Receipts::decode(receipts)?;
-    if last_sent_ms.max(ran_late_ms).saturating_add(kept_ms) > keys.wall_ms {
+    if !keys.is_past(Some(last_sent_ms.max(ran_late_ms).saturating_add(kept_ms))) {
         return Ok(());
     }
     Mark::ReceiptsDropped.hit();

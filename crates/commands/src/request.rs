@@ -24,6 +24,9 @@ use scatterback_protocol::late;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
 use std::time::Duration;
 
+const TIME_UNKNOWN: &str =
+    "this node does not know the time yet, since too few machines' clocks agree";
+
 /// One request, and all that it may touch. Commands about the node or the connection are given
 /// this.
 pub struct Request<'a> {
@@ -211,8 +214,12 @@ impl<'a> Request<'a> {
             call.keys.check_gap().map(|()| result)
         });
         let (first_sent_ms, is_repeated) = (call.first_sent_ms, call.is_repeated);
+        let has_used_time = call.keys.has_used_time();
         let (effects, publications) = (call.keys.into_effects(), call.publications);
         self.tally.work += effects.work;
+        if has_used_time && !self.host.knows_time() {
+            return Err(try_again(TIME_UNKNOWN));
+        }
         let result = match result {
             Ok(result) => result,
             Err(stop @ Stop::Error(_)) if effects.awaited.is_empty() => {
@@ -238,6 +245,12 @@ impl<'a> Request<'a> {
         if needs_no_append {
             (self.session.freshness).note_read(self.tally.command, effects.work);
             self.confirm(slot_if_any)?;
+        } else if has_used_time
+            && effects.first_expiry_ms.is_some()
+            && !self.session.freshness.confirm_beforehand(self.host)
+        {
+            // The backups' answer to the write itself would show a hidden pause too late.
+            return Err(Stop::Held(slot, Cause::Unconfirmed));
         }
         let appended = if needs_no_append {
             Seq(0)

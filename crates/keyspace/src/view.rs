@@ -14,6 +14,7 @@ use scatterback_log::{Entry, Gap, Kind, Log, Superseded, Ties, Write, hidden_tag
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 use siphasher::sip::SipHasher13;
+use std::cell::Cell;
 use std::mem::ManuallyDrop;
 
 /// Work is counted in bytes copied. Finding an entry that is in no cache is like copying this many.
@@ -56,7 +57,8 @@ fn key_work(key: &[u8]) -> usize {
 /// What is written lives for `'a`, and what is read only for `'log`, since appending may move it.
 pub struct View<'a: 'log, 'log> {
     /// The Unix time in milliseconds by which the whole request judges expiry.
-    pub wall_ms: u64,
+    wall_ms: u64,
+    has_used_time: Cell<bool>,
     slot: Slot,
     seed: u64,
     log: &'log Log,
@@ -156,6 +158,7 @@ impl<'a, 'log> View<'a, 'log> {
         View {
             slot,
             wall_ms,
+            has_used_time: Cell::new(false),
             seed,
             log,
             final_above,
@@ -534,7 +537,26 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// Whether a key with this time of expiry has expired.
     pub fn is_past(&self, expires_at_ms: Option<u64>) -> bool {
-        expires_at_ms.is_some_and(|at| at <= self.wall_ms)
+        let is_past = expires_at_ms.is_some_and(|at| at <= self.wall_ms);
+        self.has_used_time.update(|it| it || is_past);
+        is_past
+    }
+
+    /// The Unix time in milliseconds.
+    pub fn now_ms(&self) -> u64 {
+        self.has_used_time.set(true);
+        self.wall_ms
+    }
+
+    /// The same where a wrong time does no harm.
+    pub fn rough_ms(&self) -> u64 {
+        self.wall_ms
+    }
+
+    /// Whether the request has read the time, or found that one has passed. To take a key for alive
+    /// does not count, since keys may expire late (rule: clocks-are-outvoted).
+    pub fn has_used_time(&self) -> bool {
+        self.has_used_time.get()
     }
 
     /// The longest value that one entry of the log may have.

@@ -22,6 +22,7 @@ pub use takeover::{Service, Takeovers};
 use scatterback_log::Log;
 use scatterback_probes::Mutant;
 use scatterback_protocol::admin::Figures;
+use scatterback_protocol::clocks::Certainty;
 use scatterback_protocol::health::Health;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
@@ -59,8 +60,8 @@ pub struct Master {
     writes_held_until: Option<Time>,
     /// A backup or the coordinator has said that this log is dead, perhaps before the map does.
     is_sealed: bool,
-    /// It makes no use of its lease before it knows the cluster's time (rule: clocks-are-outvoted).
-    awaits_time: bool,
+    /// Of the cluster's time (rule: clocks-are-outvoted).
+    certainty: Certainty,
 }
 
 /// What every step of a master needs from its node.
@@ -114,7 +115,7 @@ impl Master {
             unsaved_bytes_max: (memory_bytes / 16).min(4 << 20),
             writes_held_until: None,
             is_sealed: false,
-            awaits_time: false,
+            certainty: Certainty::Sure,
 
             me,
         }
@@ -198,13 +199,13 @@ impl Master {
     }
 
     pub fn has_lease(&self, now: Time) -> bool {
-        now < self.replication.lease_until() && !self.awaits_time
+        now < self.replication.lease_until() && self.certainty != Certainty::Asking
             || Mutant::ReadWithoutLease.is_on()
     }
 
-    /// While this is set, the master neither answers for its slots nor lets keys expire.
-    pub fn set_awaits_time(&mut self, awaits_time: bool) {
-        self.awaits_time = awaits_time;
+    /// Keys expire only while the node is sure of the time. While it asks, the lease is not used.
+    pub fn set_certainty(&mut self, certainty: Certainty) {
+        self.certainty = certainty;
     }
 
     /// False while there are too few machines for three backups (rule: lease-without-writes).
@@ -449,7 +450,8 @@ impl Master {
         let is_checking = (self.takeovers).check_collections(&mut self.log, may_append, turn);
         let are_disks_full = self.takes_writes() && !self.has_disk_room();
         self.log.set_disks_full(are_disks_full);
-        let has_more = self.log.maintain(clock.wall_ms, may_append) || is_checking;
+        let may_expire = may_append && self.certainty == Certainty::Sure;
+        let has_more = self.log.maintain(clock.wall_ms, may_expire) || is_checking;
         let is_saved = |seq| self.log.is_saved(seq);
         (self.overload).follow(self.log.last_seq(), is_saved, turn.now, self.timing);
 

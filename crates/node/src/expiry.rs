@@ -24,6 +24,8 @@ pub struct ExpiryClock {
     asked: BTreeMap<Addr, u64>,
     /// The latest time that one of them keeps.
     askers_ms: Option<u64>,
+    /// How far each backup's monotonic clock was ahead of this node's at its last answer.
+    leads_ms: BTreeMap<Addr, i64>,
     /// In this version of the map, this log had deleted all that expires up to the watermark by
     /// this entry.
     swept: Option<((u64, LogId), Seq)>,
@@ -41,6 +43,7 @@ impl ExpiryClock {
             ahead_since: None,
             asked: BTreeMap::new(),
             askers_ms: None,
+            leads_ms: BTreeMap::new(),
             swept: None,
             swept_for_map: None,
             wanted_ms: 0,
@@ -79,7 +82,7 @@ impl ExpiryClock {
             !is_sure || self.time.cluster_ms().is_some(),
             "only a verdict ends a doubt"
         );
-        master.set_awaits_time(self.certainty(clock.now) != Certainty::Sure);
+        master.set_certainty(self.certainty(clock.now));
         let clock = self.for_commands(clock, map);
         if !(master.takes_writes() && master.has_disk_room()) {
             // No later expiry could be shown, so the time does not run on from the watermark.
@@ -123,6 +126,19 @@ impl ExpiryClock {
 
     pub fn heard(&mut self, reading: ClockReading) {
         self.panel.heard(reading);
+    }
+
+    /// A backup has answered with this reading of its clock. If that has gained on this node's, this
+    /// one may have stood still. So no answer renews a lease or confirms a request after a hidden pause
+    /// without causing a doubt first.
+    pub fn heard_backup(&mut self, backup: Addr, reading: Time, now: Time) {
+        let lead_ms = (reading.0 / 1_000_000) as i64 - (now.0 / 1_000_000) as i64;
+        let earlier_ms = self.leads_ms.insert(backup, lead_ms);
+        if earlier_ms.is_some_and(|it| lead_ms > it + TOLERANCE_MS as i64)
+            && !Mutant::IgnoreLaterTime.is_on()
+        {
+            self.panel.doubt(now);
+        }
     }
 
     pub fn clock_ahead_ms(&self) -> i64 {

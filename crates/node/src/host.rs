@@ -9,15 +9,14 @@ use scatterback_commands::{Access, Host, Writes};
 use scatterback_log::Log;
 use scatterback_master::{Master, Service};
 use scatterback_probes::{Mutant, Stopwatch};
-use scatterback_protocol::clocks::Certainty;
+use scatterback_protocol::clocks::{Certainty, TOLERANCE_MS};
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::lease::Grant;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::{Addr, Slot, Time, Timing};
+use std::time::Duration;
 
 const DISKS_FULL: &str = "a write needs three other machines whose disks are not nearly full";
-const TIME_UNKNOWN: &str =
-    "this node does not know the time yet, since too few machines' clocks agree";
 
 pub struct NodeHost<'a> {
     pub now: Time,
@@ -79,13 +78,6 @@ impl Host for NodeHost<'_> {
         let Some(master) = self.master.as_deref() else {
             return self.send_elsewhere(slot);
         };
-        // A master that may have been declared dead sends its clients elsewhere, as always.
-        if self.expiry.certainty(self.now) == Certainty::Unsettled
-            && self.now < master.lease_until()
-            && master.service(slot, self.now).is_some()
-        {
-            return Access::TryAgain(TIME_UNKNOWN);
-        }
         let lease = if master.has_lease(self.now) {
             Lease::Held
         } else if self.now < master.lease_until() + self.config.timing.stall() {
@@ -124,7 +116,10 @@ impl Host for NodeHost<'_> {
             || self.config.profile.peer_addr.ip().is_loopback()
             || Mutant::TrustOwnMachinesStamps.is_on();
         let is_trusted = is_apart && !self.config.clients.confirms_lease;
-        (self.master.as_deref().filter(|_| is_trusted)).map(Master::grant)
+        let mut grant = self.master.as_deref().filter(|_| is_trusted)?.grant();
+        // A pause that a long lease outlasts would still set deadlines back.
+        grant.length = grant.length.min(Duration::from_millis(TOLERANCE_MS));
+        Some(grant)
     }
 
     fn ask_confirmation(&mut self, ticket: Time) {
@@ -149,6 +144,10 @@ impl Host for NodeHost<'_> {
                 "a write needs backups on three other machines, and there are too few",
             ),
         }
+    }
+
+    fn knows_time(&self) -> bool {
+        self.master.is_none() || self.expiry.certainty(self.now) != Certainty::Unsettled
     }
 
     fn reach_expiry_watermark(&mut self, wall_ms: u64) -> bool {

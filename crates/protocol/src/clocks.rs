@@ -37,7 +37,7 @@ pub struct ClockReading {
     pub swept_for_map: Option<u64>,
 }
 
-/// How sure a node is of the cluster's time. Unless it is sure it serves no key, and expires none.
+/// How sure a node is of the cluster's time. Unless it is sure it expires no key, and sets no deadline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
 pub enum Certainty {
     #[n(0)]
@@ -45,7 +45,7 @@ pub enum Certainty {
     /// It has just asked, and holds requests.
     #[n(1)]
     Asking,
-    /// The answers have settled nothing, and it refuses requests.
+    /// The answers have settled nothing, and it refuses the requests that depend on the time.
     #[n(2)]
     Unsettled,
 }
@@ -59,7 +59,7 @@ pub struct ClockStatus {
     /// Some are wrong, and the right ones are no majority of all machines.
     #[n(1)]
     pub lacks_majority: bool,
-    /// The nodes that refuse requests because they do not know the time.
+    /// The nodes that refuse some requests because they do not know the time.
     #[cbor(n(2), default)]
     pub unsettled: Vec<String>,
 }
@@ -103,8 +103,9 @@ impl ClockReading {
     /// None for a reading that was held up on its way, which would pass for that of a slow clock. One
     /// that was asked for in the future answers a process from before this machine rebooted.
     pub fn vote(&self, now: Time, timing: Timing) -> Option<Vote> {
-        let (asked_at, took_max) = (Time(self.asked_at), Duration::from_millis(TOLERANCE_MS / 2));
-        let is_prompt = asked_at <= now && now - asked_at <= took_max.max(timing.failure_timeout);
+        let (asked_at, tolerance) = (Time(self.asked_at), Duration::from_millis(TOLERANCE_MS));
+        let took_max = timing.failure_timeout.clamp(tolerance / 2, tolerance);
+        let is_prompt = asked_at <= now && now - asked_at <= took_max;
         is_prompt.then(|| {
             Vote::new(
                 asked_at + (now - asked_at) / 2,
@@ -153,16 +154,19 @@ impl Ballot {
         agreed.into_iter().flatten().any(|it| !agree(it, own))
     }
 
-    /// The time for an asker that has no verdict and needs one. There is none while the machines that
-    /// are missing could still make a majority, unless they `are_given_up`. And there is no need
-    /// while too few machines are up to recover a log.
+    /// The time for an asker that has no verdict and needs one. If no majority can agree, the middle
+    /// clock is as good as any. If the missing machines `are_given_up`, half of all will do, since
+    /// no majority can then contradict them. Fewer could all be wrong, and never decide.
     pub fn last_resort(&self, are_given_up: bool) -> Option<i64> {
         let (walls, missing) = (self.walls(), self.machines.saturating_sub(self.votes.len()));
         let may_win = |&wall: &i64| is_most(agreeing(&walls, wall) + missing, self.machines);
-        let is_hopeless = are_given_up || missing == 0 || !walls.iter().any(may_win);
+        let is_half = |&wall: &i64| are_given_up && agreeing(&walls, wall) * 2 >= self.machines;
         let are_enough = self.votes.len() >= self.machines.min(COPIES);
-        let time = median(self.kept()).or_else(|| median(walls));
-        time.filter(|_| self.is_census && is_hopeless && are_enough)
+        let time = match missing == 0 || !walls.iter().any(may_win) {
+            true => median(self.kept()).or_else(|| median(walls)),
+            false => walls.iter().copied().find(is_half),
+        };
+        time.filter(|_| self.is_census && are_enough)
     }
 
     fn walls(&self) -> Vec<i64> {
@@ -232,4 +236,20 @@ fn majority(mut clocks: Vec<i64>, machines: usize) -> Option<i64> {
 fn agreeing(clocks: &[i64], with: i64) -> usize {
     let first = clocks.partition_point(|&it| it < with && !agree(it, with));
     clocks[first..].partition_point(|&it| agree(it, with))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Half of the delay would pass for an error of the clock.
+    #[test]
+    fn a_long_failure_timeout_lets_no_slow_reading_count() {
+        let failure_timeout = Duration::from_secs(10);
+        let counts = |seconds| {
+            let now = Time(0) + Duration::from_secs(seconds);
+            (ClockReading::default().vote(now, Timing { failure_timeout })).is_some()
+        };
+        assert!(counts(2) && !counts(8));
+    }
 }

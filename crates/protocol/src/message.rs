@@ -267,6 +267,9 @@ pub enum ToMaster {
         log: LogId,
         #[n(1)]
         segment: SegmentId,
+        /// As in an `Ack`.
+        #[n(2)]
+        clock: Option<u64>,
     },
     /// The backup will do nothing more for this head.
     #[n(2)]

@@ -7,12 +7,12 @@
 //!
 //! Left out are clocks that drift or are slewed, and how a paused node comes to doubt its time.
 
-use scatterback_protocol::clocks::{Ballot, Vote};
+use scatterback_protocol::clocks::{Ballot, Vote, median};
 use stateright::{Model, Property};
 
 pub const RIGHT_TIME: &str = "a node that is sure of the time has the right one";
 pub const ALL_LEARN: &str = "once all machines answer, each node learns the right time";
-pub const GOES_ON: &str = "three machines come by a time, even if the rest are gone for good";
+pub const GOES_ON: &str = "half of the machines come by a time, if their clocks are right";
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -23,8 +23,6 @@ pub struct Clocks {
     pub wrong: usize,
     /// How many of those may have a time that a hidden pause has set back.
     pub paused: usize,
-    /// Machines may stay away for so long that they are given up.
-    pub long_absences: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -42,6 +40,8 @@ pub enum Flaw {
     NoDoubtAfterPause,
     /// Machines that are missing are never given up.
     AwaitForEver,
+    /// Once they are, the clocks of any three that are left decide.
+    LetTheRestDecide,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -106,6 +106,9 @@ impl Clocks {
         let flawed = match self.flaw {
             Some(Flaw::TakeAnyKeptTime) => heard.filter_map(|it| it.kept).next(),
             Some(Flaw::ServeWithoutTime) => Some(me.wall),
+            Some(Flaw::LetTheRestDecide) if are_given_up && ballot.votes.len() >= 3 => {
+                median(heard.map(|it| it.wall.into()).collect()).map(|it| it as i8)
+            }
             _ => None,
         };
         (verdict.map(|it| (it / HOUR_MS) as i8)).or(flawed.filter(|_| me.kept.is_none()))
@@ -181,7 +184,8 @@ impl Model for Clocks {
                 asked,
                 answered,
             } => {
-                let time = self.count(state, node, [asked, answered], self.long_absences)?;
+                // To give up the missing machines only adds verdicts, so they always are.
+                let time = self.count(state, node, [asked, answered], true)?;
                 (next[node].kept, next[node].is_sure) = (Some(time), true);
             }
         }
@@ -206,7 +210,8 @@ impl Model for Clocks {
             }),
             Property::always(GOES_ON, |model: &Clocks, state: &Vec<Machine>| {
                 let found = model.censuses(state, true);
-                found.len() < 3 || found.iter().all(|it| it.0.is_sure || it.1.is_some())
+                let right = found.iter().filter(|it| it.0.wall == 0).count();
+                right * 2 < model.machines || found.iter().all(|it| it.0.is_sure || it.1.is_some())
             }),
         ]
     }

@@ -5,8 +5,12 @@ const THREE_OF_SEVEN: Clocks = Clocks {
     machines: 7,
     wrong: 3,
     paused: 0,
-    long_absences: false,
     flaw: None,
+};
+const TWO_OF_SIX: Clocks = Clocks {
+    machines: 6,
+    wrong: 2,
+    ..THREE_OF_SEVEN
 };
 const ONE_PAUSED: Clocks = Clocks {
     wrong: 1,
@@ -32,6 +36,7 @@ fn counterexample(model: Clocks, property: &'static str) {
 #[test]
 fn a_minority_of_wrong_clocks_misleads_no_node_whichever_machines_are_down() {
     check(THREE_OF_SEVEN);
+    check(TWO_OF_SIX);
 }
 
 #[test]
@@ -39,16 +44,7 @@ fn a_machine_that_was_paused_unawares_misleads_no_node() {
     check(ONE_PAUSED);
 }
 
-/// This and the next are the limits that docs/guarantees.md states.
-#[test]
-fn wrong_clocks_can_decide_once_no_node_has_a_time_and_the_missing_machines_are_given_up() {
-    let model = Clocks {
-        long_absences: true,
-        ..THREE_OF_SEVEN
-    };
-    counterexample(model, RIGHT_TIME);
-}
-
+/// This is the limit that docs/guarantees.md states.
 #[test]
 fn paused_machines_and_slow_clocks_can_decide_if_they_are_most_of_those_that_are_up() {
     let model = Clocks {
@@ -66,7 +62,8 @@ fn each_flaw_in_counting_the_clocks_has_a_counterexample() {
         (Flaw::ServeWithoutTime, THREE_OF_SEVEN, RIGHT_TIME),
         (Flaw::TakeAnyKeptTime, ONE_PAUSED, RIGHT_TIME),
         (Flaw::NoDoubtAfterPause, ONE_PAUSED, RIGHT_TIME),
-        (Flaw::AwaitForEver, THREE_OF_SEVEN, GOES_ON),
+        (Flaw::AwaitForEver, TWO_OF_SIX, GOES_ON),
+        (Flaw::LetTheRestDecide, THREE_OF_SEVEN, RIGHT_TIME),
     ] {
         let flaw = Some(flaw);
         counterexample(Clocks { flaw, ..model }, property);

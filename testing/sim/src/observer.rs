@@ -231,7 +231,7 @@ impl Observer {
             Message::Master(ToMaster::Manifest { source, .. }) => {
                 self.recorded.insert(*source);
             }
-            &Message::Master(ToMaster::Closed { log, segment }) => {
+            &Message::Master(ToMaster::Closed { log, segment, .. }) => {
                 let close = Close {
                     confirmed_at: now,
                     is_fragile: self.journal_rotted[packet.from] > self.ended[packet.from],

@@ -46,7 +46,7 @@ pub fn restore(call: &mut Call) -> Outcome {
         ..0 => return Err(error("ERR Invalid TTL value, must be >= 0")),
         0 => None,
         at if options.is_absolute => Some(at as u64),
-        ms => Some(ms.saturating_add_unsigned(call.keys.wall_ms) as u64),
+        ms => Some(ms.saturating_add_unsigned(call.keys.now_ms()) as u64),
     };
     let payload = call.args[3];
     call.keys.charge(payload.len())?;

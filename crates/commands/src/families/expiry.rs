@@ -89,8 +89,8 @@ impl Unit {
 
     fn scale(self, call: &Call) -> (u64, u64) {
         match self {
-            Unit::Seconds => (call.keys.wall_ms, 1000),
-            Unit::Milliseconds => (call.keys.wall_ms, 1),
+            Unit::Seconds => (call.keys.now_ms(), 1000),
+            Unit::Milliseconds => (call.keys.now_ms(), 1),
             Unit::UnixSeconds => (0, 1000),
             Unit::UnixMilliseconds => (0, 1),
         }
@@ -139,7 +139,6 @@ fn set_expiry(call: &mut Call, unit: Unit) -> Outcome {
 }
 
 fn get_expiry(call: &mut Call, unit: Unit) -> Outcome {
-    let (origin_ms, step_ms) = unit.scale(call);
     match call
         .keys
         .get(call.args[1])?
@@ -147,9 +146,10 @@ fn get_expiry(call: &mut Call, unit: Unit) -> Outcome {
     {
         None => call.reply.integer(-2),
         Some(None) => call.reply.integer(-1),
-        Some(Some(at_ms)) => call
-            .reply
-            .integer((at_ms - origin_ms + step_ms / 2) / step_ms),
+        Some(Some(at_ms)) => {
+            let (origin_ms, step_ms) = unit.scale(call);
+            (call.reply).integer((at_ms - origin_ms + step_ms / 2) / step_ms)
+        }
     }
     Ok(())
 }

@@ -14,7 +14,7 @@ pub const REDIS_VERSION: &str = "7.2.4";
 const PATTERN_BYTES_MAX: usize = 4096;
 
 pub fn time(call: &mut Call) -> Outcome {
-    let wall_ms = call.keys.wall_ms;
+    let wall_ms = call.keys.now_ms();
     call.reply
         .bulks(&[wall_ms / 1000, wall_ms % 1000 * 1000].map(|number| number.to_string()));
     Ok(())

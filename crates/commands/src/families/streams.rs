@@ -61,7 +61,7 @@ pub fn xadd(call: &mut Call) -> Outcome {
         call.reply.null();
         return Ok(());
     }
-    let id = new_id.after(stream.history().last_id, call.keys.wall_ms)?;
+    let id = new_id.after(stream.history().last_id, || call.keys.now_ms())?;
     let fields = fields
         .iter()
         .map(|&[name, value]| Item { name, value })
@@ -309,13 +309,13 @@ impl NewId {
     }
 
     /// Ids ascend even when a new owner's clock is behind the old one's.
-    fn after(self, last: StreamId, wall_ms: u64) -> Outcome<StreamId> {
+    fn after(self, last: StreamId, now_ms: impl Fn() -> u64) -> Outcome<StreamId> {
         let next = last.next().ok_or(error(
             "ERR The stream has exhausted the last possible ID, unable to add more items",
         ))?;
         let first_in = |ms| next.max(StreamId { ms, seq: 0 });
         match self {
-            NewId::Any => Ok(first_in(wall_ms)),
+            NewId::Any => Ok(first_in(now_ms())),
             NewId::InMillisecond(ms) if next.ms <= ms => Ok(first_in(ms)),
             NewId::Exactly(id) if id > last => Ok(id),
             _ => Err(ID_TOO_SMALL),

@@ -4,6 +4,8 @@
 //! *ticket* when it arrives, and is *confirmed* once the backups have answered a message with that
 //! ticket or a later one. A request that appends needs nothing more, because its reply waits for the
 //! backups anyway. Nor do the requests that had arrived behind it, whose replies wait for that one.
+//! But a write that sets a lifetime is confirmed before it is appended, since a pause would have set its
+//! deadline back (rule: clocks-are-outvoted).
 //!
 //! A sender may also *stamp* its requests with its own clock. A read that was sent before the lease
 //! ended is right however late it runs, and waits for nothing.
@@ -24,8 +26,11 @@ pub struct Freshness {
     /// The input that has the front request, and all that has come since.
     front: Batch,
     newest: Batch,
-    /// This command could have written, but last did much work and only read.
-    costly_read: Option<&'static Command>,
+    /// Whether each of those had arrived before the last append.
+    is_front_behind_write: bool,
+    is_newest_behind_write: bool,
+    /// Since then, a command that could have written has done much work and only read.
+    had_costly_read: bool,
     sender: Option<Box<Sender>>,
 }
 
@@ -51,14 +56,14 @@ impl Freshness {
     pub fn note_input(&mut self, (front_end, end): (usize, usize), host: &dyn Host) {
         // A request whose ticket rose with each arrival behind it might never be confirmed.
         if self.front.end < front_end && front_end <= self.newest.end {
-            self.front = self.newest;
+            self.advance();
         }
         if self.newest.end < end {
             let ticket = host.next_ticket();
-            self.newest = Batch { end, ticket };
+            (self.newest, self.is_newest_behind_write) = (Batch { end, ticket }, false);
         }
         if self.front.end < front_end {
-            self.front = self.newest;
+            self.advance();
         }
     }
 
@@ -83,6 +88,12 @@ impl Freshness {
     /// Whether the front request may be answered without appending. If not, it soon may.
     #[inline]
     pub fn confirm(&mut self, host: &mut dyn Host) -> bool {
+        self.is_newest_behind_write || self.confirm_beforehand(host) || self.is_front_behind_write
+    }
+
+    /// The same without relying on an answer to an append, which has yet to come.
+    #[inline]
+    pub fn confirm_beforehand(&mut self, host: &mut dyn Host) -> bool {
         if self.newest.ticket == Time(0) {
             return true;
         }
@@ -95,7 +106,8 @@ impl Freshness {
         }
         let confirmed_at = host.confirmed_at();
         if self.newest.ticket <= confirmed_at {
-            self.confirm_all();
+            self.newest.ticket = Time(0);
+            self.front = self.newest;
         } else {
             // A deep pipeline's next batch is confirmed while this one runs.
             host.ask_confirmation(self.newest.ticket);
@@ -107,27 +119,25 @@ impl Freshness {
     /// if it does not, once more after its confirmation.
     #[inline]
     pub fn expects_read(&self, command: &'static Command) -> bool {
-        !command.writes && matches!(command.run, Run::Keys(_))
-            || self.costly_read.is_some_and(|it| std::ptr::eq(it, command))
+        !command.writes && matches!(command.run, Run::Keys(_)) || self.had_costly_read
     }
 
     /// The front request has done this work, and appends nothing.
     #[inline]
     pub fn note_read(&mut self, command: Option<&'static Command>, work: usize) {
         if work >= COSTLY_WORK && command.is_some_and(|it| !self.expects_read(it)) {
-            self.costly_read = command;
+            self.had_costly_read = true;
         }
     }
 
     /// The front request has appended, and the backups will be sent that after now.
     #[inline]
     pub fn note_write(&mut self) {
-        self.confirm_all();
-        self.costly_read = None;
+        (self.is_front_behind_write, self.is_newest_behind_write) = (true, true);
+        self.had_costly_read = false;
     }
 
-    fn confirm_all(&mut self) {
-        self.newest.ticket = Time(0);
-        self.front = self.newest;
+    fn advance(&mut self) {
+        (self.front, self.is_front_behind_write) = (self.newest, self.is_newest_behind_write);
     }
 }

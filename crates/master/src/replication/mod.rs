@@ -254,7 +254,7 @@ impl Replication {
                 };
                 self.chain.hear(testimony, turn.now)
             }
-            ToMaster::Closed { log, segment } if log == mine => {
+            ToMaster::Closed { log, segment, .. } if log == mine => {
                 self.placement.note_caught_up(from, turn.now);
                 self.chain.closed(from, segment, turn.now)
             }

@@ -2,12 +2,13 @@
 
 use crate::races::{expiring_key_on_three_machines, set_all_clocks, setup};
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
+use scatterback_protocol::Timing;
 use scatterback_protocol::clocks::ClockStatus;
 use scatterback_protocol::message::Message::{Coordinator, Node};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
-use scatterback_sim::world::network::Fate;
+use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::world::process::Step;
 use scatterback_sim::{Setup, World};
 use std::cell::RefCell;
@@ -557,9 +558,10 @@ fn a_minority_of_clocks_that_returns_first_does_not_set_the_time() {
 }
 
 /// Five of nine machines go one by one, and the rest then restart: first in turn, and then together.
+/// An operator makes those a majority, or half.
 #[test]
 fn machines_that_are_gone_for_good_do_not_stop_expiry() {
-    for is_drained in [false, true] {
+    for is_majority in [false, true] {
         play_with(setup, |world| {
             let key = expiring_subject(world).key;
             for node in world.nodes().skip(4) {
@@ -577,8 +579,9 @@ fn machines_that_are_gone_for_good_do_not_stop_expiry() {
             (0..4).for_each(|node| world.start(node));
             world.run_for(SECOND * 10);
             assert_eq!(clock_status(world).unsettled.len(), 4);
-            match is_drained {
-                true => (4..6).for_each(|node| world.operator().drain(node, false)),
+            world.operator().drain(4, false);
+            match is_majority {
+                true => world.operator().drain(5, false),
                 false => world.run_for(SECOND * 110),
             }
             set_expiring(world, key, SECOND * 20);
@@ -609,6 +612,208 @@ pub fn master_is_paused_unawares_and_not_missed(world: &mut World) {
 #[test]
 fn a_master_sets_no_deadline_by_a_time_that_has_stood_still() {
     play_with(setup, master_is_paused_unawares_and_not_missed);
+}
+
+/// Nobody declares the master dead, and no question for the time tells it of its pause. `before` is
+/// sent just ahead of a write with a lifetime, and with it.
+fn write_as_the_master_wakes(
+    world: &mut World,
+    pause: Duration,
+    before: impl Fn(&World) -> String,
+) {
+    let Subject { key, master, .. } = expiring_subject(world);
+    let name = &world.workload.keys[key].name;
+    let name = format!("{{{}}}other", name.split(['{', '}']).nth(1).unwrap_or(name));
+    world.coordinators().for_each(|id| world.kill(id));
+    let client = world.listen(master, "PING");
+    let asks =
+        |it: &Packet| it.from == master && matches!(it.message, Node(ToNode::AskTime { .. }));
+    for round in 0.. {
+        world.say(client, &before(world).replace("KEY", &name));
+        if world.run_until_sent(SECOND / 30, asks).is_some() && round > 100 {
+            break;
+        }
+    }
+    world.run_for(SECOND / 10);
+    world.obstruct(Fate::Lost, pause + SECOND, move |packet| {
+        packet.to == master && matches!(packet.message, Node(ToNode::AskTime { .. }))
+    });
+    world.stall_serving_thread(master, FOREVER);
+    world.stall_replication_thread(master, FOREVER);
+    world.run_for(pause);
+    world.say(client, &before(world).replace("KEY", &name));
+    world.say(client, &format!("SET {name} 1 EX 60"));
+    world.run_for(SECOND / 100);
+    stray(world, master, -(pause.as_millis() as i64));
+    world.resume_unaware(master, pause);
+    world.run_for(SECOND * 58);
+    world.say(client, &format!("EXISTS {name}"));
+    world.run_for(SECOND * 4);
+    world.say(client, &format!("EXISTS {name}"));
+    world.run_for(SECOND);
+    let replies = world.heard(client);
+    let last = &replies[replies.len() - 3..];
+    assert!(
+        matches!(
+            last,
+            [Reply::Status(_), Reply::Integer(1), Reply::Integer(0)]
+        ),
+        "{last:?}"
+    );
+}
+
+fn stamp(world: &World) -> String {
+    let now = world.now.0 / 1000;
+    format!("CLIENT STAMP 77 {now} {}", now + 10_000)
+}
+
+#[test]
+fn a_write_that_reaches_a_waking_master_first_gets_its_whole_lifetime() {
+    let befores: [fn(&World) -> String; 3] = [|_| "PING".into(), |_| "SET KEY 0".into(), stamp];
+    for before in befores {
+        play_with(setup, |it| {
+            write_as_the_master_wakes(it, SECOND * 10, before)
+        });
+    }
+}
+
+/// The stamp lies within the lease, since that is longer than the pause.
+#[test]
+fn so_does_a_stamped_write_under_a_long_failure_timeout() {
+    let setup = |seed| Setup {
+        timing: Timing {
+            failure_timeout: SECOND * 10,
+        },
+        ..setup(seed)
+    };
+    play_with(setup, |it| write_as_the_master_wakes(it, SECOND * 4, stamp));
+}
+
+/// Five of nine machines go one by one, and the clocks of the rest are wrong when those restart.
+fn only_wrong_clocks_are_left(world: &mut World, error_ms: i64) -> usize {
+    let key = expiring_subject(world).key;
+    set_expiring(world, key, SECOND * 1000);
+    for node in world.nodes().skip(4) {
+        world.kill(node);
+        world.run_for(SECOND * 20);
+    }
+    for node in 0..4 {
+        world.kill(node);
+        stray(world, node, error_ms);
+    }
+    (0..4).for_each(|node| world.start(node));
+    key
+}
+
+#[test]
+fn a_minority_of_clocks_expires_nothing_however_long_it_is_alone() {
+    for error_ms in EITHER_WAY_MS {
+        play_with(setup, |world| {
+            let key = only_wrong_clocks_are_left(world, error_ms);
+            world.run_for(SECOND * 300);
+            let command = Command::SetExpiring(world.workload.values.issue(0), 1_000_000);
+            let master = world.subject_of(key).master;
+            world.try_get_at(master, key);
+            let reply = world.try_at(master, Request { key, command });
+            assert!(matches!(reply, Some(Reply::Error(_))), "{reply:?}");
+            world.nodes().for_each(|node| world.start(node));
+            world.run_for(SECOND * 5);
+            assert!(exists(world, key), "it has expired early");
+        });
+    }
+}
+
+#[test]
+fn a_node_without_the_time_serves_what_does_not_depend_on_it() {
+    play_with(setup, |world| {
+        let key = only_wrong_clocks_are_left(world, 0);
+        world.run_for(SECOND * 10);
+        assert_eq!(clock_status(world).unsettled.len(), 4);
+        assert!(exists(world, key));
+        let name = &world.workload.keys[key].name;
+        let name = format!("{{{}}}other", name.split(['{', '}']).nth(1).unwrap_or(name));
+        let master = world.subject_of(key).master;
+        let client = world.listen(master, "PING");
+        for (command, is_served) in [
+            ("SET KEY 1", true),
+            ("INCR KEY", true),
+            ("TTL KEY", true),
+            ("EXPIRE KEY 100", false),
+            ("EXPIREAT KEY 1", false),
+            ("EXPIREAT KEY 99999999999", true),
+            ("TTL KEY", false),
+            ("GET KEY", true),
+            ("EVAL return(redis.pcall('EXPIRE',KEYS[1],9)) 1 KEY", false),
+            ("DEL KEY", true),
+            ("XADD KEY * a b", false),
+            ("XADD KEY 1-1 a b", true),
+            ("TIME", false),
+        ] {
+            world.say(
+                client,
+                &command
+                    .replace("KEY ", &format!("{name} "))
+                    .replace(" KEY", &format!(" {name}")),
+            );
+            world.run_for(SECOND / 2);
+            let reply = world.heard(client).last();
+            assert_eq!(
+                !matches!(reply, Some(Reply::Error(_))),
+                is_served,
+                "{command}: {reply:?}"
+            );
+        }
+    });
+}
+
+/// Just under half of the machines are fast, and a third of all pairs of nodes hear no clocks of each
+/// other. A panel is then often mostly wrong, and a census incomplete.
+#[test]
+fn a_partial_partition_at_a_restart_misleads_no_node() {
+    for (nodes, machines) in [(19, 19), (21, 7)] {
+        let setup = |seed| Setup {
+            machines,
+            ..Setup::plain(seed, nodes)
+        };
+        play_with(setup, |world| {
+            let key = expiring_subject(world).key;
+            set_expiring(world, key, SECOND * 600);
+            world.nodes().for_each(|node| world.kill(node));
+            (0..machines / 2).for_each(|node| stray(world, node, 2 * HOUR_MS));
+            let cuts = Vec::from_iter((0..nodes * nodes).map(|_| world.rng.u8(..3) == 0));
+            world.obstruct(Fate::Lost, FOREVER, move |it| {
+                matches!(it.message, Coordinator(ToCoordinator::Clock(_)))
+                    && cuts.get(it.from.min(it.to) * nodes + it.from.max(it.to)) == Some(&true)
+            });
+            world.nodes().for_each(|node| world.start(node));
+            for _ in 0..10 {
+                world.run_for(SECOND);
+                world.nodes().for_each(|it| drop(world.try_get_at(it, key)));
+            }
+            world.end_faults();
+            assert!(exists(world, key), "it has expired early");
+        });
+    }
+}
+
+/// Three of seven clocks gain a twelfth, in steps that are too small to pass for jumps.
+fn clocks_creep_ahead(world: &mut World, down: usize) {
+    let Subject { key, master, .. } = expiring_subject(world);
+    let others = Vec::from_iter(world.nodes().filter(|&it| it != master));
+    set_expiring(world, key, SECOND * 250);
+    others[2..2 + down].iter().for_each(|&it| world.kill(it));
+    for second in 0..240 {
+        for node in [master, others[0], others[1]] {
+            stray(world, node, second * 1000 / 12);
+        }
+        world.run_for(SECOND);
+    }
+    assert!(exists(world, key), "it has expired early");
+}
+
+#[test]
+fn a_minority_of_clocks_that_creep_ahead_expires_nothing() {
+    play(7, |world| clocks_creep_ahead(world, 0));
 }
 
 /// Returns the active coordinator.
