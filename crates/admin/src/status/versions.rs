@@ -12,9 +12,10 @@ impl Versions {
     pub(crate) fn of(status: &Status) -> Versions {
         let mut versions = BTreeMap::<_, Vec<_>>::new();
         let mut note = |build, name| versions.entry(build).or_default().push(name);
+        // A coordinator often has the name of the node on its host.
         note(
             status.build.or(Some(Build::UNTOLD)),
-            status.coordinator.clone(),
+            format!("{} (the coordinator)", status.coordinator),
         );
         for standby in &status.standbys {
             note(
@@ -74,7 +75,7 @@ mod tests {
         status.nodes[1].member.profile.feature_levels.highest = FeatureLevel::SAFEGUARDS;
         let expected = [
             "0.1.0 on the standby at 10.0.0.1:9, node-1",
-            "0.2.0 (000000ab) on first, node-0",
+            "0.2.0 (000000ab) on first (the coordinator), node-0",
         ];
         assert_eq!(Versions::of(&status).describe(), expected);
     }

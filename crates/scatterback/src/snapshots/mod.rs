@@ -55,11 +55,15 @@ impl ClusterFlags {
             timeout: PATIENCE,
             ..self.access.options()?
         };
+        let hint = match options.tls {
+            Some(_) => "",
+            None => ", or it has TLS and needs --ca-file",
+        };
         let connect = Client::connect(&self.cluster, options);
         let client = runtime.block_on(async { tokio::time::timeout(FIRST_CONTACT, connect).await });
         let client = client
             .ok()
-            .with_context(|| format!("no cluster is serving at {}", self.cluster[0]))??;
+            .with_context(|| format!("no cluster is serving at {}{hint}", self.cluster[0]))??;
         Ok((runtime, client))
     }
 }
