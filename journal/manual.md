@@ -29,3 +29,38 @@ The script cannot find a dropped sentence that has neither a name nor a number.
 ## What we got wrong
 
 We expected to label the figures as those of release 0.1.0. But the measurements that this repository's commands had made were all of earlier commits, so the first version of [docs/figures.md](../docs/figures.md) had to say that. `scripts/figures` now repeats the README's table in one command.
+
+## A trial by a newcomer
+
+A model that had seen only the README, the changelog, `docs/`, `examples/`, `deploy/` and the program's output played an operator who knows Redis. It used d41011e2, and 72ec694d as release 0.1.0, and read the source only afterwards.
+Eight hosts were network, mount and host-name namespaces on one machine. Small stand-ins for `ssh`, `sudo` and `systemctl` let the generated `fleet` and `install` run unchanged, with each unit's own command and user.
+
+| step | what happened |
+|---|---|
+| `local up`, and applications | redis-py worked through the proxy and directly, also with TLS, and so did the services in Python and Node. |
+| `cargo install --locked --path` | It took 2 min 41 s. Outside the checkout, `local up --store etcd` and `generate` worked. |
+| Setting up six nodes, three coordinators and five members, with TLS and users | All slots were served within 9 s, at the first attempt, with either release. |
+| Upgrading under 1,400 to 1,900 `INCR`s a second through 0.1.0's proxy, with one node rolled back and forward | 164,256 were acknowledged and stored, none got an error, and the slowest took 0.24 s. The level was refused while an old node ran. Once it was raised, an old node exited and said why. |
+| `kill -9` of all servers | The cluster came back by itself. With `/dev/shm` emptied too, it waited for `confirm-disks`. In a second such cut, 9,536 `INCR`s were acknowledged and stored, with no error. The first cut's count was not checked, because the trial missed the command's second question. |
+| Adding and draining a node, a snapshot and its restore, and a clean stop of everything | They worked as written, but for the flags below. |
+| The runbook's "The store has no quorum" with three disks wiped, and "Data is gone for good" with four | The store came back. After `accept-loss` of six logs, `restore` brought back 6,520 of the snapshot's 39,429 keys, and found the rest there. |
+
+For 3 TB of 500-byte values under keys of 30 bytes, at 160,000 reads and 40,000 writes a second, the manual gave 3.4 TB of data, and so 59 + 2 nodes with `memory = "64GiB"`, and five machines for the store and the coordinators.
+Each node needs 67 GiB of RAM, four cores and a disk of 600 GB, which is written about 360 GB a day. It gets 3,300 requests a second, and is reloaded in 9 s.
+
+| where it stumbled | what was mended |
+|---|---|
+| Sizing had no rule for the rate of requests, and did not say that this cluster would fire `RecoveryWouldBeSlow` from its first day. The rules for disks, the network and cores had to be read twice. | The table has both, and those rules are rewritten. |
+| No page said where the data goes, and so where to mount the disk. | `data-dir` is among the settings for the hardware. |
+| The small `cluster.toml` gave Prometheus no targets, and the steps did not mention `[addresses]`. `status` said `NO QUORUM` in the first second. | The steps say so. |
+| `snapshot` as printed said `no cluster is serving` of a healthy cluster with TLS. `restore --dry-run` needed a cluster. | The example has the flags, and the error names `--ca-file`. |
+| The runbook's `etcdctl` timed out, and its `redis-cli` was refused, on a generated cluster. | Both have their credentials, and were run so. |
+| After a power cut, `status` began with an error that the runbook did not show. What tells a power cut from a crash was only under Containers. | The runbook shows the error, and the fire drill says how to rehearse a cut. |
+| A drained node is not "forgotten". It stays in `status`, and is named as a silent backup for which to wait. | The pages say so, and it is a known issue. Leaving it out is not safe yet, since the map does not tell a finished drain from a node that died during one. |
+| During the roll, `status` listed one host under both versions, once as the node and once as the coordinator. Nothing said how to roll back one node. | The coordinator is marked, and the page has the step. |
+| "Wipe its disk, since its keys stay valid" meant private keys. | Such places say "private keys" or "certificates". |
+
+A reading as an editor then found that the changelog described late writes in three places, one of them out of date, and that the runbook left out two alerts which page. Those, and about twenty hard sentences, are mended.
+
+The trial could not try systemd itself and the units' sandboxes, real `ssh`, installing etcd, or a real power cut, which also drops unsynced writes and changes the boot id.
+It did not try racks and `fleet roll`, rolling back coordinators, the witness, Prometheus, replacing certificates, or "The store has gone back". The sizing was not checked against hardware.
