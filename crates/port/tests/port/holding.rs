@@ -189,6 +189,18 @@ fn nor_by_the_part_of_a_long_pipeline_that_is_still_in_the_socket() {
 }
 
 #[test]
+fn reads_and_deletions_go_on_behind_a_write_that_finds_no_memory() {
+    let mut rig = Rig::new();
+    rig.ask("SET {a}1 old");
+    rig.host.log.set_growth_limit(Some(0));
+    let replies = rig.ask("SET {a}2 new;GET {a}1;DEL {a}1");
+    assert!(
+        replies.starts_with("-OOM ") && replies.ends_with(" $3 old :1"),
+        "{replies}"
+    );
+}
+
+#[test]
 fn a_client_may_ask_not_to_be_held() {
     let mut rig = Rig::new();
     rig.host.access = Access::Wait;
