@@ -24,8 +24,8 @@ pub struct Session {
     /// The name and the version of the client's library.
     pub library: Option<Box<[Box<[u8]>; 2]>>,
     pub user: Box<[u8]>,
-    /// When it was answered, and what it ran.
-    pub last_request: Option<(Time, Option<&'static Command>)>,
+    /// When it was answered, and what it ran. Before the first, when the connection was opened.
+    pub last_request: (Time, Option<&'static Command>),
     /// None until it has authenticated. Until then it is an unauthenticated client.
     pub role: Option<Role>,
     pub requests_as_unauthenticated: u8,
@@ -75,6 +75,7 @@ impl Session {
     pub fn new(id: u64, origin: Origin, config: &Config) -> Session {
         Session {
             id,
+            last_request: (origin.opened_at, None),
             origin,
             role: config.users.is_empty().then_some(Role::Admin),
             ..Session::default()

@@ -113,6 +113,7 @@ impl Connection {
             Ok(Parsed::Incomplete) if is_partly_parsed => return Step::Worked(WINDOW_BYTES),
             Ok(Parsed::Incomplete) => {
                 self.session.quitting = self.sender.has_input_ended;
+                self.sender.presence.note_room(context.clock.now);
                 return Step::Idle;
             }
             Ok(Parsed::Request) => self.run(context),
@@ -276,7 +277,7 @@ impl Connection {
             stats.count_error(error);
         }
         context.shared.census.requests += 1;
-        self.session.last_request = Some((context.clock.now, command));
+        self.session.last_request = (context.clock.now, command);
     }
 
     /// Whether the log's death would leave a request with an outcome that nobody knows.

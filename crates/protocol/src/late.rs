@@ -140,9 +140,8 @@ pub struct Presence {
     seen_at: Time,
     waiting_since: Time,
     replied_at: Time,
-    /// By the last look.
-    has_unacknowledged: bool,
-    never_waits: bool,
+    /// A close that was stuck would have come by then, since the socket has had room.
+    unstuck_at: Time,
     is_deep: bool,
 }
 
@@ -177,27 +176,31 @@ impl Presence {
     /// Replies have gone to the socket. If they are those of a pipeline that `is_deep`, its client
     /// expects to wait for all of them, and its wait begins anew.
     pub fn note_reply(&mut self, now: Time, is_deep: bool) {
-        (self.replied_at, self.has_unacknowledged) = (now, true);
+        self.replied_at = now;
         self.is_deep |= is_deep;
         if let State::Suspect(has_reply) = &mut self.state {
             *has_reply = true;
         }
     }
 
-    /// The client has asked for no replies.
-    pub fn note_no_wait(&mut self) {
-        self.never_waits = true;
-    }
-
     /// A read was so large, or so much is left unread, that the socket may have been full.
     pub fn note_full(&mut self) {
+        self.unstuck_at = Time::NEVER;
         if !self.has_hung_up() {
             self.state = State::Full;
         }
     }
 
-    /// A poll at that time has reported no hang-up.
+    /// All that had arrived by then has been read.
+    pub fn note_room(&mut self, now: Time) {
+        self.unstuck_at = self.unstuck_at.min(now + GRACE / 2);
+    }
+
+    /// The client had not hung up by then, as far as its socket can show.
     pub fn note_poll(&mut self, polled_at: Time) {
+        if !self.has_hung_up() && self.unstuck_at < polled_at {
+            self.state = State::Open;
+        }
         if self.is_open() {
             self.seen_at = self.seen_at.max(polled_at);
         }
@@ -205,7 +208,12 @@ impl Presence {
 
     pub fn observe(&mut self, now: Time, sighting: Sighting) {
         use State::{Emptied, Full, Gone, Open, Patient, Suspect};
-        self.has_unacknowledged = sighting.has_unacknowledged;
+        // The last data was sent before any close, and the socket had room until then.
+        self.note_poll(earlier(now, sighting.since_data));
+        match sighting.socket {
+            Socket::Full => self.unstuck_at = Time::NEVER,
+            _ => self.note_room(now),
+        }
         self.state = match (self.state, sighting.socket) {
             (Open | Emptied, Socket::Open) => Open,
             (Full, Socket::Open) => Emptied,
@@ -222,7 +230,7 @@ impl Presence {
     }
 
     fn judge_close(&mut self, now: Time, sighting: Sighting) -> State {
-        let ago = |age: Duration| Time(now.0.saturating_sub(age.as_nanos() as u64));
+        let ago = |age| earlier(now, age);
         let (data_at, is_reset) = (ago(sighting.since_data), sighting.socket == Socket::Reset);
         // The kernel does not date a reset.
         let closed_at = if is_reset {
@@ -244,7 +252,7 @@ impl Presence {
             since = since.max(self.replied_at);
         }
         match () {
-            () if self.never_waits || closed_at < since + GRACE => State::Patient,
+            () if closed_at < since + GRACE => State::Patient,
             () if is_reset => State::Gone,
             () => State::Suspect(false),
         }
@@ -254,7 +262,7 @@ impl Presence {
     /// it must now show that it still reads.
     pub fn demand_acknowledgement(&mut self, will_get_one: bool) {
         let has_reply = self.replied_at > self.seen_at;
-        if self.state == State::Patient && !self.never_waits && (has_reply || will_get_one) {
+        if self.state == State::Patient && (has_reply || will_get_one) {
             self.state = State::Suspect(has_reply);
         }
     }
@@ -271,11 +279,6 @@ impl Presence {
     /// Whether it may have given up, so that another look could change what is vouched for.
     pub fn is_in_doubt(&self) -> bool {
         matches!(self.state, State::Full | State::Emptied | State::Suspect(_))
-    }
-
-    /// Whether a reply has yet to show if the client is there.
-    pub fn awaits_acknowledgement(&self) -> bool {
-        self.has_unacknowledged
     }
 
     /// Until when the client wanted a write that had `arrived` by that time.
@@ -300,6 +303,11 @@ impl Presence {
             State::Suspect(false) | State::Gone => Verdict::GivenUp,
         }
     }
+}
+
+/// The time so long before another, on the same clock.
+pub fn earlier(time: Time, by: Duration) -> Time {
+    Time(time.0.saturating_sub(by.as_nanos() as u64))
 }
 
 #[cfg(test)]
@@ -373,6 +381,7 @@ mod tests {
     #[test]
     fn input_from_a_full_socket_is_as_old_as_the_last_sign_of_its_client() {
         let mut presence = Presence::new(at(0));
+        presence.note_full();
         presence.observe(at(500), sighting(Socket::Full, 0, 0));
         assert_eq!(presence.vouch(at(500)), at(20));
         presence.observe(at(501), sighting(Socket::Open, 0, 0));
@@ -383,5 +392,24 @@ mod tests {
         assert_eq!(closed.vouch(at(502)), at(0));
         presence.observe(at(502), sighting(Socket::Open, 1, 1));
         assert_eq!(presence.after_late(at(502), 2), Verdict::Again(at(582)));
+    }
+
+    #[test]
+    fn a_socket_that_has_long_had_room_hides_no_close() {
+        for (room_ms, until) in [(495, at(0)), (100, Time::NEVER)] {
+            let mut presence = Presence::new(at(0));
+            presence.note_full();
+            presence.note_room(at(room_ms));
+            presence.note_request(at(500));
+            presence.observe(at(500), sighting(Socket::HungUp, 0, 0));
+            assert_eq!(presence.vouch(at(500)), until);
+        }
+    }
+
+    #[test]
+    fn a_look_before_the_first_read_dates_a_full_socket() {
+        let mut presence = Presence::new(at(0));
+        presence.observe(at(500), sighting(Socket::Full, 100, 100));
+        assert_eq!(presence.vouch(at(500)), at(420));
     }
 }

@@ -40,7 +40,7 @@ pub use notes::Notes;
 pub use spin::Spin;
 pub use sys::{
     HangUps, has_gone, has_hung_up, last_traffic, raise_file_limit, sight, take_short_turns,
-    unacknowledged_bytes, yield_cpu,
+    unacknowledged_bytes, unread_bytes, yield_cpu,
 };
 
 use scatterback_protocol::Addr;

@@ -152,19 +152,25 @@ pub fn has_gone(socket: std::os::fd::RawFd) -> bool {
     has_event(socket, libc::POLLHUP)
 }
 
-/// Looks at a client's socket. Only one of TCP can date its traffic.
+/// How much has arrived at a socket, and has not been read.
 #[expect(unsafe_code)]
-pub fn sight(socket: std::os::fd::RawFd) -> late::Sighting {
-    let mut unread: libc::c_int = 0;
+pub fn unread_bytes(socket: std::os::fd::RawFd) -> usize {
+    let mut bytes: libc::c_int = 0;
     // SAFETY: the call writes one `int`, or nothing if it fails.
-    unsafe { libc::ioctl(socket, libc::FIONREAD, &raw mut unread) };
+    unsafe { libc::ioctl(socket, libc::FIONREAD, &raw mut bytes) };
+    bytes as usize
+}
+
+/// Looks at a client's socket. Only one of TCP can date its traffic.
+pub fn sight(socket: std::os::fd::RawFd) -> late::Sighting {
+    let unread = unread_bytes(socket);
     // A reset ends the wait for an acknowledgement too, so it is looked for afterwards.
     let info = tcp_info(socket);
     late::Sighting {
         socket: match has_hung_up(socket) {
             true if has_gone(socket) => late::Socket::Reset,
             true => late::Socket::HungUp,
-            false if unread as usize >= late::FULL_BYTES => late::Socket::Full,
+            false if unread >= late::FULL_BYTES => late::Socket::Full,
             false => late::Socket::Open,
         },
         since_data: info.since_data,

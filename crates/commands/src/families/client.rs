@@ -294,9 +294,7 @@ pub fn describe(
     let text = String::from_utf8_lossy;
     let (id, addr, laddr) = (session.id, address(session.origin.addr), address(own_addr));
     let (name, user) = (text(&session.name), text(user(session)));
-    let (last_at, last) = session
-        .last_request
-        .unwrap_or((session.origin.opened_at, None));
+    let (last_at, last) = session.last_request;
     let [age, idle] = [session.origin.opened_at, last_at].map(|at| (now - at).as_secs());
     let flags = match session.transaction {
         Some(_) => 'x',

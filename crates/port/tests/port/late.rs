@@ -529,3 +529,35 @@ fn a_script_that_names_no_key_is_then_late_unless_its_client_still_reads() {
     write_behind_much_work(&mut rig, b"EVAL \"redis.call('set', 'k', 'old')\" 0\r\n");
     assert_eq!(rig.ask("GET k"), "+OK $3 new");
 }
+
+/// A large value looks like a full socket.
+#[test]
+fn a_client_that_closes_at_once_loses_no_write_because_of_an_earlier_large_value() {
+    let mut rig = rig();
+    rig.send(1, &format!("SET large {}", "v".repeat(40_000)));
+    rig.save();
+    assert_eq!(rig.read(1), "+OK");
+    rig.wait_ms(50);
+    rig.ask("INCR n");
+    rig.wait_ms(50);
+    close_at_once(&mut rig, 1, "INCR n\r\n");
+    rig.clients.end_input(ClientId(1));
+    assert_eq!(rig.ask("INCR n"), ":3");
+}
+
+#[test]
+fn nor_because_its_value_was_long_on_its_way() {
+    let mut rig = rig();
+    let request = encode(&[b"SET".to_vec(), b"k".to_vec(), vec![b'v'; 200_000]]);
+    for part in request.chunks(60_000) {
+        rig.ask("SET k other");
+        rig.wait_ms(30);
+        rig.clients.receive(ClientId(1), part);
+        if part.len() == 60_000 {
+            rig.serve();
+        }
+    }
+    rig.hang_up(1, 0, true);
+    rig.clients.end_input(ClientId(1));
+    assert_eq!(rig.ask("APPEND k v"), ":200001");
+}
