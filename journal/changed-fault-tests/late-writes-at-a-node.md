@@ -54,3 +54,5 @@ The expected failure that the review added now passes with its scene unchanged, 
 Beyond the line's bound, the slots that a departed client has yet to write go on waiting. So the three tests that need a client to be passed now fill its output for that, where they gave it much work.
 
 The port's `ordering.rs` now also takes the `-UNAVAILABLE` behind a refusal for a write without effect, which its count then checks.
+
+The simulator's clients did not know `-LATE`, so 3 of 300 wide seeds failed on it. They now take it for a refusal, whose write must have no effect, and fail if it comes without a hang-up.

@@ -377,6 +377,11 @@ impl Client {
         tracing::debug!("client {index} from n{node}: {request:?} -> {reply:?}");
         let tally = &mut around.workload.tally;
         tally.after_half_close += u64::from(self.is_half_closed && reply.is_some());
+        if !self.is_half_closed && reply.as_ref().is_some_and(|it| it.is_error("LATE")) {
+            Promise::RightAnswers.fail(format!(
+                "{request:?} was late, and its client had not hung up"
+            ));
+        }
         if reply.as_ref().is_some_and(|it| call.is_given_up_by(it)) {
             tally.given_up += u64::from(!std::mem::replace(&mut call.is_given_up, true));
             // It may be sent again, as by an attempt that was late, and must still not run.

@@ -72,7 +72,7 @@ impl Reply {
         let code = self.error().and_then(|text| text.split(' ').next());
         matches!(
             code,
-            Some("MOVED" | "ASK" | "TRYAGAIN" | "LOADING" | "OOM" | "UNAVAILABLE")
+            Some("MOVED" | "ASK" | "TRYAGAIN" | "LATE" | "LOADING" | "OOM" | "UNAVAILABLE")
         )
     }
 
