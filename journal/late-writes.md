@@ -55,6 +55,7 @@ The stamp travels in a word of `ONCE`. A command of its own would cost a parse f
 - **That a stuck close is best found by reading on.** That alone would keep 16 MiB for each loader of a hot key. An acknowledged reply vouches for a full socket for nothing, so reading on is the last resort.
 - **That the kernel's dates say how long a client has waited.** When a paused node reads a full socket, the rest and the close arrive together, so a client that had given up passed for one that closed at once.
   `master/paused_node` found that. Such a wait now counts from the last sign of the client.
+- **That a late write which is held always wants a look.** After a reset none can tell more, and the port asked for ever. The real driver was unharmed, but one wide seed in 600 never ended.
 
 ## The cost
 

@@ -17,7 +17,7 @@ pub struct Sender {
     pub is_passed: bool,
     /// The front request is held until a look, or more input, has shown whether the client is there.
     pub is_undecided: bool,
-    /// There has been a look since the front request last ran.
+    /// There has been a look since the front request last ran, or none could tell more.
     pub has_looked: bool,
     /// By the last read or look, more has arrived than has been read.
     pub is_backed_up: bool,
@@ -47,7 +47,7 @@ impl Sender {
         if std::mem::take(&mut self.is_idle) {
             self.presence.note_request(now);
         }
-        (self.is_undecided, self.has_looked) = (false, false);
+        (self.is_undecided, self.has_looked) = (false, !self.presence.is_in_doubt());
         self.presence.note_poll(now);
         self.presence.vouch(now)
     }
