@@ -77,8 +77,7 @@ pub struct Member {
     #[n(6)]
     pub is_disk_low: bool,
     /// Its disk hangs or keeps returning errors, so it counts as a backup no more than a dead node
-    /// does. It is still a master. Set only while the active coordinator and all members that are
-    /// up support [`FeatureLevel::SAFEGUARDS`].
+    /// does. It is still a master.
     #[cbor(n(7), default)]
     pub is_disk_failed: bool,
 }
@@ -123,7 +122,7 @@ pub struct Assignment {
     #[n(5)]
     pub sources: Vec<Source>,
     /// Its owner answers nothing until the sources are dropped, and so need not become one of them
-    /// (rule: sources-are-bounded). Set only from [`FeatureLevel::SAFEGUARDS`] on.
+    /// (rule: sources-are-bounded).
     #[cbor(n(6), default)]
     pub awaits_copies: bool,
 }
