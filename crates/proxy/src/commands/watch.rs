@@ -91,8 +91,7 @@ impl Watch {
         let Some(private) = self.private.filter(|it| it.suits(attempts.origin.caller)) else {
             return Ok(None);
         };
-        // It cannot be sent again, so it gets the stamp that a second attempt would.
-        attempts.is_late = true;
+        attempts.allow_one_attempt();
         let outcome = match attempts.clear(private.node, &private.link).await? {
             Ok(()) => (attempts.in_time(attempts.send(transaction, &private.link))).await,
             Err(failure) => Err(failure),

@@ -29,7 +29,8 @@ pub use link_clock::LinkClock;
 pub use order::{Keys, Order};
 pub use pipeline::{Clearance, Pipeline};
 pub use request::{Ask, Body, Kind, Origin, Place, Request, unless_refused};
-pub use voucher::{GIVEN_UP, given_up};
+pub use tokio::time::Instant;
+pub use voucher::{GIVEN_UP, LOADER_PATIENCE, given_up};
 
 use crate::stats::Counters;
 use scatterback_client::Error;
@@ -41,7 +42,6 @@ use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
-use tokio::time::Instant;
 
 /// The replies to one request, back to back. Without them the error is `NoEffect` if the request
 /// was never sent, `Unknown` if it may have been, and `Server` if the node does not let us in.

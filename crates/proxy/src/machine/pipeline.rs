@@ -311,7 +311,12 @@ impl<H: Host> Pipeline<H> {
         // Where no master checks the stamp, any that has expired is taken for late.
         let is_checked = course.retries.ticket.is_some() && clock.translate(time).is_some();
         if course.is_late || !is_checked && until <= time {
-            match self.voucher.judge(&self.host, ask, course.lates) {
+            match self
+                .voucher
+                .judge(&self.host, ask, course.lates.saturating_sub(1))
+            {
+                // A client can give up unseen within a grace, and most writes are late only once.
+                Verdict::Again(later) if course.lates == 0 && later != Time::NEVER => until = time,
                 Verdict::Again(later) => until = later,
                 Verdict::Undecided if has_time => {
                     let waiters = routes.counters().waiting.get() as usize;

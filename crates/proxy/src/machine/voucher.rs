@@ -12,6 +12,9 @@ use std::time::Duration;
 
 /// The writes of a deep pipeline share a look for this long. An older look only makes stamps earlier.
 const LOOK_LASTS: Duration = Duration::from_millis(1);
+/// A loader fills its socket, so its close cannot be dated, and a busy cluster keeps it waiting. Until it
+/// has had no reply for this long, its oldest write runs, and the reply shows whether it is there.
+pub const LOADER_PATIENCE: Duration = Duration::from_millis(250);
 
 pub const GIVEN_UP: &str =
     "the write could replace a newer one, and its client has hung up while it waited";
@@ -23,6 +26,9 @@ pub(super) struct Voucher {
     drained_at: Cell<Time>,
     /// The input of the last read has arrived between these times.
     input: Cell<(Time, Time)>,
+    replied_at: Cell<Time>,
+    /// Its socket may have been full since it last had all its replies.
+    is_loader: Cell<bool>,
 }
 
 /// For a write that is not sent again.
@@ -37,6 +43,8 @@ impl Voucher {
             looked_at: Cell::default(),
             drained_at: Cell::default(),
             input: Cell::default(),
+            replied_at: Cell::default(),
+            is_loader: Cell::default(),
         }
     }
 
@@ -44,17 +52,20 @@ impl Voucher {
     pub fn note_input(&self, now: Time, drained_at: Option<Time>, begins_wait: bool) {
         self.input.set((self.drained_at.get(), now));
         self.drained_at.update(|it| drained_at.unwrap_or(it));
+        if begins_wait {
+            self.change(|it| it.note_request(now));
+            self.is_loader.set(false);
+        }
         // This read has made room, and what comes now may have waited on the client's machine.
         if drained_at.is_none() && now - self.drained_at.get() > GRACE / 2 {
             self.change(Presence::note_full);
-        }
-        if begins_wait {
-            self.change(|it| it.note_request(now));
+            self.is_loader.set(true);
         }
     }
 
     pub fn note_replies(&self, now: Time, is_deep: bool) {
         self.change(|it| it.note_reply(now, is_deep));
+        self.replied_at.set(now);
     }
 
     /// A time before which the client did not send the last input. If the socket has not been read for a
@@ -79,6 +90,7 @@ impl Voucher {
         }
         self.change(|it| it.observe(now, sighting));
         self.looked_at.set(now);
+        (self.is_loader).update(|it| it || sighting.socket == Socket::Full);
         (now, sighting)
     }
 
@@ -108,6 +120,7 @@ impl Voucher {
             sighting.socket == Socket::Reset,
             host.has_sent_all_before(ask.place),
         );
+        let silence = now - ask.sent_after.max(self.replied_at.get());
         let as_if_open = || Presence::new(now).after_late(now, tries);
         match self.presence.get().after_late(now, tries) {
             again @ Verdict::Again(_) => again,
@@ -116,6 +129,7 @@ impl Voucher {
             _ if sighting.has_unacknowledged => Verdict::Undecided,
             // It has no room for them. A close with replies unread would have been a reset.
             _ if host.has_replies_in_socket() => as_if_open(),
+            _ if is_next && self.is_loader.get() && silence < LOADER_PATIENCE => as_if_open(),
             _ if !self.has_hung_up() && host.read_on() || !is_next => Verdict::Undecided,
             // Only the reply to this command can show whether a close is stuck.
             _ if !self.has_hung_up() => as_if_open(),
