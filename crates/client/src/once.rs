@@ -8,6 +8,7 @@
 use crate::{Command, Slot};
 use foldhash::HashMap;
 use scatterback_protocol::late::Stamp;
+use scatterback_protocol::slot::SLOT_COUNT;
 use smallvec::SmallVec;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -21,10 +22,10 @@ const SLOT_MAY_VARY: &str = "ERR within ONCE, a script must declare a key";
 pub struct Senders {
     /// Sets this client's senders apart from all others, past and present.
     identity: [u8; 12],
-    slots: Mutex<HashMap<Slot, SlotSenders>>,
+    book: Mutex<Book>,
     /// What is added to this machine's clock.
     correction_ms: AtomicI64,
-    clock_ms: fn() -> u128,
+    clock_ms: fn() -> u64,
 }
 
 /// One sender, kept for one write until this is dropped.
@@ -33,7 +34,7 @@ pub struct Ticket {
     slot: Slot,
     sender: u32,
     seq: i64,
-    sent_ms: u128,
+    sent_ms: u64,
     /// The write is not to run any more. The node is asked what became of it instead, and answers
     /// with an array: of the saved reply, or of nothing if the write has not run and never will.
     pub is_settling: bool,
@@ -45,13 +46,41 @@ pub struct Ticket {
     given: Option<Box<[Vec<u8>; 4]>>,
 }
 
-#[derive(Debug, Default)]
-struct SlotSenders {
-    count: u32,
-    idle: SmallVec<[u32; 4]>,
-    last_seq: i64,
-    /// The slot refuses earlier times, although they may not have come yet.
-    sent_ms_min: u128,
+/// Scattered writes look up another slot each time, so what they need of one is small.
+#[derive(Debug)]
+struct Book {
+    /// For each slot, its last number, and a bit for each of its first 64 senders that is in use.
+    slots: Vec<[u64; 2]>,
+    /// The same bits for each further 64.
+    more_in_use: HashMap<(Slot, u32), u64>,
+    /// These slots refuse earlier times, although those may not have come yet.
+    sent_ms_min: HashMap<Slot, u64>,
+}
+
+impl Book {
+    fn in_use(&mut self, slot: Slot, group: u32) -> &mut u64 {
+        match group {
+            0 => &mut self.slots[slot.index()][1],
+            _ => self.more_in_use.entry((slot, group)).or_default(),
+        }
+    }
+
+    fn take_sender(&mut self, slot: Slot) -> u32 {
+        let group = (0..).find(|&group| *self.in_use(slot, group) != u64::MAX);
+        let group = group.expect("fewer writes are under way than there are numbers");
+        let in_use = self.in_use(slot, group);
+        let bit = in_use.trailing_ones();
+        *in_use |= 1 << bit;
+        group * u64::BITS + bit
+    }
+
+    /// The number for the slot's next write, and its time if that is `now_ms`.
+    fn next_write(&mut self, slot: Slot, now_ms: u64) -> (i64, u64) {
+        let last_seq = &mut self.slots[slot.index()][0];
+        *last_seq += 1;
+        let least = self.sent_ms_min.get(&slot).copied();
+        (*last_seq as i64, now_ms.max(least.unwrap_or(0)))
+    }
 }
 
 impl Senders {
@@ -63,10 +92,14 @@ impl Senders {
     }
 
     /// For a simulation, which has its own randomness and its own calendar.
-    pub fn with(identity: [u8; 12], clock_ms: fn() -> u128) -> Senders {
+    pub fn with(identity: [u8; 12], clock_ms: fn() -> u64) -> Senders {
         Senders {
             identity,
-            slots: Mutex::default(),
+            book: Mutex::new(Book {
+                slots: vec![[0; 2]; SLOT_COUNT],
+                more_in_use: HashMap::default(),
+                sent_ms_min: HashMap::default(),
+            }),
             correction_ms: AtomicI64::new(0),
             clock_ms,
         }
@@ -74,17 +107,14 @@ impl Senders {
 
     /// A name for one write to this slot.
     pub fn ticket(self: &Arc<Senders>, slot: Slot) -> Ticket {
-        let mut slots = self.lock();
-        let senders = slots.entry(slot).or_default();
-        let sender = senders.idle.pop().unwrap_or(senders.count);
-        senders.count = senders.count.max(sender + 1);
-        senders.last_seq += 1;
+        let mut book = self.lock();
+        let (seq, sent_ms) = book.next_write(slot, self.now_ms());
         Ticket {
             senders: self.clone(),
             slot,
-            sender,
-            seq: senders.last_seq,
-            sent_ms: self.now_ms().max(senders.sent_ms_min),
+            sender: book.take_sender(slot),
+            seq,
+            sent_ms,
             is_settling: false,
             is_placed_by_script: false,
             stamp: None,
@@ -98,12 +128,12 @@ impl Senders {
         self.correction_ms.store(correction_ms, Relaxed);
     }
 
-    fn now_ms(&self) -> u128 {
-        (self.clock_ms)().saturating_add_signed(self.correction_ms.load(Relaxed).into())
+    fn now_ms(&self) -> u64 {
+        (self.clock_ms)().saturating_add_signed(self.correction_ms.load(Relaxed))
     }
 
-    fn lock(&self) -> MutexGuard<'_, HashMap<Slot, SlotSenders>> {
-        self.slots.lock().expect("nothing panics under this lock")
+    fn lock(&self) -> MutexGuard<'_, Book> {
+        self.book.lock().expect("nothing panics under this lock")
     }
 }
 
@@ -128,15 +158,8 @@ impl Ticket {
     /// Makes it the name of a new write by the same sender. Once that has run, no attempt under the
     /// old name can.
     pub fn renew(&mut self) {
-        let mut slots = self.senders.lock();
-        let senders = slots.entry(self.slot).or_default();
-        senders.last_seq += 1;
-        self.seq = senders.last_seq;
-        self.sent_ms = self
-            .senders
-            .now_ms()
-            .max(senders.sent_ms_min)
-            .max(self.sent_ms);
+        let now_ms = self.senders.now_ms().max(self.sent_ms);
+        (self.seq, self.sent_ms) = self.senders.lock().next_write(self.slot, now_ms);
         self.is_settling = false;
     }
 
@@ -150,11 +173,7 @@ impl Ticket {
             return false;
         };
         self.sent_ms = least;
-        self.senders
-            .lock()
-            .entry(self.slot)
-            .or_default()
-            .sent_ms_min = least;
+        self.senders.lock().sent_ms_min.insert(self.slot, least);
         true
     }
 
@@ -172,8 +191,7 @@ impl Ticket {
             return false;
         }
         self.sent_ms = self.senders.now_ms();
-        let mut slots = self.senders.lock();
-        slots.entry(self.slot).or_default().sent_ms_min = 0;
+        self.senders.lock().sent_ms_min.remove(&self.slot);
         true
     }
 
@@ -222,18 +240,29 @@ impl Ticket {
     }
 }
 
-fn own_clock_ms() -> u128 {
+fn own_clock_ms() -> u64 {
     let since = SystemTime::now().duration_since(UNIX_EPOCH);
-    since.unwrap_or_default().as_millis()
+    since.unwrap_or_default().as_millis() as u64
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        self.senders
-            .lock()
-            .entry(self.slot)
-            .or_default()
-            .idle
-            .push(self.sender);
+        let (group, bit) = (self.sender / u64::BITS, self.sender % u64::BITS);
+        *self.senders.lock().in_use(self.slot, group) &= !(1 << bit);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_two_tickets_share_a_sender_and_a_free_one_is_used_again() {
+        let senders = Arc::new(Senders::with([0; 12], || 0));
+        let take = || senders.ticket(Slot::default());
+        let mut tickets = Vec::from_iter((0..200).map(|_| take()));
+        assert!(tickets.iter().map(|it| it.sender).eq(0..200));
+        tickets.retain(|it| ![7, 130].contains(&it.sender));
+        assert_eq!([take(), take(), take()].map(|it| it.sender), [7, 130, 200]);
     }
 }

@@ -36,7 +36,7 @@ pub(super) struct Batch {
     bytes: usize,
     /// A harmless command that goes under the ticket of a transaction which is in doubt. It either finds
     /// the saved reply, or takes the transaction's place, so that that can never run.
-    probe: Option<Command>,
+    probe: Option<Box<Command>>,
 }
 
 /// What follows an attempt.
@@ -49,20 +49,18 @@ pub(super) enum Next {
 }
 
 impl Batch {
-    pub fn new(routes: &impl Routes, slot: Slot, kind: Kind, mut first: Single) -> Batch {
-        let mut course = Course::new(routes, slot, first.origin);
-        course.retries.ticket = kind.writes().then(|| routes.ticket(slot));
-        course.losses = std::mem::take(&mut first.losses);
-        let mut batch = Batch {
-            course,
+    pub fn new(routes: &impl Routes, slot: Slot, kind: Kind, first: Single) -> Box<Batch> {
+        let mut batch = Box::new(Batch {
+            course: Course::new(routes, slot, first.origin),
             kind,
             claims: SmallVec::new(),
-            asks: SmallVec::new(),
-            commands: SmallVec::new(),
-            bytes: 0,
+            asks: SmallVec::from_buf([first.ask]),
+            bytes: first.command.bytes(),
+            commands: SmallVec::from_buf([first.command]),
             probe: None,
-        };
-        batch.add(first);
+        });
+        batch.course.retries.ticket = kind.writes().then(|| routes.ticket(slot));
+        batch.course.losses = first.losses;
         batch
     }
 
@@ -142,7 +140,7 @@ impl Batch {
             if !self.course.retries.in_doubt {
                 return Ok(Next::OneByOne);
             }
-            self.probe = Some(Command::read("EXISTS", self.course.slot.some_key()));
+            self.probe = Some(Command::read("EXISTS", self.course.slot.some_key()).into());
             return Ok(Next::AttemptAt(host.routes().now()));
         }
         if !is_error && is_whole && !self.course.retries.in_doubt {
@@ -169,7 +167,7 @@ impl Batch {
     }
 
     fn request(&self) -> Request<'_> {
-        let body = match (&self.probe, &self.commands[..]) {
+        let body = match (self.probe.as_deref(), &self.commands[..]) {
             (Some(command), _) | (None, [command]) => Body::Command(command),
             (None, commands) => Body::Transaction(commands),
         };

@@ -33,7 +33,7 @@ pub struct Course {
     pub(super) is_waiting: bool,
     /// Where the next attempt goes, unless the slot's owner is no longer this one. A redirection never
     /// changes the map. So a node with an old map cannot send later requests to a dead one.
-    redirected: Option<(SocketAddr, Option<Node>)>,
+    redirected: Option<Box<(SocketAddr, Option<Node>)>>,
     /// An error that may concern only the last attempt, while the node is asked for the receipt.
     unconfirmed: Option<Vec<u8>>,
 }
@@ -78,7 +78,7 @@ impl Course {
 
     /// Sends the next attempt where the last was meant to go, since that was never made.
     pub(super) fn stay_at(&mut self, routes: &impl Routes, node: Node) {
-        self.redirected = Some((node.addr, routes.owner(self.slot)));
+        self.redirected = Some(Box::new((node.addr, routes.owner(self.slot))));
     }
 
     /// When an attempt that begins now is given up.
@@ -111,7 +111,7 @@ impl Course {
             self.stay_at(routes, node);
             return Ok(now);
         }
-        self.redirected = (retry.redirection).map(|it| (it.to, routes.owner(self.slot)));
+        self.redirected = (retry.redirection).map(|it| Box::new((it.to, routes.owner(self.slot))));
         Ok(retry.at)
     }
 

@@ -59,8 +59,11 @@ impl Keys {
     }
 
     pub fn of<'k>(keys: impl IntoIterator<Item = &'k [u8]>) -> Keys {
-        let hash = |key| foldhash::quality::FixedState::default().hash_one(key) as u32;
-        Keys(keys.into_iter().map(hash).collect())
+        let mut hashes = SmallVec::new();
+        for key in keys {
+            hashes.push(foldhash::quality::FixedState::default().hash_one(key) as u32);
+        }
+        Keys(hashes)
     }
 
     pub fn extend(&mut self, more: Keys) {

@@ -79,8 +79,10 @@ struct Reads<H: Host> {
 /// What a batch waits for. Only an event with the same number ends the wait.
 struct Wait<H: Host> {
     number: u64,
-    /// Where an attempt is under way.
-    way: Option<Way>,
+    /// Where an attempt is under way, or the question for the clock that comes before it.
+    target: Option<(Node, Rc<H::Link>)>,
+    /// The attempt itself has been sent there.
+    is_sent: bool,
     _alarm: Option<H::Alarm>,
 }
 
@@ -213,7 +215,7 @@ impl<H: Host> Pipeline<H> {
         for slot in slots {
             self.change(slot, |line| {
                 if let Turn::Batch(batch, wait) = &mut line.turn {
-                    batch.course.retries.in_doubt |= wait.way.is_some() && batch.kind.writes();
+                    batch.course.retries.in_doubt |= wait.is_sent && batch.kind.writes();
                     self.go_on(line, Next::AttemptAt(self.host.routes().now()));
                 }
             });
@@ -389,9 +391,11 @@ impl<H: Host> Pipeline<H> {
             };
             match &mut line.turn {
                 Turn::Batch(batch, wait) => {
+                    let target = wait.target.as_ref().filter(|_| wait.is_sent);
+                    let way = target.map(|it| (it.0, batch.course.origin.caller));
                     for claim in &mut batch.claims {
-                        list(claim, wait.way);
-                        claim.set_way(wait.way.filter(|_| !batch.course.is_waiting));
+                        list(claim, way);
+                        claim.set_way(way.filter(|_| !batch.course.is_waiting));
                     }
                 }
                 Turn::Job(claim) => list(claim, None),
@@ -465,11 +469,11 @@ impl<H: Host> Pipeline<H> {
         let batch = match (work, owner) {
             (Work::Read(first), Some(node)) => return self.begin_reads(slot, line, node, first),
             (Work::Read(read) | Work::Reread(read), _) => {
-                Box::new(Batch::new(routes, slot, self.host.kind_of_reads(), read))
+                Batch::new(routes, slot, self.host.kind_of_reads(), read)
             }
             (Work::Write(first, claim) | Work::Rewrite(first, claim), _) => {
                 let way = owner.map(|node| (node, first.origin.caller));
-                let mut batch = Box::new(Batch::new(routes, slot, Kind::Write, first));
+                let mut batch = Batch::new(routes, slot, Kind::Write, first);
                 batch.claims.push(claim);
                 // The batch waits only for what arrived before its first write.
                 let is_free = |claim: &Claim| match way {
@@ -587,45 +591,39 @@ impl<H: Host> Pipeline<H> {
             }
             Clearance::NeedsClock => self.ask_clock(&link, move |learnt| match learnt {
                 Ok(()) => this.resume(slot, number),
-                Err(error) => this.end_attempt((slot, number), node, Err(error), |_| {}),
+                Err(error) => this.end_attempt(slot, number, Err(error)),
             }),
             Clearance::Go => {
-                let clock = link.clock().clone();
-                wait.way = Some((node, caller));
+                wait.is_sent = true;
                 let encode = |_: &(), wire: &mut Vec<u8>| batch.encode(wire);
-                link.send((), encode, move |(), outcome| {
-                    let hear =
-                        |failure: &Error| clock.note_failure(failure, this.host.routes().time());
-                    this.end_attempt((slot, number), node, outcome, hear)
-                });
+                link.send((), encode, move |(), it| this.end_attempt(slot, number, it));
             }
         }
+        wait.target = Some((node, link));
         // A first attempt costs no alarm, since a link that is silent closes.
         if batch.course.is_waiting {
             let (this, end) = (self.clone(), batch.course.end_of_attempt(routes.now()));
-            let silence = match wait.way {
-                Some(_) => Error::Unknown,
-                None => Error::NoEffect,
+            let silence = match wait.is_sent {
+                true => Error::Unknown,
+                false => Error::NoEffect,
             };
             wait._alarm = Some(self.host.alarm(end, None, move || {
                 let silence = silence("the node did not answer".into());
-                this.end_attempt((slot, number), node, Err(silence), |_| {})
+                this.end_attempt(slot, number, Err(silence))
             }));
         }
         Ok(wait)
     }
 
-    fn end_attempt(
-        self: &Rc<Self>,
-        (slot, number): (Slot, u64),
-        node: Node,
-        outcome: Outcome,
-        hear: impl FnOnce(&Error),
-    ) {
+    fn end_attempt(self: &Rc<Self>, slot: Slot, number: u64, outcome: Outcome) {
         self.change(slot, |line| match &mut line.turn {
             Turn::Batch(batch, wait) if wait.number == number => {
-                let outcome = batch.reply_in(outcome).inspect_err(hear);
-                let next = batch.take(&self.host, node, outcome);
+                let (node, link) = wait.target.as_ref().expect("an attempt has a target");
+                let outcome = batch.reply_in(outcome);
+                if let Err(failure) = &outcome {
+                    (link.clock()).note_failure(failure, self.host.routes().time());
+                }
+                let next = batch.take(&self.host, *node, outcome);
                 self.go_on(line, next);
             }
             _ => {}
@@ -684,7 +682,8 @@ impl<H: Host> Pipeline<H> {
     fn new_wait(&self) -> Wait<H> {
         Wait {
             number: self.waits.replace(self.waits.get() + 1),
-            way: None,
+            target: None,
+            is_sent: false,
             _alarm: None,
         }
     }
