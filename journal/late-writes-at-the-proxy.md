@@ -28,12 +28,15 @@ Now each connection remembers when its socket was last read empty, and whatever 
 | All held writes of a slot in the order of arrival | One key that is not back yet would hold up its whole slot, and a hot key might never leave single file again. |
 | The same, only behind clients that have hung up | A split `DEL` that waits for one dead master would hold up every slot that it names. |
 | Skip a late overwrite, as for split transactions, for clients that closed at once too | The master dates a write by when it ran. Of two such clients, the first would make the second's write look late, and the order would be wrong every time. |
-| Read a departed client's input ahead, and list its keys, as before | That made others wait for seconds behind a loader, and was the cause of nine known bugs. |
+| Order only what the proxy has taken | This was the first design (becff7e7). It lost a protection that release 0.1.0 had promised, and over a dozen passing tests had to go. |
 
-These were reasoned and not built, except for the last. Giving it up loses a protection: input that the proxy has not yet taken, because it is behind a full window or behind a command that runs alone, can be overtaken.
-Such a client sends the same packets as a loader that is followed by a stranger, who must not wait for it. The first part of `untaken_write.py` showed exactly that, and has been removed.
+The first three were reasoned and not built.
 
-**A crowd must not go in single file.** Clients that each write one key and close would go at one round trip each, and fall ever further behind. So a client that has itself hung up may follow a first attempt that is ahead on the same link.
+**Input that has not been taken** is therefore listed too. Once a close has arrived, all the input before it has, so it is bounded. It counts as writing everything until a task has looked through a copy of it, and then each key is listed until its last use.
+All of it has the place in the order that the close has. A stranger who writes such a key waits for the loader, up to its timeout: 1.1 s behind 2,000 transactions, and up to 0.16 s on other keys, on a busy machine.
+A departed client is dismissed if it keeps others waiting by not reading its replies, or if it may write any key and an outage holds it up. That takes no timer of its own.
+
+**A crowd must not go in single file.** Clients that each write one key and close would go at one round trip each, and fall ever further behind. So a client that has itself hung up may follow a first attempt that is ahead on the same link, once four are listed for the key.
 If a node refuses the first and runs the second, those two change places. A client that is still connected always waits for the end.
 
 **A client that has given up is not stopped.** It may only have ended its input, and its writes are harmless unless they are late. But in a long outage, clients that time out would then take every seat for 30 s each.
@@ -42,10 +45,40 @@ So they are dismissed while over half of the seats or of the memory is in use.
 **A split transaction** is first sent as usual. If every part is late, none runs. If one part has run, the late ones are sent again with `finishes`, and the master skips only their plain overwrites of keys that have been overwritten since.
 A late `HSET` or `LPUSH` in such a part still runs, since the transaction would otherwise be torn. One that has not begun when its client gives up is not begun.
 
-**A watched transaction cannot be sent twice,** so its only attempt gets the stamp of a second one, after a fresh look at the client.
+**A watched transaction cannot be sent twice.** If it is late and its client is still there, it answers nil, as for a lost watch.
+
+**A loader's close cannot be dated,** since it waits behind a full socket. Until a loader has had no reply for 250 ms, or while it waits behind another, its oldest write runs even if it is late, and the reply shows whether it is there.
 
 **A full socket.** A close can be stuck behind it. An acknowledged reply shows the client alive, and so do replies for which it has no room, since a close with replies unread is a reset. Otherwise the proxy reads on, for up to 16 MiB.
 
 ## Wrong guesses
 
 - At first a full socket passed for an open one once reading on had used up its room. The reply to the first write then brought the reset, but the second write had left in the same turn (`no_further_write_begins_if_the_close_is_still_on_the_clients_machine`). Now only the oldest write goes, and the next waits until its reply is acknowledged.
+- A write that had been late was sent again with 20 ms of grace, as the design said. As a failover ended, that replaced 12 of 618 newer values. The first repeat now has none: 0 of 1,516. The owner's start was made more exact at the same time, so the two gains were not measured apart.
+- A watched transaction got such a grace at its only attempt. A run with overloaded cores lost one value of 1,532 in a way that fits this.
+- With 20 ms for loaders too, eight healthy loaders of a hot key lost 1 write of 160,000.
+
+## In the simulator
+
+The core reads no clock and touches no socket, so the simulator runs it as it is, behind the trait `Host`. The alternative was `turmoil`, which would have run the tasks too, but in a second simulator with no real nodes. So jobs, such as split transactions, are still tested only with sockets.
+Four seeds of 25 have a story with two proxies, whose clients time out, close at once, half-close and flood. Each write appends its number to a key, so the last value shows what ran and in which order.
+
+Five mutants are each caught within 60 seeds. A sixth, which dated a request by its read, escaped 600 and was dropped: it matters only if a client times out within 20 ms of the end of a pause, and no test covers that.
+
+The story found three things.
+
+- A loader's silence was counted from its request's date, which reading a full socket renews. So behind a paused proxy, a loader that had long given up had its oldest write run (3 of 1,500 seeds).
+- A socket that had once been full stayed so in the judgement, and a later close at once passed for a timeout (30 of 882).
+- **A master whose clock has stood still** takes the stamps from before and during that pause for later than they are, and runs an abandoned write (2 of 1,500). This is open. The ordinary story hides no pauses, and an expected failure does.
+
+## Cost
+
+Processor time of the proxy for each request, with 50 clients and pipelines of 32, against the same nodes. Each is the median of five alternating runs, on a busy machine.
+
+| | release 0.1.0 | becff7e7 | with a dense table of tickets, and smaller batches |
+|---|---|---|---|
+| scattered `SET`, quieter | 1.88 µs | 2.32 µs | |
+| scattered `SET`, busier | 3.18 µs | 3.73 µs | 2.88 µs |
+| `GET`, busier | 1.82 µs | 1.65 µs | 1.76 µs |
+
+Scattered writes mostly wait for memory, and the first core made each batch larger. The two remedies were measured only together. Lone requests differed by less than the noise.

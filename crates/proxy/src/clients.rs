@@ -43,7 +43,7 @@ pub struct Client {
     pub ending: Latch,
     /// It is to close at once.
     pub killed: Latch,
-    /// It has given up, and the proxy has no room to go on with its requests.
+    /// It has hung up, and the proxy does not go on with its requests, since that would harm others.
     pub is_dismissed: Latch,
     bytes: Cell<usize>,
     all: Rc<Clients>,

@@ -1,16 +1,20 @@
-//! What a client sends. It is read ahead of its turn only to find a close that may be behind it.
+//! What a client sends. It is read ahead of its turn only to find a close that may be behind it, or
+//! the writes that the client has left by closing.
 
 use crate::clients::{Charge, Client};
+use crate::foresight::{Change, Foresight};
 use crate::link::read_more;
 use crate::pipeline::Pipeline;
 use scatterback_protocol::late::READ_ON_BYTES;
-use std::cell::RefCell;
+use scatterback_resp::parser::Parser;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use tokio::io::AsyncRead;
+use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::Instant;
 
 /// A smaller chunk is joined by the next.
@@ -19,6 +23,18 @@ const CHUNK_BYTES_MIN: usize = 4 << 10;
 pub struct Input {
     pipeline: Rc<Pipeline>,
     state: RefCell<State>,
+    /// The last read had to wait. So its first byte came before the runtime last polled its sockets.
+    pub has_waited: Cell<bool>,
+}
+
+/// Where a session is in its input. The rest of its buffer begins with the present request.
+#[derive(Clone, Copy)]
+pub struct Position<'a> {
+    pub rest: &'a [u8],
+    pub parser: &'a Parser,
+    /// How many requests have come before.
+    pub request: u64,
+    pub may_write: bool,
 }
 
 struct State {
@@ -27,6 +43,10 @@ struct State {
     /// What has been read before its turn.
     ahead: VecDeque<(Vec<u8>, Read)>,
     charge: Charge,
+    /// What the open transaction may change.
+    queued: Vec<Change>,
+    /// The task that lists what the client has left, and then keeps the charge for that.
+    foresight: Option<JoinHandle<Charge>>,
 }
 
 /// When some input was read.
@@ -46,13 +66,17 @@ impl Input {
                 has_ended: false,
                 ahead: VecDeque::new(),
                 charge: Charge::new(pipeline.host.output.client(), 0),
+                queued: Vec::new(),
+                foresight: None,
             }),
+            has_waited: Cell::new(false),
         })
     }
 
     /// Appends to the buffer, and returns the time. None if there will be no more requests.
     pub async fn read(&self, buffer: &mut Vec<u8>, client: &Client) -> Option<Instant> {
         let seat = &self.pipeline.host;
+        self.has_waited.set(false);
         let (read, now) = match self.take_ahead(buffer) {
             Some(read) => (read, Instant::now()),
             None => {
@@ -60,13 +84,16 @@ impl Input {
                 tokio::select! {
                     biased;
                     read = poll_fn(|context| self.poll_more(context, buffer)) => (read?, read?.ended),
-                    () = client.ending.wait() => return None,
+                    // This is reached only if there is nothing to read yet.
+                    () = async {
+                        self.has_waited.set(true);
+                        client.ending.wait().await
+                    } => return None,
                 }
             }
         };
         self.pipeline.note_input(read.ended, read.drained);
         seat.awaits_input.set(false);
-        seat.cluster.hang_ups.look();
         Some(now)
     }
 
@@ -113,13 +140,15 @@ impl Input {
         true
     }
 
-    /// Runs one of the session's steps, and reads on while that waits if the pipeline asks for it.
-    pub async fn beside<T>(&self, step: impl Future<Output = T>) -> T {
+    /// Runs one of the session's steps. While that waits, it reads ahead as far as the pipeline needs.
+    pub async fn beside<T>(&self, at: Position<'_>, step: impl Future<Output = T>) -> T {
         let (mut step, mut reading) = (pin!(step), None);
         poll_fn(|context| {
             let result = step.as_mut().poll(context);
             if result.is_pending() {
-                let reading = reading.get_or_insert_with(|| Box::pin(self.read_on()));
+                let reading = reading.get_or_insert_with(|| {
+                    Box::pin(async { tokio::join!(self.read_on(), self.foresee(at)) })
+                });
                 let _ = reading.as_mut().poll(context);
             }
             result
@@ -141,6 +170,42 @@ impl Input {
                 }
             }
         }
+    }
+
+    /// It never returns, since it may be polled again.
+    async fn foresee(&self, at: Position<'_>) {
+        let (seat, client) = (&self.pipeline.host, self.pipeline.host.output.client());
+        seat.has_hung_up.wait().await;
+        if self.pipeline.has_unseen_rest() && self.state.borrow().foresight.is_none() {
+            // A short input is looked through even if memory is short, since all writes wait until then.
+            let has_room =
+                || client.is_memory_ample() || self.state.borrow().charge.bytes() < CHUNK_BYTES_MIN;
+            while has_room() && self.read_ahead().await {}
+            let state = &mut *self.state.borrow_mut();
+            if state.has_ended {
+                let chunks = state.ahead.iter().map(|it| &it.0[..]);
+                let foresight = Foresight {
+                    input: Vec::from_iter([at.rest].into_iter().chain(chunks)).concat(),
+                    parser: at.parser.clone(),
+                    request: at.request,
+                    queued: std::mem::take(&mut state.queued),
+                    may_write: at.may_write,
+                };
+                state.foresight = Some(spawn_local(foresight.list(self.pipeline.clone())));
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// A write has joined the open transaction.
+    pub fn note_queued(&self, change: Change) {
+        self.state.borrow_mut().queued.push(change);
+    }
+
+    /// So many requests have ended, or are in the pipeline. No transaction is open.
+    pub fn pass(&self, requests: u64) {
+        self.state.borrow_mut().queued = Vec::new();
+        self.pipeline.pass(requests);
     }
 
     /// Drops all that is unread and all that the client sends from now on. Returns when it has hung up.

@@ -10,6 +10,7 @@
 //! | `input`, `session` | one client's requests, and how each is run |
 //! | [`machine`] | the core, without I/O: the order of effects, retries, and stamps against late writes |
 //! | `pipeline`, `hang_ups` | what that core needs of a client's socket, and of the runtime |
+//! | `foresight` | the writes in the input that a client has left by hanging up |
 //! | `output` | the order of one client's replies |
 //! | `commands` | whatever cannot simply be passed on |
 //! | `request` | one request's attempts, for the commands that run in a task |
@@ -23,6 +24,7 @@ mod clients;
 mod cluster;
 mod commands;
 mod fence;
+mod foresight;
 mod hang_ups;
 mod informants;
 mod input;

@@ -1,23 +1,26 @@
 //! Accepts clients, by TCP or on a Unix socket.
 
 use crate::Proxy;
+use crate::hang_ups::Accept;
 use crate::pipeline::{Pipeline, Seat};
 use crate::session::{self, UNAUTHENTICATED_TIMEOUT};
 use scatterback_client::routing::Stream;
 use scatterback_runtime::last_traffic;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::rc::Rc;
 use std::time::Duration;
 use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpListener, UnixListener};
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 /// The process may be out of files for a while.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
+/// More than a listener lets wait. A flood of connections must not keep the proxy accepting for ever.
+const WAITING_MAX: usize = 8192;
 
 pub enum Listener {
     Tcp(TcpListener),
@@ -26,6 +29,8 @@ pub enum Listener {
 
 impl Listener {
     pub(crate) async fn accept_for(self, proxy: &Rc<Proxy>) {
+        let _accept = (self.watch(proxy))
+            .inspect_err(|error| tracing::warn!(%error, "cannot watch for new connections"));
         loop {
             if let Err(error) = self.accept_one(proxy).await {
                 tracing::warn!(%error, "cannot accept a client");
@@ -38,14 +43,56 @@ impl Listener {
         match self {
             Listener::Tcp(listener) => {
                 let (socket, addr) = listener.accept().await?;
-                // It fails if the client has already gone.
-                let _ = socket.set_nodelay(true);
-                admit(proxy.clone(), socket, Some(addr));
+                admit_tcp(proxy, socket, addr);
             }
             Listener::Unix(listener) => admit(proxy.clone(), listener.accept().await?.0, None),
         }
         Ok(())
     }
+
+    /// Until the result is dropped, a write first has the waiting connections accepted. That goes
+    /// through a copy of the socket, since the runtime may not know of them yet.
+    fn watch(&self, proxy: &Rc<Proxy>) -> io::Result<Rc<Accept>> {
+        let (socket, shared) = (self.as_fd().try_clone_to_owned()?, proxy.clone());
+        let raw = socket.as_raw_fd();
+        let accept = match self {
+            Listener::Tcp(_) => {
+                let listener = std::net::TcpListener::from(socket);
+                accept_all(move || {
+                    let (socket, addr) = listener.accept()?;
+                    socket.set_nonblocking(true)?;
+                    TcpStream::from_std(socket).map(|it| admit_tcp(&shared, it, addr))
+                })
+            }
+            Listener::Unix(_) => {
+                let listener = std::os::unix::net::UnixListener::from(socket);
+                accept_all(move || {
+                    let (socket, _) = listener.accept()?;
+                    socket.set_nonblocking(true)?;
+                    UnixStream::from_std(socket).map(|it| admit(shared.clone(), it, None))
+                })
+            }
+        };
+        proxy.cluster.hang_ups.watch_listener(&accept, raw)?;
+        Ok(accept)
+    }
+
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        match self {
+            Listener::Tcp(listener) => listener.as_fd(),
+            Listener::Unix(listener) => listener.as_fd(),
+        }
+    }
+}
+
+fn accept_all(accept_one: impl Fn() -> io::Result<()> + 'static) -> Rc<Accept> {
+    Rc::new(move || drop((0..WAITING_MAX).try_for_each(|_| accept_one())))
+}
+
+fn admit_tcp(proxy: &Rc<Proxy>, socket: TcpStream, addr: SocketAddr) {
+    // It fails if the client has already gone.
+    let _ = socket.set_nodelay(true);
+    admit(proxy.clone(), socket, Some(addr));
 }
 
 /// A client on the Unix socket has no address.
@@ -75,8 +122,9 @@ fn admit(proxy: Rc<Proxy>, mut socket: impl Stream + AsRawFd + 'static, addr: Op
         let Some(tls) = tls else {
             return session::serve(proxy, pipeline, socket).await;
         };
-        if let Ok(Ok(stream)) = timeout(UNAUTHENTICATED_TIMEOUT, tls.accept(socket)).await {
-            session::serve(proxy, pipeline, stream).await
+        match timeout(UNAUTHENTICATED_TIMEOUT, tls.accept(socket)).await {
+            Ok(Ok(stream)) => session::serve(proxy, pipeline, stream).await,
+            _ => pipeline.pass(u64::MAX),
         }
     });
 }

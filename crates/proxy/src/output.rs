@@ -45,6 +45,7 @@ pub enum Wanted {
 
 struct State {
     wanted: Wanted,
+    has_declined_replies: bool,
     /// The requests from the oldest that is unanswered on.
     pending: VecDeque<Pending>,
     first: u64,
@@ -74,6 +75,7 @@ impl Output {
             client: client.clone(),
             state: RefCell::new(State {
                 wanted: Wanted::All,
+                has_declined_replies: false,
                 pending: VecDeque::new(),
                 first: 0,
                 request_bytes: 0,
@@ -113,9 +115,15 @@ impl Output {
     /// Applies from the next place on. As in Redis, skipping does not turn replies back on.
     pub fn want(&self, wanted: Wanted) {
         let state = &mut *self.state.borrow_mut();
+        state.has_declined_replies |= wanted != Wanted::All;
         if state.wanted != Wanted::None || wanted == Wanted::All {
             state.wanted = wanted;
         }
+    }
+
+    /// Whether it has ever turned its replies off, or skipped one.
+    pub fn has_declined_replies(&self) -> bool {
+        self.state.borrow().has_declined_replies
     }
 
     pub fn fill(&self, Place(place): Place, reply: &[u8]) {
@@ -197,7 +205,7 @@ impl Output {
     }
 
     /// Whether the client must read its replies before any more of its requests begin.
-    fn is_left_unread(&self) -> bool {
+    pub fn is_left_unread(&self) -> bool {
         let state = self.state.borrow();
         state.unsent.len() + state.sending_bytes >= self.client.unread_bytes_max()
     }

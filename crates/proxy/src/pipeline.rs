@@ -3,8 +3,11 @@
 
 use crate::clients::{Client, Latch};
 use crate::cluster::{Caller, Cluster, Lane};
+use crate::foresight::Change;
 use crate::link::Link;
-use crate::machine::{self, Ask, Host, Keys, Kind, Place, Routes, given_up};
+use crate::machine::{
+    self, Ask, Host, Keys, Kind, Origin, Place, Routes, given_up, waited_in_vain,
+};
 use crate::map::Node;
 use crate::output::Output;
 use crate::replies;
@@ -16,9 +19,9 @@ use scatterback_runtime::{has_gone, sight, unacknowledged_bytes};
 use std::cell::Cell;
 use std::os::fd::RawFd;
 use std::rc::Rc;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::{AbortHandle, spawn_local};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// About what a request takes beyond its own bytes, for each of its slots.
 pub const OVERHEAD_BYTES: usize = 512;
@@ -38,6 +41,10 @@ pub struct Seat {
     pub must_read_on: Notify,
     /// There is no room to read further ahead.
     pub cannot_read_on: Cell<bool>,
+    /// Since its last reply, one of its requests has had to pause.
+    pub is_held_up: Cell<bool>,
+    /// How often it has been looked at since then, after it had hung up.
+    pub stalls: Cell<u32>,
 }
 
 pub struct Alarm(AbortHandle);
@@ -59,6 +66,8 @@ impl Seat {
             awaits_input: Cell::new(true),
             must_read_on: Notify::new(),
             cannot_read_on: Cell::new(false),
+            is_held_up: Cell::new(false),
+            stalls: Cell::new(0),
         }
     }
 }
@@ -76,6 +85,7 @@ impl Host for Seat {
     }
 
     fn alarm(&self, at: Instant, slot: Option<Slot>, ring: impl FnOnce() + 'static) -> Alarm {
+        self.is_held_up.update(|it| it || slot.is_some());
         let cluster = self.cluster.clone();
         let owned = slot.map(|slot| (slot, cluster.owner(slot)));
         let task = spawn_local(async move {
@@ -117,6 +127,10 @@ impl Host for Seat {
 
     fn has_sent_all_before(&self, place: Place) -> bool {
         self.output.has_sent_all_before(place)
+    }
+
+    fn may_overtake(&self) -> bool {
+        self.output.client().is_one_of_too_many() && !self.output.is_awaited()
     }
 
     fn answer(&self, place: Place, result: Result<&[u8], Error>) {
@@ -168,6 +182,28 @@ impl Pipeline {
             held.into_iter().for_each(|slot| this.release(slot));
         });
         self.submit_job(ask, slots, || drop(spawn_local(job)));
+    }
+
+    /// Replies have gone to the socket.
+    pub fn note_progress(&self) {
+        self.note_replies(!self.host.output.has_room());
+        self.host.is_held_up.set(false);
+        self.host.stalls.set(0);
+    }
+
+    /// For a write that runs alone. It waits for those that earlier clients have left on its keys by hanging up.
+    pub async fn await_departed(&self, origin: Origin, (slot, keys): Change) -> Result<(), Error> {
+        while let Some(earlier) = origin
+            .client
+            .and_then(|ask| self.obstacle_of(ask, slot, &keys))
+        {
+            let (sender, receiver) = oneshot::channel();
+            earlier.on_progress(|| _ = sender.send(()));
+            self.host.is_held_up.set(true);
+            let waited = timeout_at(origin.arrived + self.host.cluster.timeout, receiver).await;
+            drop(waited.map_err(|_| waited_in_vain())?);
+        }
+        Ok(())
     }
 
     /// For what no master can check. It fails if the client has given up.

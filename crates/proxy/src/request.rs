@@ -158,7 +158,8 @@ impl<'c> Attempts<'c> {
                 Clearance::NotBefore(at) => sleep_until(at).await,
                 Clearance::Behind(earlier) => {
                     earlier.on_progress(|| drop(sender.send(Ok(()))));
-                    drop(receiver.await);
+                    pipeline.host.is_held_up.set(true);
+                    drop(timeout_at(self.course.retries.deadline, receiver).await);
                 }
                 Clearance::NeedsClock => {
                     pipeline.ask_clock(link, |learnt| drop(sender.send(learnt)));
@@ -211,12 +212,7 @@ impl<'c> Attempts<'c> {
         loop {
             match self.course.next_node(self.cluster)? {
                 Some(node) => return Ok(node),
-                None => {
-                    (self
-                        .cluster
-                        .pause_until(self.retries.deadline, self.slot, None))
-                    .await
-                }
+                None => self.pause_until(self.retries.deadline, None).await,
             }
         }
     }
@@ -235,8 +231,14 @@ impl<'c> Attempts<'c> {
         let (cluster, slot) = (self.cluster, self.slot);
         let at = self.course.after(cluster, failure, node)?;
         if at > Instant::now() {
-            cluster.pause_until(at, slot, cluster.owner(slot)).await;
+            self.pause_until(at, cluster.owner(slot)).await;
         }
         Ok(())
+    }
+
+    async fn pause_until(&self, at: Instant, owner: Option<Node>) {
+        let pipeline = (self.origin.client).and_then(|ask| self.cluster.hang_ups.pipeline_of(ask));
+        pipeline.inspect(|it| it.host.is_held_up.set(true));
+        self.cluster.pause_until(at, self.slot, owner).await
     }
 }

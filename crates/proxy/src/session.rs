@@ -14,7 +14,8 @@ use crate::commands::pubsub::{Family, Subscriptions, may_publish};
 use crate::commands::rename::Rename;
 use crate::commands::watch::Watch;
 use crate::commands::{info, queues, whole};
-use crate::input::Input;
+use crate::foresight::changes_of;
+use crate::input::{Input, Position};
 use crate::machine::{Ask, GIVEN_UP, Host, Keys};
 use crate::output::{Output, Wanted};
 use crate::pipeline::{OVERHEAD_BYTES, Pipeline};
@@ -47,6 +48,8 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a connection that has ended is checked for replies that have not arrived.
 const LINGER_POLL: Duration = Duration::from_millis(20);
 
+const DISMISSED: &str = "its client has hung up, and held up others, perhaps by leaving its replies unread, so no later command is run";
+
 /// The reply, or None if the pipeline gives it later.
 type Dispatched = Result<Option<Vec<u8>>, Error>;
 
@@ -60,6 +63,9 @@ struct Session {
     watch: Option<Watch>,
     subscriptions: Subscriptions,
     requests_as_unauthenticated: u8,
+    /// Whether the next write of the last read came before the runtime polled its sockets. None once the
+    /// closes that came before that read have all been noted.
+    was_polled: Option<bool>,
     /// By when it must have authenticated.
     authenticate_by: Instant,
 }
@@ -84,6 +90,7 @@ pub async fn serve(proxy: Rc<Proxy>, pipeline: Rc<Pipeline>, stream: impl Stream
         watch: None,
         subscriptions: Subscriptions::new(&client, &pipeline),
         requests_as_unauthenticated: 0,
+        was_polled: None,
         authenticate_by: Instant::now() + UNAUTHENTICATED_TIMEOUT,
         proxy,
         client: client.clone(),
@@ -93,6 +100,7 @@ pub async fn serve(proxy: Rc<Proxy>, pipeline: Rc<Pipeline>, stream: impl Stream
         session.read_requests().await;
         // That ends its subscriptions and its watch.
         drop(session);
+        pipeline.pass(u64::MAX);
         // A client may read no reply until it has written all of its pipeline.
         let mut hang_up = Box::pin(input.clone().discard().fuse());
         let all_sent = || output.until(Output::is_all_sent);
@@ -106,9 +114,10 @@ pub async fn serve(proxy: Rc<Proxy>, pipeline: Rc<Pipeline>, stream: impl Stream
     let hang_up = tokio::select! {
         biased;
         hang_up = converse => hang_up,
-        _ = output.write_to(&mut writer, || pipeline.note_replies(!output.has_room())) => None,
+        _ = output.write_to(&mut writer, || pipeline.note_progress()) => None,
         () = client.killed.wait() => None,
     };
+    pipeline.pass(u64::MAX);
     // The first look dates a close that has come. For the second, the connection has ended.
     let look = || (!seat.is_idle()).then(|| pipeline.look());
     look();
@@ -137,16 +146,25 @@ impl Session {
     async fn read_requests(&mut self) {
         let (mut buffer, mut parser) = (Vec::new(), Parser::default());
         let mut charge = Charge::new(&self.client, 0);
-        let input = self.input.clone();
+        let (input, mut request) = (self.input.clone(), 0);
         while let Some(mut arrived) = self.read(&mut buffer).await {
             self.proxy.has_input.notify_one();
             charge.set(buffer.capacity());
             let mut start = 0;
+            self.was_polled = Some(input.has_waited.get());
             loop {
+                let may_write = self.identity.role > Some(Role::ReadOnly);
                 if !self.output().has_room() {
-                    (input.beside(Box::pin(self.output().until(Output::has_room)))).await;
+                    let at = Position {
+                        rest: &buffer[start..],
+                        parser: &parser,
+                        request,
+                        may_write,
+                    };
+                    (input.beside(at, Box::pin(self.output().until(Output::has_room)))).await;
                     if self.client.is_dismissed.is_set() {
-                        return;
+                        self.output().want(Wanted::All);
+                        return self.answer(Err(Error::NoEffect(DISMISSED.into())));
                     }
                     arrived = Instant::now();
                 }
@@ -156,9 +174,15 @@ impl Session {
                     Ok(Parsed::Incomplete) => buffer.len() - start,
                     _ => parser.extent(),
                 };
+                let at = Position {
+                    rest: &buffer[start..],
+                    parser: &parser,
+                    request,
+                    may_write,
+                };
                 let held = |client: &Client| client.bytes() - charge.bytes() + request_bytes;
                 if self.proxy.clients.must_wait(held(&self.client)) {
-                    input.beside(Box::pin(self.await_memory(held))).await;
+                    input.beside(at, Box::pin(self.await_memory(held))).await;
                 }
                 let is_whole = !matches!(parsed, Ok(Parsed::Incomplete));
                 if self.identity.role.is_none() && !self.admit_unauthenticated(&parser, is_whole) {
@@ -169,11 +193,12 @@ impl Session {
                 match parsed {
                     Ok(Parsed::Incomplete) => break,
                     Ok(Parsed::Request) => {
-                        let (ranges, request) = (parser.arguments().iter(), &buffer[start..]);
+                        let ranges = parser.arguments().iter();
                         let args: SmallVec<[&[u8]; 8]> =
-                            ranges.map(|it| &request[it.clone()]).collect();
+                            ranges.map(|it| &at.rest[it.clone()]).collect();
                         if !args.is_empty() {
-                            let dispatched = input.beside(self.dispatch(&args, &mut arrived)).await;
+                            let dispatched =
+                                input.beside(at, self.dispatch(&args, &mut arrived)).await;
                             self.answer(dispatched);
                         }
                     }
@@ -190,7 +215,11 @@ impl Session {
                             .answer(Err(mistake(format!("ERR Protocol error: {malformed}"))));
                     }
                 }
-                start += parser.finish();
+                (start, request) = (start + parser.finish(), request + 1);
+                self.was_polled = self.was_polled.map(|_| false);
+                if self.transaction.is_none() {
+                    input.pass(request);
+                }
                 if self.client.ending.is_set() {
                     return;
                 }
@@ -228,6 +257,11 @@ impl Session {
         }
     }
 
+    async fn await_departed(&self, origin: Origin) -> Result<(), Error> {
+        let wait = self.pipeline.await_departed(origin, (None, Keys::any()));
+        self.client.unless_dismissed(wait).await
+    }
+
     async fn read(&mut self, buffer: &mut Vec<u8>) -> Option<Instant> {
         let read = self.input.read(buffer, &self.client);
         match self.identity.role {
@@ -262,6 +296,10 @@ impl Session {
             || is_in_transaction
             || !entry.fits_transaction()
             || name.ends_with("publish");
+        if let (true, Some(was_polled)) = (may_write, self.was_polled) {
+            self.proxy.cluster.hang_ups.look(was_polled);
+            self.was_polled = was_polled.then_some(true);
+        }
         let origin = Origin {
             caller,
             arrived: *arrived,
@@ -450,6 +488,15 @@ impl Session {
             Slots::Several if entry.split == Some(Split::Move) => {
                 splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
                 self.await_turn().await?;
+                // Its push is made whatever the client does, so that waits for nobody by itself.
+                let (pipeline, to) = (
+                    &self.pipeline,
+                    (Some(Slot::of(args[2])), Keys::of([args[2]])),
+                );
+                (self
+                    .client
+                    .unless_dismissed(pipeline.await_departed(origin, to)))
+                .await?;
                 let shared = (cluster, &self.proxy.lines);
                 let client = self.pipeline.clone();
                 let mut moved = pin!(queues::move_element(entry, args, shared, client, origin)?);
@@ -485,6 +532,9 @@ impl Session {
                 | ("config", "set")
                 | ("script", "flush")
         );
+        if name.starts_with("flush") || name == "eval" && self.writes(entry) {
+            self.await_departed(origin).await?;
+        }
         if is_unchecked {
             pipeline.confirm(ask_of(origin), origin.arrived).await?;
         }
@@ -693,6 +743,9 @@ impl Session {
         }) = &mut self.transaction
         {
             let added = plan.add(entry, args, writes);
+            if writes {
+                changes_of(entry, args, &mut |change| self.input.note_queued(change));
+            }
             charge.set(plan.bytes());
             let fits = plan.bytes() <= REQUEST_BYTES_MAX;
             let fits = fits
@@ -742,7 +795,7 @@ impl Session {
         } else if !slots.is_empty() && !self.is_all_answered() {
             plan.run_behind(&self.pipeline);
         }
-        let is_indivisible = plan.is_indivisible();
+        let (is_indivisible, writes_anywhere) = (plan.is_indivisible(), plan.changes_keys());
         let run = plan.run(
             self.proxy.cluster.clone(),
             self.proxy.hub.clone(),
@@ -752,7 +805,10 @@ impl Session {
         );
         if slots.is_empty() {
             self.await_turn().await?;
-            return run.await.map(Some);
+            if writes_anywhere {
+                self.await_departed(origin).await?;
+            }
+            return self.client.unless_dismissed(run).await.map(Some);
         }
         (self.pipeline).run_job((ask_of(origin), bytes), slots, is_indivisible, run);
         Ok(None)

@@ -85,6 +85,10 @@ listed_enum! {
         EndProvenAfterRestart,
         EndBeforeReadOnlyHead,
         OldStoreRefused,
+        ProxyRefusedLateWrite,
+        ProxyRepeatedLateWrite,
+        ProxyHeldWriteInOrder,
+        ProxyReadOn,
     }
 }
 

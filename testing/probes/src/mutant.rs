@@ -320,6 +320,16 @@ listed_enum! {
         /// Under `Durability::Disk`, a backup confirms a write before syncing it
         /// (rule: three-copies).
         HeldBeforeSync,
+        /// A proxy vouches for every write for ever (rule: no-late-writes).
+        ProxyVouchesForEver,
+        /// A proxy takes a full socket for an open one (rule: no-late-writes).
+        ProxyTrustsFullSocket,
+        /// A proxy lets writes overtake those of a client that has closed at once (rule: no-late-writes).
+        ProxyOvertakesDeparted,
+        /// A proxy refuses a late write without looking at its client (rule: no-late-writes).
+        ProxyRefusesUnseen,
+        /// A proxy sends a write again under a new ticket.
+        ProxyRenewsTicket,
     }
 }
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Clients that half-close share keys and slots with others, which must cost nobody a write or a reply. There is no fault.
+"""Clients leave input that the proxy has not yet taken, and write newer values through the same proxy. There is no fault.
 
-Expected: no write is lost, and no reply is an error. The waits are only shown.
+Then clients that half-close share keys and slots with others, which must cost nobody a write or a reply.
+Expected: a newer value that was acknowledged stays, and no reply is an error. The waits are only shown.
 """
 from rig import *
 from concurrent.futures import ThreadPoolExecutor
@@ -51,6 +52,22 @@ def beside(load, *keys):
         return loading.result(), "in %.1f s; longest waits: %s" % (time.time() - began, waits)
 
 
+lost, rounds = 0, setting("ROUNDS", 60)
+for n in range(rounds):
+    key = "k%d" % n
+    before = encode("CLIENT", "REPLY", "OFF") + transaction("INCR", "other") * 20
+    rest = [encode("WATCH", "w{%s}" % key) + transaction("SET", key, "old"),
+            encode("GET", "other") * 600 + encode("SET", key, "old"),
+            encode("EVAL", "return redis.call('SET', ARGV[1], 'old')", 0, key),
+            encode("PUBLISH", "news", 1) + encode("EVAL", "return redis.call('SET', ARGV[1], 'old')", 1, "w{%s}" % key, key),
+            encode("DBSIZE") + encode("DEL", key, "unused")][n % 5]
+    client = half_close(before + rest)
+    client.file.close(), client.sock.close()
+    assert (reader if n % 2 else Conn(port))("SET", key, "new") == "OK"
+    time.sleep(0.1)
+    lost += reader("GET", key) != b"new"
+note(lost, "of %d newer values were replaced" % rounds)
+
 failed = 0
 for n in range(3):
     slow = half_close((encode("WATCH", "w") + transaction("INCR", "w")) * 800 + encode("INCR", "counter"))
@@ -93,4 +110,4 @@ def crowd():
 missing, times = beside(crowd, "{c}x", "u")
 note(missing, "lost writes of a crowd of 8,000, " + times)
 say("the proxy's peak was %d MiB" % cluster.peak_mib("p"))
-finish(not problems, "; ".join(problems) or "no write was lost, and nobody got an error")
+finish(not problems, "; ".join(problems) or "no value was replaced, and nobody got an error")

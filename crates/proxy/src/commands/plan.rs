@@ -202,6 +202,10 @@ impl Plan {
         self.is_transaction && (self.parts.len() > 1 || self.withholds)
     }
 
+    pub fn changes_keys(&self) -> bool {
+        self.parts.iter().any(|part| !part.keys.is_empty())
+    }
+
     pub fn may_publish(&self) -> bool {
         self.parts.iter().any(|part| part.may_publish)
     }

@@ -55,11 +55,6 @@ impl Course {
         }
     }
 
-    /// For a write that cannot be sent twice. It is made only if its client still wants it, and then has a grace.
-    pub fn allow_one_attempt(&mut self) {
-        (self.is_late, self.lates) = (true, 1);
-    }
-
     /// Where the next attempt goes. None while the slot has no owner, which may last until the deadline.
     pub fn next_node(&mut self, routes: &impl Routes) -> Result<Option<Node>, Error> {
         if let Some(ticket) = &mut self.retries.ticket {

@@ -13,6 +13,7 @@
 //! | `voucher` | until when a client wanted its writes, and whether it has given up |
 //! | `link_clock` | a master's clock, in which stamps are written |
 //! | `order` | the writes of clients that have hung up, which later ones must not overtake |
+//! | `rest` | those of them that the session has yet to take |
 
 mod batch;
 mod course;
@@ -20,6 +21,7 @@ mod link_clock;
 mod order;
 mod pipeline;
 mod request;
+mod rest;
 mod voucher;
 
 pub use crate::cluster::{Caller, Lane};
@@ -27,7 +29,7 @@ pub use crate::map::Node;
 pub use course::Course;
 pub use link_clock::LinkClock;
 pub use order::{Keys, Order};
-pub use pipeline::{Clearance, Pipeline};
+pub use pipeline::{Clearance, Pipeline, waited_in_vain};
 pub use request::{Ask, Body, Kind, Origin, Place, Request, unless_refused};
 pub use tokio::time::Instant;
 pub use voucher::{GIVEN_UP, LOADER_PATIENCE, given_up};
@@ -104,6 +106,12 @@ pub trait Host: 'static {
     fn may_have_given_up(&self) -> bool;
     /// Whether the replies to all earlier requests have gone to the socket.
     fn has_sent_all_before(&self, place: Place) -> bool;
+
+    /// For a client that has hung up: whether its writes need not wait for others'. That is so if it
+    /// will get no reply, and the proxy has no room for it to wait.
+    fn may_overtake(&self) -> bool {
+        false
+    }
 
     fn answer(&self, place: Place, result: Result<&[u8], Error>);
 

@@ -6,6 +6,7 @@
 //! for ones that arrived before it, so no two can wait for each other.
 
 use super::{Caller, Node};
+use scatterback_probes::Mutant;
 use scatterback_resp::slot::Slot;
 use smallvec::{SmallVec, smallvec};
 use std::cell::{Cell, RefCell};
@@ -15,6 +16,8 @@ use std::rc::Rc;
 
 /// In place of a key's hash.
 const ANY_KEY: u32 = 0;
+/// So many writes of other clients to one key are a crowd.
+const CROWD: usize = 4;
 
 /// The hashes of the keys that a write may change in one slot. A collision only makes a write wait
 /// needlessly.
@@ -24,14 +27,18 @@ pub struct Keys(SmallVec<[u32; 2]>);
 /// Names a link. A node runs the requests of each in order.
 pub(super) type Way = (Node, Caller);
 
+/// When a command has arrived, among those of all clients. All that a client has left by hanging up has
+/// arrived by then, and is told apart by the second part.
+pub(super) type Number = (u64, u32);
+
 type Waiter = Box<dyn FnOnce()>;
 
 /// One for all of a proxy's clients.
 #[derive(Default)]
 pub struct Order {
     arrivals: Cell<u64>,
-    /// By slot, key and number.
-    listed: RefCell<BTreeMap<(Slot, u32, u64), Rc<Listed>>>,
+    /// By slot, key and number. Those without a slot may change any key at all.
+    listed: RefCell<BTreeMap<(Option<Slot>, u32, Number), Rc<Listed>>>,
     /// They are called only when no pipeline is in the middle of a change.
     woken: RefCell<VecDeque<Waiter>>,
     is_waking: Cell<bool>,
@@ -47,9 +54,9 @@ pub struct Listed {
 
 /// What one command may change in one slot. Once it is listed, others wait until it is dropped.
 pub(super) struct Claim {
-    pub number: u64,
+    pub number: Number,
     pub keys: Keys,
-    listing: Option<(Rc<Order>, Slot, Rc<Listed>)>,
+    listing: Option<(Rc<Order>, Option<Slot>, Rc<Listed>)>,
 }
 
 impl Keys {
@@ -70,44 +77,62 @@ impl Keys {
         self.0.extend(more.0);
     }
 
+    /// Each hash, also by itself.
+    pub(super) fn each(&self) -> impl Iterator<Item = (u32, Keys)> {
+        self.0.iter().map(|&hash| (hash, Keys(smallvec![hash])))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 }
 
 impl Order {
-    pub(super) fn next_number(&self) -> u64 {
-        self.arrivals.replace(self.arrivals.get() + 1)
+    pub(super) fn next_number(&self) -> Number {
+        (self.arrivals.replace(self.arrivals.get() + 1), 0)
     }
 
     /// Another client's write to one of these keys, with a number below `before`, that must end first.
     ///
-    /// One that is ahead on this `way` need not. That is for clients that have hung up themselves, since a
-    /// crowd of them would otherwise go one at a time, and fall ever further behind.
+    /// One that is ahead on this `way` need not, in a crowd. That is for clients that have hung up themselves,
+    /// since they would otherwise go one at a time, and fall ever further behind.
     pub(super) fn obstacle(
         &self,
-        (client, before): (u64, u64),
-        slot: Slot,
+        (client, before): (u64, Number),
+        slot: Option<Slot>,
         keys: &Keys,
         way: Option<Way>,
     ) -> Option<Rc<Listed>> {
         let listed = self.listed.borrow();
-        listed.first_key_value()?;
-        let at_key = |key: u32| {
-            let writes = listed.range((slot, key, 0)..(slot, key, before));
+        if listed.is_empty() || Mutant::ProxyOvertakesDeparted.is_on() {
+            return None;
+        }
+        let at_key = |(slot, key): (Option<Slot>, u32)| {
+            let writes = listed.range((slot, key, (0, 0))..(slot, key, before));
             let mut others = writes.map(|it| it.1).filter(|it| it.client != client);
+            let last = others.next_back()?;
+            let all = listed.range((slot, key, (0, 0))..(slot, key, (u64::MAX, 0)));
+            let way = way.filter(|_| {
+                all.filter(|it| it.1.client != client)
+                    .nth(CROWD - 1)
+                    .is_some()
+            });
             // Those in between have gone the way of the first, or the last would not have followed.
-            let mut ends = [others.next_back(), others.next()].into_iter().flatten();
+            let mut ends = [Some(last), others.next()].into_iter().flatten();
             (ends.find(|it| way.is_none() || it.way.get() != way)).cloned()
         };
-        if !keys.0.contains(&ANY_KEY) {
-            return keys.0.iter().copied().chain([ANY_KEY]).find_map(at_key);
+        let all = (None, ANY_KEY);
+        if slot.is_some() && !keys.0.contains(&ANY_KEY) {
+            let keys = keys.0.iter().chain([&ANY_KEY]).map(|&key| (slot, key));
+            return keys.chain([all]).find_map(at_key);
         }
-        let next_key = |&key: &u32| {
-            let mut rest = listed.range((slot, key, u64::MAX)..=(slot, u32::MAX, u64::MAX));
-            rest.next().map(|(&(_, next, _), _)| next)
+        let next_key = |&(last_slot, key): &(Option<Slot>, u32)| {
+            let (&(next_slot, next, _), _) =
+                listed.range((last_slot, key, (u64::MAX, 0))..).next()?;
+            (slot.is_none() || next_slot == slot).then_some((next_slot, next))
         };
-        std::iter::successors(Some(ANY_KEY), next_key).find_map(at_key)
+        let keys = std::iter::successors(Some((slot, ANY_KEY)), next_key);
+        keys.chain([all]).find_map(at_key)
     }
 
     /// Lets the writes go on whose obstacles have moved.
@@ -129,7 +154,7 @@ impl Listed {
 }
 
 impl Claim {
-    pub fn new(number: u64, keys: Keys) -> Claim {
+    pub fn new(number: Number, keys: Keys) -> Claim {
         Claim {
             number,
             keys,
@@ -137,7 +162,7 @@ impl Claim {
         }
     }
 
-    pub fn list(&mut self, order: &Rc<Order>, slot: Slot, client: u64) {
+    pub fn list(&mut self, order: &Rc<Order>, slot: Option<Slot>, client: u64) {
         let listed = Rc::new(Listed {
             client,
             way: Cell::new(None),
@@ -147,6 +172,10 @@ impl Claim {
         let entry = |&key: &u32| ((slot, key, self.number), listed.clone());
         (order.listed.borrow_mut()).extend(self.keys.0.iter().map(entry));
         self.listing = Some((order.clone(), slot, listed));
+    }
+
+    pub fn is_waited_for(&self) -> bool {
+        (self.listing.as_ref()).is_some_and(|it| !it.2.waiters.borrow().is_empty())
     }
 
     pub fn set_way(&self, way: Option<Way>) {

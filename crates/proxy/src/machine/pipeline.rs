@@ -12,13 +12,15 @@
 //! Every attempt at a write, also by a job, is first [cleared](Pipeline::clear).
 
 use super::batch::{Batch, Next, Single};
-use super::order::{Claim, Keys, Listed, Order, Way};
+use super::order::{Claim, Keys, Listed, Number, Order, Way};
 use super::request::unless_refused;
+use super::rest::Rest;
 use super::voucher::{Voucher, given_up};
 use super::{Ask, Course, Host, Kind, Lane, Link, Node, Origin, Outcome, Place, Routes};
 use foldhash::HashMap;
 use scatterback_client::routing::{Losses, pause};
 use scatterback_client::{Command, Error};
+use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::Time;
 use scatterback_protocol::late::{Stamp, Verdict};
 use scatterback_resp::slot::Slot;
@@ -35,6 +37,11 @@ pub struct Pipeline<H: Host> {
     order: Rc<Order>,
     voucher: Voucher,
     standing: Cell<Standing>,
+    /// Once it is patient, the number of its next command.
+    next_number: Cell<Number>,
+    rest: RefCell<Option<Rest>>,
+    /// How many of its requests the session has passed.
+    passed: Cell<u64>,
     /// Only the slots on which something is under way.
     lines: RefCell<HashMap<Slot, Line<H>>>,
     waits: Cell<u64>,
@@ -45,7 +52,7 @@ pub struct Pipeline<H: Host> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
     Connected,
-    /// It has hung up without waiting. All its writes run, so they are listed in the [`Order`].
+    /// It has hung up, and its writes may run however late they are. So they are listed in the [`Order`].
     Patient,
     /// It has hung up after a wait, and the masters refuse those of its writes that could do harm.
     Impatient,
@@ -117,6 +124,9 @@ impl<H: Host> Pipeline<H> {
             order,
             voucher,
             standing: Cell::new(Standing::Connected),
+            next_number: Cell::default(),
+            rest: RefCell::default(),
+            passed: Cell::new(0),
             lines: RefCell::default(),
             waits: Cell::new(0),
             unstamped: RefCell::default(),
@@ -147,15 +157,71 @@ impl<H: Host> Pipeline<H> {
     /// For the next command of the last input.
     #[inline]
     pub fn ask(&self, place: Place, may_write: bool) -> Ask {
+        let next = |(arrival, count): Number| (arrival, count + 1);
         Ask {
             client: self.id,
             place,
-            number: self.order.next_number(),
+            number: match self.standing.get() {
+                Standing::Patient => self.next_number.replace(next(self.next_number.get())),
+                _ => self.order.next_number(),
+            },
             sent_after: match may_write {
                 true => self.voucher.date_input(&self.host),
                 false => Time(0),
             },
         }
+    }
+
+    /// Whether others wait for all the input that the client has left, until it has been looked through.
+    pub fn has_unseen_rest(&self) -> bool {
+        self.rest.borrow().as_ref().is_some_and(Rest::is_unseen)
+    }
+
+    /// That input has such a write, after so many of the client's requests. Without a slot, it may change
+    /// any key at all.
+    pub fn foresee(&self, request: u64, slot: Option<Slot>, keys: &Keys) {
+        if let (Some(rest), true) = (&mut *self.rest.borrow_mut(), request >= self.passed.get()) {
+            rest.add(request, slot, keys);
+        }
+    }
+
+    /// It has no others.
+    pub fn note_rest_seen(&self) {
+        self.rest.borrow_mut().as_mut().map(Rest::note_seen);
+        self.tidy();
+    }
+
+    /// So many requests have ended, or are in the pipeline. With `u64::MAX`, no further one will write.
+    #[inline]
+    pub fn pass(&self, requests: u64) {
+        self.passed.update(|it| it.max(requests));
+        if self.standing.get() != Standing::Connected {
+            match (&mut *self.rest.borrow_mut(), requests) {
+                (rest, u64::MAX) => *rest = None,
+                (rest, _) => rest.iter_mut().for_each(|it| it.pass(requests)),
+            }
+            self.tidy();
+        }
+    }
+
+    pub fn rest_bytes(&self) -> usize {
+        self.rest.borrow().as_ref().map_or(0, Rest::bytes)
+    }
+
+    /// Whether another client's write waits for the input that this one has left. If `for_all`, that counts
+    /// only where this one may change any key at all.
+    pub fn is_waited_for(&self, for_all: bool) -> bool {
+        (self.rest.borrow().as_ref()).is_some_and(|it| it.is_waited_for(for_all))
+    }
+
+    /// Whether one of the client's present writes has waited for another client's.
+    pub fn has_queued(&self) -> bool {
+        self.voucher.has_queued()
+    }
+
+    /// Another client's write that this one must wait for. Without a slot, it may change any key at all.
+    pub fn obstacle_of(&self, ask: Ask, slot: Option<Slot>, keys: &Keys) -> Option<Rc<Listed>> {
+        self.obstacle(ask.number, slot, keys, None)
     }
 
     /// For a command on one slot that can be part of a transaction. A read has no keys to change.
@@ -210,6 +276,7 @@ impl<H: Host> Pipeline<H> {
     /// Fails all the client's commands that have not been answered, except for jobs.
     pub fn dismiss(self: &Rc<Self>) {
         self.standing.set(Standing::Dismissed);
+        self.pass(u64::MAX);
         let mut slots = Vec::from_iter(self.lines.borrow().keys().copied());
         slots.sort_unstable();
         for slot in slots {
@@ -244,7 +311,7 @@ impl<H: Host> Pipeline<H> {
         node: Node,
         link: &H::Link,
     ) -> Result<Clearance, Error> {
-        let number = course.origin.client.map_or(0, |ask| ask.number);
+        let number = course.origin.client.map_or((0, 0), |ask| ask.number);
         let cleared = match self.lines.borrow().get(&course.slot).map(|it| &it.turn) {
             Some(Turn::Job(claim)) if claim.number == number => {
                 self.clear_claims(course, std::slice::from_ref(claim), node, link)
@@ -298,12 +365,14 @@ impl<H: Host> Pipeline<H> {
         let (now, way) = (routes.now(), (node, course.origin.caller));
         let (time, has_time) = (routes.time_of(now), now < course.retries.deadline);
         if course.has_queued && !has_time {
-            let why = "it waited for the writes of a client that has hung up";
-            return Err(course.abandon(Error::NoEffect(why.into())));
+            return Err(course.abandon(waited_in_vain()));
         }
-        let obstacle = |claim: &Claim| self.obstacle(ask.number, course.slot, claim, way);
+        let obstacle =
+            |claim: &Claim| self.obstacle(ask.number, Some(course.slot), &claim.keys, Some(way));
         if let Some(earlier) = claims.iter().find_map(obstacle) {
+            Mark::ProxyHeldWriteInOrder.hit();
             course.has_queued = true;
+            self.voucher.note_queued(time);
             return Ok(Clearance::Behind(earlier));
         }
         if !clock.is_known() {
@@ -326,14 +395,24 @@ impl<H: Host> Pipeline<H> {
                     return Ok(Clearance::NotBefore(now + pause));
                 }
                 _ if course.must_finish => finishes = true,
-                _ => return Err(course.abandon(given_up())),
+                _ => {
+                    Mark::ProxyRefusedLateWrite.hit();
+                    return Err(course.abandon(given_up()));
+                }
             }
+            Mark::ProxyRepeatedLateWrite.hit();
             course.lates += u32::from(std::mem::take(&mut course.is_late));
+        }
+        if Mutant::ProxyVouchesForEver.is_on() {
+            until = Time::NEVER;
         }
         if clock.is_due(time) {
             self.ask_clock(link, drop);
         }
         if let Some(ticket) = &mut course.retries.ticket {
+            if Mutant::ProxyRenewsTicket.is_on() {
+                ticket.renew();
+            }
             ticket.stamp = clock.translate(until).map(|until| Stamp {
                 until,
                 writer: self.id,
@@ -348,15 +427,23 @@ impl<H: Host> Pipeline<H> {
     }
 
     #[inline]
-    fn obstacle(&self, before: u64, slot: Slot, claim: &Claim, way: Way) -> Option<Rc<Listed>> {
-        let way = (self.standing.get() != Standing::Connected).then_some(way);
-        (self.order).obstacle((self.id, before), slot, &claim.keys, way)
+    fn obstacle(
+        &self,
+        before: Number,
+        slot: Option<Slot>,
+        keys: &Keys,
+        way: Option<Way>,
+    ) -> Option<Rc<Listed>> {
+        let has_hung_up = self.standing.get() != Standing::Connected;
+        let obstacle =
+            (self.order).obstacle((self.id, before), slot, keys, way.filter(|_| has_hung_up));
+        obstacle.filter(|_| !has_hung_up || !self.host.may_overtake())
     }
 
     fn claim(&self, ask: Ask, slot: Slot, keys: Keys) -> Claim {
         let mut claim = Claim::new(ask.number, keys);
         if self.standing.get() == Standing::Patient {
-            claim.list(&self.order, slot, self.id);
+            claim.list(&self.order, Some(slot), self.id);
         }
         claim
     }
@@ -373,11 +460,17 @@ impl<H: Host> Pipeline<H> {
     /// Of a client that has waited, only the attempts that are under way are listed. Their stamps may
     /// reach beyond its close.
     fn list_writes(&self) {
-        let is_patient = self.voucher.is_patient(&self.host);
+        let is_patient = self.voucher.may_write_late(&self.host);
         self.standing.set(match is_patient {
             true => Standing::Patient,
             false => Standing::Impatient,
         });
+        self.next_number.set(self.order.next_number());
+        if is_patient && self.passed.get() < u64::MAX {
+            let last = (self.next_number.get().0, u32::MAX);
+            self.rest
+                .replace(Some(Rest::new(&self.order, self.id, last)));
+        }
         for (slot, ((node, caller), withdrawal)) in self.unstamped.take() {
             if !is_patient && self.host.routes().owner(slot) == Some(node) {
                 (self.host.link(node, caller, Lane::Other)).send(withdrawal, encode_one, |_, _| {});
@@ -386,7 +479,7 @@ impl<H: Host> Pipeline<H> {
         for (&slot, line) in self.lines.borrow_mut().iter_mut() {
             let list = |claim: &mut Claim, way| {
                 if is_patient || Option::is_some(&way) {
-                    claim.list(&self.order, slot, self.id);
+                    claim.list(&self.order, Some(slot), self.id);
                 }
             };
             match &mut line.turn {
@@ -477,7 +570,9 @@ impl<H: Host> Pipeline<H> {
                 batch.claims.push(claim);
                 // The batch waits only for what arrived before its first write.
                 let is_free = |claim: &Claim| match way {
-                    Some(way) => self.obstacle(claim.number, slot, claim, way).is_none(),
+                    Some(way) => self
+                        .obstacle(claim.number, Some(slot), &claim.keys, Some(way))
+                        .is_none(),
                     None => false,
                 };
                 while let Some(Work::Write(next, claim)) = line.waiting.pop_front_if(|work| {
@@ -586,7 +681,8 @@ impl<H: Host> Pipeline<H> {
         match cleared {
             Clearance::NotBefore(at) => return Ok(self.pause_until(slot, at)),
             Clearance::Behind(earlier) => {
-                earlier.on_progress(move || this.resume(slot, number));
+                let wait = self.pause_until(slot, batch.course.retries.deadline);
+                earlier.on_progress(move || this.resume(slot, wait.number));
                 return Ok(wait);
             }
             Clearance::NeedsClock => self.ask_clock(&link, move |learnt| match learnt {
@@ -687,6 +783,10 @@ impl<H: Host> Pipeline<H> {
             _alarm: None,
         }
     }
+}
+
+pub fn waited_in_vain() -> Error {
+    Error::NoEffect("it waited for the writes of a client that has hung up".into())
 }
 
 fn encode_one(command: &Command, wire: &mut Vec<u8>) -> usize {

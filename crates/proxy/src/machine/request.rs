@@ -1,5 +1,6 @@
 //! A request to one slot, and its form on the wire.
 
+use super::order::Number;
 use super::{Caller, Lane};
 use scatterback_client::routing::{Ticket, error_of};
 use scatterback_client::{Command, Error};
@@ -28,7 +29,7 @@ pub struct Ask {
     pub client: u64,
     pub place: Place,
     /// Its position among the commands of all clients, as they have arrived.
-    pub(super) number: u64,
+    pub(super) number: Number,
     /// The client sent it no sooner.
     pub(super) sent_after: Time,
 }

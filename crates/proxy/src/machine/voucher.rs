@@ -5,6 +5,7 @@
 
 use super::{Ask, Host, Routes};
 use scatterback_client::Error;
+use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::late::{GRACE, LATE, Presence, Sighting, Socket, Verdict};
 use std::cell::Cell;
@@ -26,9 +27,14 @@ pub(super) struct Voucher {
     drained_at: Cell<Time>,
     /// The input of the last read has arrived between these times.
     input: Cell<(Time, Time)>,
+    /// Before its first reply, when it connected.
     replied_at: Cell<Time>,
     /// Its socket may have been full since it last had all its replies.
     is_loader: Cell<bool>,
+    /// In that time, it has waited for the writes of a client that has hung up, which may take long.
+    has_queued: Cell<bool>,
+    /// The last read has left nothing in the socket.
+    is_drained: Cell<bool>,
 }
 
 /// For a write that is not sent again.
@@ -43,24 +49,35 @@ impl Voucher {
             looked_at: Cell::default(),
             drained_at: Cell::default(),
             input: Cell::default(),
-            replied_at: Cell::default(),
+            replied_at: Cell::new(connected_at),
             is_loader: Cell::default(),
+            has_queued: Cell::default(),
+            is_drained: Cell::default(),
         }
     }
 
     /// `drained_at` is when the read began, if it has left nothing in the socket.
     pub fn note_input(&self, now: Time, drained_at: Option<Time>, begins_wait: bool) {
+        if begins_wait {
+            self.forget_last_wait(now);
+        }
         self.input.set((self.drained_at.get(), now));
         self.drained_at.update(|it| drained_at.unwrap_or(it));
-        if begins_wait {
-            self.change(|it| it.note_request(now));
-            self.is_loader.set(false);
-        }
+        self.is_drained.set(drained_at.is_some());
         // This read has made room, and what comes now may have waited on the client's machine.
         if drained_at.is_none() && now - self.drained_at.get() > GRACE / 2 {
             self.change(Presence::note_full);
             self.is_loader.set(true);
         }
+    }
+
+    /// All that has been read is answered. Unless more lay in the socket, no close is stuck behind it.
+    fn forget_last_wait(&self, next_begins: Time) {
+        if self.is_drained.get() && !self.has_hung_up() && self.is_loader.take() {
+            self.presence.set(Presence::new(self.drained_at.get()));
+        }
+        self.has_queued.set(false);
+        self.change(|it| it.note_request(next_begins));
     }
 
     pub fn note_replies(&self, now: Time, is_deep: bool) {
@@ -84,9 +101,12 @@ impl Voucher {
     pub fn look(&self, host: &impl Host) -> (Time, Sighting) {
         // A pause after the look must not lengthen what the look vouches for.
         let now = host.routes().time();
-        let sighting = host.sight();
+        let mut sighting = host.sight();
+        if Mutant::ProxyTrustsFullSocket.is_on() && sighting.socket == Socket::Full {
+            sighting.socket = Socket::Open;
+        }
         if host.is_idle() {
-            self.change(|it| it.note_request(Time::NEVER));
+            self.forget_last_wait(Time::NEVER);
         }
         self.change(|it| it.observe(now, sighting));
         self.looked_at.set(now);
@@ -94,12 +114,25 @@ impl Voucher {
         (now, sighting)
     }
 
+    /// One of its writes waits for another client's. That is no excuse for an earlier silence.
+    pub fn note_queued(&self, now: Time) {
+        (self.has_queued).update(|it| it || now - self.replied_at.get() < LOADER_PATIENCE);
+    }
+
+    pub fn has_queued(&self) -> bool {
+        self.has_queued.get()
+    }
+
     pub fn has_hung_up(&self) -> bool {
         self.presence.get().has_hung_up()
     }
 
-    /// For a client that has hung up: whether all its writes are to run, however late.
-    pub fn is_patient(&self, host: &impl Host) -> bool {
+    /// For a client that has hung up: whether its writes may run although they are late.
+    pub fn may_write_late(&self, host: &impl Host) -> bool {
+        self.is_loader.get() || self.is_patient(host)
+    }
+
+    fn is_patient(&self, host: &impl Host) -> bool {
         self.presence.get().vouch(Time(0)) == Time::NEVER || !host.may_have_given_up()
     }
 
@@ -120,16 +153,17 @@ impl Voucher {
             sighting.socket == Socket::Reset,
             host.has_sent_all_before(ask.place),
         );
-        let silence = now - ask.sent_after.max(self.replied_at.get());
+        let may_wait_on = self.has_queued.get() || now - self.replied_at.get() < LOADER_PATIENCE;
         let as_if_open = || Presence::new(now).after_late(now, tries);
         match self.presence.get().after_late(now, tries) {
+            _ if Mutant::ProxyRefusesUnseen.is_on() => Verdict::GivenUp,
             again @ Verdict::Again(_) => again,
             _ if self.has_hung_up() && self.is_patient(host) => Verdict::Again(Time::NEVER),
             verdict if is_reset => verdict,
             _ if sighting.has_unacknowledged => Verdict::Undecided,
             // It has no room for them. A close with replies unread would have been a reset.
             _ if host.has_replies_in_socket() => as_if_open(),
-            _ if is_next && self.is_loader.get() && silence < LOADER_PATIENCE => as_if_open(),
+            _ if is_next && self.is_loader.get() && may_wait_on => as_if_open(),
             _ if !self.has_hung_up() && host.read_on() || !is_next => Verdict::Undecided,
             // Only the reply to this command can show whether a close is stuck.
             _ if !self.has_hung_up() => as_if_open(),

@@ -214,6 +214,32 @@ fn nor_does_one_whose_client_closes_just_after_reading_a_late_reply() {
     assert_eq!(node.finally("GET k"), NEW);
 }
 
+/// The transaction leaves the proxy when its client has waited long, and is then delayed.
+#[test]
+fn nor_does_a_watched_transaction_that_has_left_just_before_the_close() {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let is_ready = is_over.clone();
+    let rig = Rig::real(
+        |_| {},
+        move |it| {
+            (it.command == "WATCH {k}w").then(|| sleep(PATIENCE));
+            while it.command.contains("old") && !is_ready.load(SeqCst) {
+                sleep(Duration::from_millis(1));
+            }
+            None
+        },
+    );
+    let node = Node { rig, is_over };
+    let (mut client, other) = (node.rig.connect(), node.rig.other_proxy());
+    let mut newer = other.connect();
+    newer.ask("SET k first", 1);
+    client.ask("WATCH {k}w;MULTI;SET k old;EXEC", 3);
+    node.rig.await_request("old", 0);
+    drop(client);
+    assert_eq!(newer.ask("SET k new", 1), "+OK");
+    assert_eq!(node.finally("GET k"), NEW);
+}
+
 #[test]
 fn nor_does_one_whose_close_is_still_on_the_clients_machine() {
     for commands in ["SET k old", "MULTI;SET k old;EXEC"] {
@@ -342,6 +368,28 @@ fn no_write_overtakes_those_of_a_client_whose_close_a_busy_proxy_has_yet_to_read
         pooled.ask("SET k new", 0);
     });
     node.assert_newer_value_stays(pooled);
+}
+
+/// What a client has left cannot be told from a loader's input, behind which a stranger waits. If that
+/// stranger then ends its input, it is like any client that does so after a wait.
+#[test]
+fn a_write_waits_for_input_that_has_not_been_taken_and_is_late_if_its_client_hangs_up_meanwhile() {
+    let script = "EVAL \"return redis.call('SET', 'k', 'left')\" 0";
+    for left in ["WATCH k;MULTI;SET k left;EXEC", script] {
+        let node = Node::new(Fault::Refuses);
+        node.close_at_once(&format!("CLIENT REPLY OFF;GET old;{left}"));
+        let [mut patient, mut hasty] = ["APPEND k 1", "APPEND k 2"].map(|command| {
+            let mut client = node.rig.connect();
+            client.ask(command, 0);
+            client
+        });
+        sleep(PATIENCE);
+        hasty.0.shutdown(Shutdown::Write).unwrap();
+        sleep(PATIENCE);
+        node.is_over.store(true, SeqCst);
+        assert_eq!(patient.read(1), ":5");
+        assert!(hasty.read(1).starts_with("-LATE"));
+    }
 }
 
 #[test]

@@ -1,10 +1,11 @@
-//! The input that a client has left by hanging up holds up nobody, until the proxy has taken it.
+//! The input that a client has left by hanging up, and that the proxy has not yet taken.
 
-use crate::giving_up::{await_clients, half_close};
+use crate::giving_up::{await_clients, half_close, with_tls};
 use crate::rig::{Connection, Request, Rig, with_users};
 use scatterback_proxy::Config;
+use socket2::SockRef;
 use std::cell::RefCell;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::Shutdown;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -38,35 +39,91 @@ fn leave(rig: &Rig, commands: &str) {
     rig.await_request("slow", 0);
 }
 
-/// The client leaves a write of `old`, behind a command that runs alone or behind a full window.
-fn expect_no_write_to_overtake(left: &str) {
-    let (rig, is_over) = with_outage(|_| {});
-    leave(&rig, left);
-    let mut client = rig.connect();
-    client.ask("SET k new", 0);
-    // If it does not wait, it is answered before the outage ends.
-    client.0.set_read_timeout(Some(MOMENT * 20)).unwrap();
-    let _ = client.0.peek(&mut [0]);
-    is_over.store(true, SeqCst);
-    client.read(1);
-    drop(client);
-    assert!(await_clients(&rig, 0, 60));
+/// Each of the two texts must be in a request, and no `older` may come after the first `newer`.
+fn assert_order(rig: &Rig, older: &str, newer: &str) {
+    assert!(await_clients(rig, 0, 60));
     let seen = rig.seen("");
-    let older = seen.iter().rposition(|it| it.command.contains("old"));
-    let newer = seen.iter().position(|it| it.command.contains("new"));
-    assert!(older.unwrap() < newer.unwrap(), "old has come after new");
+    let last = seen.iter().rposition(|it| it.command.contains(older));
+    let first = seen.iter().position(|it| it.command.contains(newer));
+    let is_in_order = last.expect(older) < first.expect(newer);
+    assert!(is_in_order, "{older} has come after {newer}");
+}
+
+/// Each case has what the client leaves, a text of its write, what it sends next, and a text of that.
+fn assert_none_overtakes(cases: &[(&str, &str, &str, &str)]) {
+    for &(left, older, next, newer) in cases {
+        let (rig, is_over) = with_outage(|_| {});
+        leave(&rig, left);
+        let mut client = rig.connect();
+        client.ask(next, 0);
+        sleep(MOMENT);
+        is_over.store(true, SeqCst);
+        client.read(next.split(';').count());
+        drop(client);
+        assert_order(&rig, older, newer);
+    }
 }
 
 #[test]
-#[should_panic(expected = "old has come after new")]
-fn known_bug_a_write_overtakes_one_that_a_departed_client_has_left_behind_a_watch() {
-    expect_no_write_to_overtake("WATCH k;MULTI;SET k old;EXEC");
+fn a_write_that_the_proxy_has_not_taken_replaces_none_through_the_same_proxy() {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let is_ready = is_over.clone();
+    let rig = Rig::new(1, move |it| {
+        while it.command == "GET k" && !is_ready.load(SeqCst) {
+            sleep(Duration::from_millis(1));
+        }
+        None
+    });
+    let mut client = rig.connect();
+    // The close leaves with the requests, even on a busy machine.
+    SockRef::from(&client.0).set_tcp_cork(true).unwrap();
+    client.ask("GET k;WATCH k;MULTI;SET k old;EXEC", 0);
+    drop(client);
+    rig.await_request("GET k", 0);
+    let mut newer = rig.connect();
+    newer.ask("SET k new", 0);
+    sleep(MOMENT);
+    is_over.store(true, SeqCst);
+    assert_eq!(newer.read(1), "+OK");
+    drop(newer);
+    assert!(await_clients(&rig, 0, 60));
+    // The reply to the read brings a reset, which may stop the older write.
+    let last = rig.seen("SET k").pop().unwrap().command;
+    assert!(last.contains("new"), "an older value has come back");
 }
 
 #[test]
-#[should_panic(expected = "old has come after new")]
-fn known_bug_a_write_overtakes_the_end_of_a_departed_clients_deep_pipeline() {
-    expect_no_write_to_overtake(&format!("{};SET k old", ["PING"; 6000].join(";")));
+fn no_write_overtakes_one_that_is_still_in_a_departed_clients_input() {
+    // The first is longer than one read. The second ends the window within a transaction.
+    let deep = format!("{};SET k old", ["PING"; 6000].join(";"));
+    let open = format!("MULTI;SET k old;{};EXEC", ["PING"; 600].join(";"));
+    let cases = [
+        &deep,
+        &open,
+        "WATCH k;MULTI;SET k old;EXEC",
+        "PUBLISH channel 1;SET \"\\x6b\" old",
+        "WATCH a;UNWATCH;MSET a 1 k old",
+        "MULTI;SET k old;PUBLISH channel 1;EXEC",
+        "WATCH a;EVAL old 1 {k}other",
+        "EVAL old 0",
+        "MULTI;EVAL old 0;EXEC",
+    ];
+    assert_none_overtakes(&cases.map(|left| (left, "old", "SET k new", "new")));
+}
+
+#[test]
+fn commands_that_run_alone_neither_overtake_nor_are_overtaken() {
+    let left = "WATCH a;SET k old";
+    assert_none_overtakes(&[
+        ("FLUSHALL", "FLUSHALL", "SET k new", "new"),
+        ("RPOPLPUSH a k", "LLEN a", "SET k new", "new"),
+        (left, "old", "FLUSHALL", "FLUSHALL"),
+        (left, "old", "EVAL new 0", "new"),
+        (left, "old", "MULTI;EVAL new 0;EXEC", "new"),
+        (left, "old", "EVAL new 1 {k}other", "new"),
+        (left, "old", "RPOPLPUSH new k", "new"),
+        (left, "old", "BRPOPLPUSH {k}new k 1", "new"),
+    ]);
 }
 
 #[test]
@@ -76,6 +133,52 @@ fn what_a_departed_client_has_left_holds_up_no_other_key() {
     leave(&rig, &format!("WATCH a;SET k 1;{reads};EVAL old 1 a"));
     let replies = (rig.connect()).ask("SET {k}b 1;SET b 1;EVAL new 1 b;GET k", 4);
     assert_eq!(replies, "+OK +OK :1 +OK");
+}
+
+#[test]
+fn the_input_that_tls_has_yet_to_decrypt_is_not_overtaken() {
+    let (is_over, script) = outage();
+    let (rig, connect) = with_tls("left-behind", script);
+    let (mut client, mut newer) = (connect(&rig), connect(&rig));
+    let pings = "PING\r\n".repeat(6000);
+    // Whatever is left unread would turn the close into a reset.
+    client.write_all(b"PING\r\n").unwrap();
+    client.read_exact(&mut [0; 7]).unwrap();
+    write!(
+        client,
+        "CLIENT REPLY OFF\r\nGET slow\r\n{pings}SET k old\r\n"
+    )
+    .unwrap();
+    client.conn.send_close_notify();
+    client.flush().unwrap();
+    drop(client);
+    rig.await_request("slow", 0);
+    newer.write_all(b"SET other 1\r\nSET k new\r\n").unwrap();
+    newer.read_exact(&mut [0; 5]).unwrap();
+    sleep(MOMENT);
+    is_over.store(true, SeqCst);
+    newer.read_exact(&mut [0; 5]).unwrap();
+    drop(newer);
+    assert_order(&rig, "old", "new");
+}
+
+#[test]
+fn input_that_there_is_no_room_to_read_ahead_is_neither_overtaken_nor_lost() {
+    // The lists of these keys alone would take more than the clients may have.
+    let (rig, is_over) = with_outage(|it| it.buffer_bytes_max = 512 << 10);
+    let writes = [&*format!("DEL{}", " a {a}".repeat(100)); 80].join(";");
+    leave(&rig, &format!("WATCH a;{writes};SET k old"));
+    let mut client = rig.connect();
+    client.ask("SET k new", 0);
+    // It is not known that the rest leaves this key alone.
+    let mut other = rig.connect();
+    other.ask("SET b unrelated", 0);
+    sleep(MOMENT);
+    assert!(rig.seen("unrelated").is_empty());
+    is_over.store(true, SeqCst);
+    assert_eq!([client, other].map(|mut it| it.read(1)), ["+OK"; 2]);
+    assert_order(&rig, "old", "new");
+    assert_eq!(rig.stats().evictions, 0);
 }
 
 /// A node at which each `WATCH` takes a while, and a client that has left many and then a write.
@@ -92,35 +195,82 @@ fn with_slow_loader(is_over: Arc<AtomicBool>) -> (Rig, Connection) {
     (rig, loader)
 }
 
-#[test]
-fn loaders_whose_input_ends_after_a_while_behind_another_get_their_replies() {
-    for pause in [Duration::ZERO, MOMENT * 4] {
-        let (rig, _loader) = with_slow_loader(Arc::default());
-        let clients = Vec::from_iter((0..8).map(|_| {
-            let mut client = rig.connect();
-            client.ask(&format!("SET k new;{}", ["PING"; 600].join(";")), 0);
-            client
-        }));
-        sleep(pause);
-        for client in clients {
-            let replies = half_close(client, "PING").read(602);
-            assert!(!replies.contains('-'), "a slow loader was stopped");
-        }
+/// Lets that client run to its end. Its round trips take as long as the machine makes them, so the limit
+/// is on each ten of them.
+fn finish_loader(rig: &Rig, is_over: &AtomicBool) {
+    is_over.store(true, SeqCst);
+    for earlier in (9..1000).step_by(10) {
+        rig.await_request("WATCH a", earlier);
     }
 }
 
 #[test]
-fn a_client_that_shuts_down_its_sending_side_behind_a_loader_gets_its_reply() {
-    let is_over = Arc::new(AtomicBool::new(false));
-    let (rig, _loader) = with_slow_loader(is_over.clone());
+fn a_client_does_not_give_up_by_waiting_for_a_loaders_input() {
+    // On a busy machine, the loader may stand still for as long as in an outage.
+    let is_served = |_| {
+        let is_over = Arc::new(AtomicBool::new(false));
+        let (rig, loader) = with_slow_loader(is_over.clone());
+        // They are more than a crowd, and wait for longer than one may.
+        let mut clients = Vec::from_iter((0..8).map(|_| {
+            let mut client = rig.connect();
+            client.ask(&format!("PING;SET k new;{}", ["PING"; 600].join(";")), 1);
+            client
+        }));
+        for client in &clients {
+            half_close(Connection(client.0.try_clone().unwrap()), "PING");
+        }
+        if await_clients(&rig, 1, 1) {
+            return false;
+        }
+        finish_loader(&rig, &is_over);
+        if !clients.iter_mut().all(|it| it.read(1).starts_with("+OK")) {
+            return false;
+        }
+        assert_order(&rig, "old", "new");
+        drop(loader);
+        true
+    };
+    assert!((0..5).any(is_served));
+}
+
+/// A client that has sent these commands, and that the proxy has since kept waiting for a moment.
+fn await_wait(rig: &Rig, commands: &str) -> Connection {
     let mut client = rig.connect();
-    client.ask("SET k new", 0);
+    client.ask(&format!("PING;{commands}"), 1);
     sleep(MOMENT);
-    client.0.shutdown(Shutdown::Write).unwrap();
-    sleep(MOMENT);
-    rig.connect().ask("PING", 1);
+    client
+}
+
+#[test]
+fn a_client_gives_up_by_waiting_for_input_that_an_outage_holds_up() {
+    let (rig, is_over) = with_outage(|it| it.timeout *= 10);
+    leave(&rig, "WATCH a;SET k old");
+    let mut client = rig.connect();
+    client.ask("SET k abandoned", 0);
+    sleep(MOMENT * 5);
+    drop(client);
     is_over.store(true, SeqCst);
-    assert_eq!(client.read(1), "+OK", "its write was given up");
+    assert!(await_clients(&rig, 0, 60));
+    assert!(rig.seen("abandoned").is_empty());
+}
+
+#[test]
+fn a_write_behind_input_that_stands_still_is_refused_at_the_timeout() {
+    // Each window of writes takes the whole timeout.
+    let (rig, _) = with_outage(|it| it.timeout = MOMENT * 20);
+    leave(
+        &rig,
+        &format!("{};SET k old", ["SET slow 1"; 3000].join(";")),
+    );
+    let clients = ["SET k new", "EVAL new 1 k", "EVAL new 0"].map(|command| {
+        let mut client = rig.connect();
+        client.ask(command, 0);
+        client
+    });
+    for reply in clients.map(|mut it| it.read(1)) {
+        assert!(reply.starts_with("-UNAVAILABLE"), "{reply}");
+    }
+    assert!(rig.seen("new").is_empty());
 }
 
 /// A client that has half-closed, and whose write waits until it reads its replies.
@@ -137,6 +287,16 @@ fn with_unread_replies() -> (Rig, Connection) {
 fn a_client_that_half_closes_and_reads_nothing_does_not_hold_its_keys_for_ever() {
     let (rig, _stuck) = with_unread_replies();
     assert_eq!(rig.connect().ask("SET k new", 1), "+OK");
+}
+
+#[test]
+fn a_client_that_half_closes_and_reads_late_replaces_no_newer_write() {
+    let (rig, stuck) = with_unread_replies();
+    assert_eq!(rig.connect().ask("SET k new", 1), "+OK");
+    let last = last_line(stuck);
+    assert!(await_clients(&rig, 0, 60));
+    assert!(rig.seen("old").is_empty(), "an older value is back");
+    assert!(last.starts_with("-UNAVAILABLE") && last.contains("unread"));
 }
 
 #[test]
@@ -172,6 +332,75 @@ fn loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies() {
 }
 
 #[test]
+fn no_write_overtakes_that_of_a_connection_that_a_busy_proxy_has_yet_to_accept() {
+    let (rig, is_over) = with_outage(|_| {});
+    let mut pooled = rig.connect();
+    pooled.ask("PING", 1);
+    rig.while_paused(|| {
+        // The runtime lets it accept only so many in one turn.
+        (0..128).for_each(|_| drop(rig.connect()));
+        drop(half_close(rig.connect(), "CLIENT REPLY OFF;SET k slow"));
+        pooled.ask("SET k new", 0);
+    });
+    sleep(MOMENT);
+    is_over.store(true, SeqCst);
+    assert_eq!(pooled.read(1), "+OK");
+    drop(pooled);
+    assert_order(&rig, "slow", "new");
+}
+
+#[test]
+fn a_client_that_half_closes_overtakes_no_connection_that_is_not_yet_accepted() {
+    let (rig, is_over) = with_outage(|_| {});
+    let mut pooled = rig.connect();
+    pooled.ask("PING", 1);
+    rig.while_paused(|| {
+        drop(half_close(rig.connect(), "CLIENT REPLY OFF;SET k slow"));
+        half_close(Connection(pooled.0.try_clone().unwrap()), "SET k new");
+    });
+    sleep(MOMENT);
+    is_over.store(true, SeqCst);
+    assert_eq!(pooled.read(1), "+OK");
+    assert_order(&rig, "slow", "new");
+}
+
+#[test]
+fn a_loader_whose_close_lagged_is_not_stopped_at_the_end_of_its_input() {
+    // On a busy machine, it may lag by so much that it has given up, or the other may stand still.
+    let is_served = |_| {
+        let is_over = Arc::new(AtomicBool::new(false));
+        let (rig, _loader) = with_slow_loader(is_over.clone());
+        let mut client = rig.connect();
+        client.ask("PING", 1);
+        rig.while_paused(|| {
+            client.ask(&format!("{};SET k new", ["GET b"; 600].join(";")), 0);
+            sleep(MOMENT / 4);
+            client.0.shutdown(Shutdown::Write).unwrap();
+        });
+        if await_clients(&rig, 1, 1) {
+            return false;
+        }
+        finish_loader(&rig, &is_over);
+        !client.read(601).contains('-')
+    };
+    assert!((0..5).any(is_served));
+}
+
+#[test]
+fn a_line_of_clients_that_want_no_replies_does_not_use_up_the_proxys_connections() {
+    for newer in ["SET k new", "EVAL new 0"] {
+        let (rig, _) = with_outage(|it| it.clients_max = 8);
+        (0..4).for_each(|_| leave(&rig, "WATCH a;SET k old"));
+        drop(half_close(
+            rig.connect(),
+            &format!("CLIENT REPLY OFF;{newer}"),
+        ));
+        rig.await_request("new", 0);
+        assert!(await_clients(&rig, 4, 5));
+    }
+}
+
+#[test]
 fn nobody_is_evicted_from_a_line_behind_input_that_is_not_taken() {
     let (rig, is_over) = with_outage(|it| it.buffer_bytes_max = 2 << 20);
     leave(&rig, "WATCH a;SET k old");
@@ -184,19 +413,6 @@ fn nobody_is_evicted_from_a_line_behind_input_that_is_not_taken() {
     is_over.store(true, SeqCst);
     assert!(await_clients(&rig, 0, 60));
     assert_eq!((rig.stats().evictions, rig.seen("SET k v").len()), (0, 60));
-}
-
-#[test]
-fn a_departed_clients_script_without_keys_holds_up_no_write() {
-    let (rig, is_over) = with_outage(|_| {});
-    leave(&rig, "EVAL old 0");
-    let mut other = rig.connect();
-    other.ask("SET k new", 0);
-    sleep(MOMENT * 10);
-    let has_run = !rig.seen("new").is_empty();
-    is_over.store(true, SeqCst);
-    assert_eq!(other.read(1), "+OK");
-    assert!(has_run, "it waits for a script that may not touch its key");
 }
 
 #[test]
@@ -215,18 +431,80 @@ fn a_full_window_goes_on_after_a_long_wait_for_a_departed_client() {
 }
 
 #[test]
+fn a_client_that_times_out_behind_a_loader_can_go_on_at_another_proxy() {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let (rig, _loader) = with_slow_loader(is_over.clone());
+    let other = rig.other_proxy();
+    let deep = ["SET k abandoned"; 600].join(";");
+    for commands in [
+        "SET k abandoned",
+        "MULTI;SET k abandoned;EXEC",
+        "EVAL abandoned 0",
+        "SET k abandoned;WATCH k",
+        &deep,
+    ] {
+        let mut client = await_wait(&rig, commands);
+        // An unread reply would turn the close into a reset.
+        client.0.set_nonblocking(true).unwrap();
+        let _ = client.0.read(&mut [0; 100]);
+    }
+    assert_eq!(other.connect().ask("SET k new", 1), "+OK");
+    finish_loader(&rig, &is_over);
+    assert!(await_clients(&rig, 0, 60));
+    assert!(rig.seen("abandoned").is_empty(), "an older value is back");
+}
+
+#[test]
+fn a_deep_pipeline_that_times_out_behind_a_loader_can_go_on_at_another_proxy() {
+    assert_deep_pipeline_is_stopped(|_, time_out| time_out());
+}
+
+#[test]
+fn so_can_one_that_times_out_while_the_proxy_is_paused() {
+    assert_deep_pipeline_is_stopped(|rig, time_out| {
+        // Even a busy proxy has then seen it wait.
+        for _ in 0..3 {
+            rig.stats();
+        }
+        rig.while_paused(time_out)
+    });
+}
+
+/// `run` must call its second argument, by which the client waits a while longer and closes.
+fn assert_deep_pipeline_is_stopped(run: fn(&Rig, Box<dyn FnOnce()>)) {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let (rig, _loader) = with_slow_loader(is_over.clone());
+    let other = rig.other_proxy();
+    let client = await_wait(&rig, &["SET k abandoned"; 600].join(";"));
+    let time_out = || {
+        sleep(MOMENT * 2);
+        drop(half_close(client, "SET k abandoned"));
+    };
+    run(&rig, Box::new(time_out));
+    assert_eq!(other.connect().ask("SET k new", 1), "+OK");
+    finish_loader(&rig, &is_over);
+    assert!(await_clients(&rig, 0, 60));
+    assert!(rig.seen("abandoned").is_empty(), "an older value is back");
+}
+
+#[test]
 fn a_departed_client_that_waits_out_an_outage_does_not_hold_up_all_writes() {
-    for (left, count) in [
-        ("GET slow;EVAL old 0", 2),
-        ("EVAL old 0 slow", 1),
-        ("GET slow;FLUSHALL", 2),
+    for left in [
+        "GET slow;EVAL old 0",
+        "EVAL old 0 slow",
+        "GET slow;FLUSHALL",
     ] {
         let (rig, is_over) = with_outage(|it| it.timeout *= 10);
         let mut departed = half_close(rig.connect(), left);
         rig.await_request("slow", 0);
         assert_eq!(rig.connect().ask("SET k new", 1), "+OK");
         is_over.store(true, SeqCst);
-        assert_eq!(departed.read(count), vec!["+OK"; count].join(" "));
+        let mut replies = String::new();
+        departed.0.read_to_string(&mut replies).unwrap();
+        assert!(replies.contains("hung up"), "{replies}");
+        assert!(await_clients(&rig, 0, 60));
+        let is_retry = |it: &Request| it.command.contains("slow");
+        assert!(rig.seen("old").iter().all(is_retry) && rig.seen("FLUSH").is_empty());
     }
 }
 
@@ -247,6 +525,26 @@ fn a_departed_client_that_holds_up_nobody_rides_out_an_outage_with_its_script() 
     sleep(MOMENT * 15);
     is_over.store(true, SeqCst);
     assert_eq!(departed.read(2), "+OK +OK");
+}
+
+#[test]
+fn a_departed_client_that_has_turned_its_replies_on_again_is_not_stopped_without_a_word() {
+    for left in [
+        "CLIENT REPLY OFF;SET a slow;SET a old;CLIENT REPLY ON;EVAL last 0",
+        "CLIENT REPLY OFF;SET a slow;EVAL old 0;CLIENT REPLY ON",
+        "CLIENT REPLY SKIP;SET a slow;PING;SET a old;EVAL last 0",
+    ] {
+        let (rig, is_over) = with_outage(|it| it.timeout *= 10);
+        let _departed = half_close(rig.connect(), left);
+        rig.await_request("slow", 0);
+        let mut client = rig.connect();
+        client.ask("SET k new", 0);
+        sleep(MOMENT * 6);
+        is_over.store(true, SeqCst);
+        assert_eq!(client.read(1), "+OK");
+        drop(client);
+        assert_order(&rig, "old", "new");
+    }
 }
 
 #[test]
@@ -321,8 +619,55 @@ fn a_departed_client_that_may_not_write_holds_up_no_write() {
     }
 }
 
+#[test]
+fn no_write_overtakes_one_that_a_departed_client_has_left_behind_a_login() {
+    for left in [
+        "AUTH user read-write;CLIENT REPLY OFF;WATCH slow",
+        "AUTH user read-only;CLIENT REPLY OFF;WATCH slow;AUTH user wrong;AUTH user admin",
+        "AUTH user read-only;CLIENT REPLY OFF;WATCH slow;HELLO 2 AUTH user read-write",
+    ] {
+        let (rig, is_over) = with_roles();
+        let departed = half_close(rig.connect(), &format!("{left};SET k old"));
+        rig.await_request("slow", 0);
+        let mut client = rig.connect();
+        client.ask("AUTH user read-write;SET k new", 1);
+        sleep(MOMENT * 3);
+        is_over.store(true, SeqCst);
+        client.read(1);
+        drop((client, departed));
+        assert_order(&rig, "old", "new");
+    }
+}
+
 fn many_wrong_logins() -> String {
     Vec::from_iter((0..17).map(|it| format!("AUTH nobody {it}"))).join(";")
+}
+
+fn assert_no_write_overtakes_a_login_behind(commands: &str) {
+    let (rig, is_over) = with_roles_and_memory(512 << 10);
+    let reader = "AUTH user read-only;CLIENT REPLY OFF;WATCH slow";
+    let left = format!("{reader};{commands};AUTH user admin;SET k old");
+    let departed = half_close(rig.connect(), &left);
+    rig.await_request("slow", 0);
+    let mut client = rig.connect();
+    client.ask("AUTH user read-write;SET k new", 1);
+    sleep(MOMENT * 3);
+    is_over.store(true, SeqCst);
+    client.read(1);
+    drop((client, departed));
+    assert_order(&rig, "old", "new");
+}
+
+#[test]
+fn no_write_overtakes_a_login_behind_many_others() {
+    assert_no_write_overtakes_a_login_behind(&many_wrong_logins());
+}
+
+#[test]
+fn no_write_overtakes_a_login_that_there_is_no_room_to_read_ahead() {
+    // After any login, the keys of writes are listed, and these lists use up the room.
+    let writes = [&*format!("DEL{}", " a {a}".repeat(100)); 80].join(";");
+    assert_no_write_overtakes_a_login_behind(&format!("AUTH user wrong;{writes}"));
 }
 
 #[test]
