@@ -39,8 +39,8 @@ listed_enum! {
         /// An owner serves slots although it will not become a source of theirs
         /// (rule: sources-are-bounded).
         ServeBeforeCopies,
-        /// A log's end is recorded without its highest number, and may be given up all the same, as
-        /// in release `8b5a952` (rule: writes-outrank-sources).
+        /// A log's end is recorded without its highest number, and may be given up all the same
+        /// (rule: writes-outrank-sources).
         EndWithoutHighestNumber,
         /// A dead node's slots wait until that node is back.
         AwaitTheDead,
@@ -67,7 +67,7 @@ listed_enum! {
         MessageBeforeSaved,
         /// A batch of messages that arrives twice is delivered twice.
         DeliverRepeats,
-        /// A node claims to wait for a message's delivery long after its lease, as in release `be3a1d5`.
+        /// A node claims to wait for a message's delivery long after its lease.
         AwaitsBeyondLease,
         /// A channel's new home takes the subscribers that it has heard of for all that there are.
         NewHomeKnowsAll,

@@ -1,4 +1,4 @@
-//! Four more stories, which some seeds tell in a cluster of their own. In the first story every
+//! Five more stories, which some seeds tell in a cluster of their own. In the first story every
 //! victim is restarted before recovery is demanded, and at most one master is full. That would hide
 //! a recovery that waits for the dead, or one that needs more memory than a real cluster has.
 
@@ -6,6 +6,7 @@ use crate::clients::{Command, Key, KeyKind, Request};
 use crate::dice::Dice;
 use crate::failure::Promise;
 use crate::nemesis::Nemesis;
+use crate::proxies::storm_through_proxies;
 use crate::run::add_clients;
 use crate::setup::{FULL_NODES, Setup};
 use crate::world::World;
@@ -45,6 +46,14 @@ pub fn of(seed: u64) -> Option<Sequel> {
         )),
         3 => Some(("in a full cluster", Setup::for_filling(seed), full_cluster)),
         5 | 17 => Some(("in racks", Setup::with_racks(seed), lost_rack)),
+        2 | 8 | 14 | 20 => Some((
+            "through proxies",
+            Setup {
+                forgetful: false,
+                ..Setup::with_spare_machines(seed)
+            },
+            storm_through_proxies,
+        )),
         _ => None,
     }
 }

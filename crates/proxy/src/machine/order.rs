@@ -31,14 +31,16 @@ pub(super) type Way = (Node, Caller);
 /// arrived by then, and is told apart by the second part.
 pub(super) type Number = (u64, u32);
 
+/// A write's slot, key and number. Without a slot, it may change any key at all.
+type Index = (Option<Slot>, u32, Number);
+
 type Waiter = Box<dyn FnOnce()>;
 
 /// One for all of a proxy's clients.
 #[derive(Default)]
 pub struct Order {
     arrivals: Cell<u64>,
-    /// By slot, key and number. Those without a slot may change any key at all.
-    listed: RefCell<BTreeMap<(Option<Slot>, u32, Number), Rc<Listed>>>,
+    listed: RefCell<BTreeMap<Index, Rc<Listed>>>,
     /// They are called only when no pipeline is in the middle of a change.
     woken: RefCell<VecDeque<Waiter>>,
     is_waking: Cell<bool>,

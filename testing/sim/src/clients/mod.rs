@@ -32,12 +32,12 @@ pub(crate) struct Surroundings<'a> {
 }
 
 impl Surroundings<'_> {
-    fn connect(&mut self, caller: Caller, node: Id) -> usize {
+    pub fn connect(&mut self, caller: Caller, node: Id) -> usize {
         let place = &self.places[node];
         self.sockets.connect(&mut self.cx, caller, place)
     }
 
-    fn send(&mut self, socket: usize, event: SocketEvent) {
+    pub fn send(&mut self, socket: usize, event: SocketEvent) {
         self.sockets.send(&mut self.cx, socket, event);
     }
 }

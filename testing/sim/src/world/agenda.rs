@@ -4,6 +4,7 @@ use super::network::Packet;
 use super::sockets::SocketEvent;
 use super::{Id, Incarnation};
 use crate::failure::Promise;
+use crate::proxies::ProxyEvent;
 use scatterback_protocol::Time;
 use scatterback_protocol::disk::DiskLane;
 use scatterback_protocol::machine::Input;
@@ -26,6 +27,7 @@ pub(crate) enum Event {
     Store(Option<Incarnation>, StoreRequest),
     Socket(usize, SocketEvent),
     Client(usize),
+    Proxies(ProxyEvent),
 }
 
 /// Events happen by time, and then in the order in which they were added.

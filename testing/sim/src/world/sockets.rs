@@ -40,6 +40,7 @@ struct Socket {
 pub(crate) enum Caller {
     Client(usize),
     Listener(usize),
+    Proxy(usize),
 }
 
 pub(crate) enum SocketEvent {

@@ -28,6 +28,7 @@ mod old_stores;
 mod on_demand;
 mod once;
 mod overload;
+mod proxies;
 mod races;
 mod racks;
 mod ranges;
