@@ -23,6 +23,28 @@ fn files_that_wait_to_be_deleted_still_count() {
     });
 }
 
+/// The store does not record that a drain has ended, so the node might have died in the middle of it.
+#[test]
+#[should_panic(expected = "the operator is told to wait for a drained node")]
+fn known_bug_a_node_that_is_drained_and_gone_is_named_as_a_silent_backup() {
+    play(9, |world| {
+        let gone = world.subject().master;
+        world.operator().drain(gone, false);
+        await_drained(world, gone);
+        world.kill(gone);
+        world.run_for(SECOND * 2);
+        let subject = world.subject();
+        (subject.backups.into_iter().chain([subject.master])).for_each(|node| world.kill(node));
+        world.run_for(SECOND * 8);
+        let status = world.operator().status().expect("a coordinator answers");
+        let lost = status.incomplete.first().expect("its end is away");
+        assert!(
+            !lost.silent_backups.contains(&format!("n{gone}")),
+            "the operator is told to wait for a drained node"
+        );
+    });
+}
+
 #[test]
 fn a_master_that_has_not_heard_of_a_drain_cannot_undo_it() {
     play(6, |world| {
