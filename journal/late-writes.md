@@ -51,15 +51,17 @@ The stamp travels in a word of `ONCE`. A command of its own would cost a parse f
 - **That only the slot of the held request need wait.** Random clients in `departures.rs` showed a write passing one that lay behind the held request, for another slot. The line now parses ahead for those slots.
 - **That the order could simply end at the bound.** A review of the changed tests showed that release 0.1.0 had kept it. Scouting keeps it for the price of the named slots' waits.
 - **That a client which awaits an acknowledgement may leave the line.** It was then passed, proved alive, and ran last.
-- **That a client still in line needs no check.** That would spare some half-closed clients their `-LATE`. But a close and a newer write can both come between one poll and its reads, so it was not built.
+- **That a client still in line needs no check.** That would spare some half-closed clients their `-LATE`. But it would lean on every close being told in time, so it was not built.
 - **That a stuck close is best found by reading on.** That alone would keep 16 MiB for each loader of a hot key. An acknowledged reply vouches for a full socket for nothing, so reading on is the last resort.
 - **That the kernel's dates say how long a client has waited.** When a paused node reads a full socket, the rest and the close arrive together, so a client that had given up passed for one that closed at once.
   `master/paused_node` found that. Such a wait now counts from the last sign of the client.
 - **That a late write which is held always wants a look.** After a reset none can tell more, and the port asked for ever. The real driver was unharmed, but one wide seed in 600 never ended.
+- **That a second poll is needed only after a pause.** An audit under hidden pauses lost one newer value among 3,382 clients that gave up. By reading, a pause between a poll and its reads lets the newer write in ahead of the close,
+  and a clock that stands still does not show it. So every turn that reads polls again, as release 0.1.0 did. That cause is not proven, and no test forces it.
 
 ## The cost
 
-Nine timers went and one came, and a turn lost its second poll. In the port's benchmark, a pipelined `SET` took 1,215 to 1,690 ns before, and 1,081 to 1,565 ns after, in three alternating runs.
+Nine timers went and one came. In the port's benchmark, a pipelined `SET` took 1,215 to 1,690 ns before, and 1,081 to 1,565 ns after, in three alternating runs.
 The machine was too busy to show a difference. Behind clients that keep hanging up on slow scripts, `master/hang_up_chain` had a median wait of 24 ms for a write, and 816 ms at most.
 
 ## What is left

@@ -56,3 +56,5 @@ Beyond the line's bound, the slots that a departed client has yet to write go on
 The port's `ordering.rs` now also takes the `-UNAVAILABLE` behind a refusal for a write without effect, which its count then checks.
 
 The simulator's clients did not know `-LATE`, so 3 of 300 wide seeds failed on it. They now take it for a refusal, whose write must have no effect, and fail if it comes without a hang-up.
+
+Every turn that reads now polls again, so a close between a poll and a read is told first once more. That still has no test.

@@ -16,7 +16,6 @@ use crate::tls::{Acceptor, PeerTls};
 use crate::worker::{Results, Worker};
 use crate::{Error, clock, sys};
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
-use scatterback_protocol::late::GRACE;
 use scatterback_protocol::machine::{ClientPort, Input, Machine, Outbox};
 use scatterback_protocol::message::{Lane, Message};
 use scatterback_protocol::pages::PageOrder;
@@ -302,13 +301,7 @@ impl<M: Machine> Driver<M> {
         self.network
             .receive(Lane::Bulk, now, &mut self.scratch, &mut self.inputs);
         self.hand_over();
-        self.receive_from_clients(now);
-        // The port takes a client for present unless it has been told otherwise (rule: no-late-writes).
-        let was_paused = self.clients.is_some() && clock::now() >= now + GRACE;
-        if was_paused {
-            self.collect_events(Duration::ZERO)?;
-            self.receive_from_clients(clock::now());
-        }
+        let has_events = self.receive_from_clients(now)?;
 
         let mut due = self.poll_machine()?;
         if !self.inputs.is_empty() {
@@ -322,17 +315,25 @@ impl<M: Machine> Driver<M> {
             peers.flush(Lane::Bulk, &mut self.inputs);
         }
         let has_datagrams = self.datagrams.as_ref().is_some_and(|it| it.is_readable);
-        Ok(if self.inputs.is_empty() && !was_paused && !has_datagrams {
+        Ok(if self.inputs.is_empty() && !has_events && !has_datagrams {
             due.min(self.network.due())
         } else {
             Time(0)
         })
     }
 
-    fn receive_from_clients(&mut self, now: Time) {
-        if let Some((clients, port)) = &mut self.clients {
-            clients.receive(now, &mut self.scratch, port(&mut self.machine));
+    /// What is read may have come after a close that came after this turn's events, and no clock shows
+    /// every pause between the two. So it looks for events again (rule: no-late-writes), and returns
+    /// whether there were any.
+    fn receive_from_clients(&mut self, now: Time) -> io::Result<bool> {
+        let has_read = self.clients.as_mut().is_some_and(|(clients, port)| {
+            clients.receive(now, &mut self.scratch, port(&mut self.machine))
+        });
+        let has_events = has_read && self.collect_events(Duration::ZERO)?;
+        if let Some((clients, port)) = self.clients.as_mut().filter(|_| has_events) {
+            clients.find_hang_ups(now, port(&mut self.machine));
         }
+        Ok(has_events)
     }
 
     fn poll_machine(&mut self) -> io::Result<Time> {

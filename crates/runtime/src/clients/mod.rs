@@ -89,11 +89,17 @@ impl Clients {
         self.plan_read(key);
     }
 
-    pub fn receive(&mut self, now: Time, scratch: &mut [u8], port: &mut dyn ClientPort) {
+    /// Tells the port of the hang-ups that the events have shown, also on new connections.
+    pub fn find_hang_ups(&mut self, now: Time, port: &mut dyn ClientPort) {
         for stream in self.listener.accept(now) {
             self.admit(stream, port);
         }
         self.tell_hang_ups(port);
+    }
+
+    /// Returns whether it has read anything.
+    pub fn receive(&mut self, now: Time, scratch: &mut [u8], port: &mut dyn ClientPort) -> bool {
+        self.find_hang_ups(now, port);
         // A flood has short lulls, so each turn without a crowd makes up for only one with.
         self.crowded_turns = match self.listener.due() <= now {
             true => TURNS_FOR_BACKLOG.min(self.crowded_turns + 1),
@@ -110,6 +116,7 @@ impl Clients {
             };
             bytes += self.read(key, &mut scratch[..READ_BYTES_MAX], port);
         }
+        bytes > 0
     }
 
     /// The port runs these clients' requests in the order in which it is told of them. After a pause, the
