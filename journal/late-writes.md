@@ -70,4 +70,5 @@ The machine was too busy to show a difference. Behind clients that keep hanging 
 - A client that closes at once is not ordered if it is behind over 128 connections in the listener's queue. Keeping that made every write wait for a flood of connections.
 - A client that only ends its input loses its place if it leaves 8 MiB of replies unread, or for a script that names no key beyond the bound. Otherwise it could stop others' writes for ever.
 - A node that is short of buffer memory stops reading on. It then runs a write whose close may be stuck, and scouts only what it has.
+- On a machine with a load of about 75 on 32 cores, half-closing loaders of a hot key lost 1 write of 160,000 through the proxy, in 2 of 23 runs at 9f9bfffc. That was not traced. A loader's first write has no reply to vouch for it.
 - A relay that acknowledges data for a closed client makes it look alive.
