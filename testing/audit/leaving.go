@@ -27,10 +27,12 @@ func (s *scene) tagOf(m *proc) string {
 }
 
 // unsent is the number of bytes that the other end's kernel has yet to take. A close would be stuck behind them.
-func (c *conn) unsent() (bytes int32) {
+func (c *conn) unsent() int32 { return c.queued(syscall.TIOCOUTQ) }
+
+func (c *conn) queued(request uintptr) (bytes int32) {
 	raw, _ := c.Conn.(*net.TCPConn).SyscallConn()
 	raw.Control(func(fd uintptr) {
-		syscall.Syscall(syscall.SYS_IOCTL, fd, syscall.TIOCOUTQ, uintptr(unsafe.Pointer(&bytes)))
+		syscall.Syscall(syscall.SYS_IOCTL, fd, request, uintptr(unsafe.Pointer(&bytes)))
 	})
 	return bytes
 }
