@@ -117,8 +117,10 @@ impl ClockPanel {
             .flatten();
         let is_new = self.round_began.is_none_or(|it| now >= it + heartbeat);
         if is_new {
-            if self.doubt.is_some() && self.round_began.is_some() {
-                verdict = self.judge(now, own, true);
+            match self.round_began {
+                Some(_) if self.doubt.is_some() => verdict = self.judge(now, own, true),
+                Some(began) if self.ballot(own, true).is_split() => self.doubt(began),
+                _ => {}
             }
             self.begin_round(now, own, (me, map));
         }
@@ -152,7 +154,7 @@ impl ClockPanel {
     }
 
     /// Machines that have been silent for a round that `is_over` count as if they were down.
-    fn judge(&mut self, now: Time, own: Vote, is_over: bool) -> Option<i64> {
+    fn ballot(&self, own: Vote, is_over: bool) -> Ballot {
         let votes = self.seats.values().filter_map(|it| it.vote).chain([own]);
         let mut ballot = Ballot {
             votes: votes.collect(),
@@ -167,6 +169,11 @@ impl ClockPanel {
             ballot.machines = ballot.asked;
         }
         assert!(ballot.asked <= ballot.machines, "a machine has one vote");
+        ballot
+    }
+
+    fn judge(&mut self, now: Time, own: Vote, is_over: bool) -> Option<i64> {
+        let ballot = self.ballot(own, is_over);
         let verdict = ballot.verdict(own.kept).or_else(|| {
             let patience = &mut self.doubt.as_mut()?.patience;
             ballot.last_resort(patience.is_over(&ballot, now, self.timing))

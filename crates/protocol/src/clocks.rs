@@ -144,29 +144,56 @@ impl Ballot {
             let supporters = self.votes.iter().filter(supports).count();
             // For an asker that has no time, the time that others keep wins a tie.
             let machines = self.asked - usize::from(own.is_none());
-            (is_most(supporters, machines) && (self.is_census || left.is_none())).then_some(kept)
+            let is_unopposed = match self.is_census {
+                true => self.votes.len() == self.asked && !self.is_split(),
+                false => left.is_none(),
+            };
+            (is_most(supporters, machines) && is_unopposed).then_some(kept)
         })
     }
 
-    /// Whether most of those asked agree on another time, so that a census is called for.
+    /// Whether some machine keeps another time than most, which its wall clock bears out, and which the
+    /// missing machines could prove right. A clock that drifts or stands still takes the kept time with
+    /// it, so nobody can tell then who has erred.
+    pub fn is_split(&self) -> bool {
+        let (walls, middle) = (self.walls(), median(self.kept()));
+        let is_rival = |&Vote { wall, kept }: &Vote| {
+            (kept.zip(middle)).is_some_and(|(it, middle)| agree(it, wall) && !agree(it, middle))
+                && self.may_win(&walls, wall)
+        };
+        self.is_census
+            && self.votes.iter().any(is_rival)
+            && majority(walls, self.machines).is_none()
+    }
+
+    /// Whether most wall clocks agree on another time, or any machine keeps one. A census is then called for.
     pub fn contradicts(&self, own: i64) -> bool {
-        let agreed = [self.walls(), self.kept()].map(|it| majority(it, self.asked));
-        agreed.into_iter().flatten().any(|it| !agree(it, own))
+        let mut times = self
+            .kept()
+            .into_iter()
+            .chain(majority(self.walls(), self.asked));
+        times.any(|it| !agree(it, own))
     }
 
     /// The time for an asker that has no verdict and needs one. If no majority can agree, the middle
     /// clock is as good as any. If the missing machines `are_given_up`, half of all will do, since
     /// no majority can then contradict them. Fewer could all be wrong, and never decide.
     pub fn last_resort(&self, are_given_up: bool) -> Option<i64> {
-        let (walls, missing) = (self.walls(), self.machines.saturating_sub(self.votes.len()));
-        let may_win = |&wall: &i64| is_most(agreeing(&walls, wall) + missing, self.machines);
+        let walls = self.walls();
+        let may_win = |&wall: &i64| self.may_win(&walls, wall);
         let is_half = |&wall: &i64| are_given_up && agreeing(&walls, wall) * 2 >= self.machines;
         let are_enough = self.votes.len() >= self.machines.min(COPIES);
-        let time = match missing == 0 || !walls.iter().any(may_win) {
+        let time = match self.votes.len() >= self.machines || !walls.iter().any(may_win) {
             true => median(self.kept()).or_else(|| median(walls)),
             false => walls.iter().copied().find(is_half),
         };
         time.filter(|_| self.is_census && are_enough)
+    }
+
+    /// Whether the machines that have not answered could give this one of the `walls` a majority.
+    fn may_win(&self, walls: &[i64], wall: i64) -> bool {
+        let missing = self.machines.saturating_sub(self.votes.len());
+        is_most(agreeing(walls, wall) + missing, self.machines)
     }
 
     fn walls(&self) -> Vec<i64> {

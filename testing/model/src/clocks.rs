@@ -7,7 +7,7 @@
 //!
 //! Left out are clocks that drift or are slewed, and how a paused node comes to doubt its time.
 
-use scatterback_protocol::clocks::{Ballot, Vote, median};
+use scatterback_protocol::clocks::{Ballot, Vote, is_most, median};
 use stateright::{Model, Property};
 
 pub const RIGHT_TIME: &str = "a node that is sure of the time has the right one";
@@ -23,6 +23,8 @@ pub struct Clocks {
     pub wrong: usize,
     /// How many of those may have a time that a hidden pause has set back.
     pub paused: usize,
+    /// Each node asks all machines, and while any is set back, one that is up is right in all ways.
+    pub one_is_sound: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -42,6 +44,8 @@ pub enum Flaw {
     AwaitForEver,
     /// Once they are, the clocks of any three that are left decide.
     LetTheRestDecide,
+    /// The time that most keep counts, whatever the others keep.
+    IgnoreSplit,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -106,6 +110,10 @@ impl Clocks {
         let flawed = match self.flaw {
             Some(Flaw::TakeAnyKeptTime) => heard.filter_map(|it| it.kept).next(),
             Some(Flaw::ServeWithoutTime) => Some(me.wall),
+            Some(Flaw::IgnoreSplit) => (-1..=1).find(|&time| {
+                let keepers = heard.clone().filter(|it| it.kept == Some(time));
+                is_most(keepers.count(), ballot.asked)
+            }),
             Some(Flaw::LetTheRestDecide) if are_given_up && ballot.votes.len() >= 3 => {
                 median(heard.map(|it| it.wall.into()).collect()).map(|it| it as i8)
             }
@@ -155,9 +163,8 @@ impl Model for Clocks {
                 steps.push(Step::Pause(node));
             }
             // A panel is a census unless it has several seats.
-            for asked in
-                subsets(up(state), node).filter(|&it| it == up(state) || it.count_ones() > 3)
-            {
+            let is_panel = |it: Set| it.count_ones() > 3 && !self.one_is_sound;
+            for asked in subsets(up(state), node).filter(|&it| it == up(state) || is_panel(it)) {
                 steps.extend(subsets(asked, node).map(|answered| Step::Vote {
                     node,
                     asked,
@@ -195,8 +202,10 @@ impl Model for Clocks {
             .iter()
             .filter(|it| it.wall != 0 || is_paused(it))
             .count();
-        (wrong <= self.wrong && next.iter().filter(is_paused).count() <= self.paused)
-            .then_some(next)
+        let paused = next.iter().filter(is_paused).count();
+        let has_sound = next.iter().any(|it| it.wall == 0 && it.kept == Some(0));
+        let is_allowed = paused == 0 || has_sound || !self.one_is_sound;
+        (wrong <= self.wrong && paused <= self.paused && is_allowed).then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

@@ -5,7 +5,13 @@ const THREE_OF_SEVEN: Clocks = Clocks {
     machines: 7,
     wrong: 3,
     paused: 0,
+    one_is_sound: false,
     flaw: None,
+};
+const THREE_PAUSED: Clocks = Clocks {
+    paused: 3,
+    one_is_sound: true,
+    ..THREE_OF_SEVEN
 };
 const TWO_OF_SIX: Clocks = Clocks {
     machines: 6,
@@ -44,9 +50,14 @@ fn a_machine_that_was_paused_unawares_misleads_no_node() {
     check(ONE_PAUSED);
 }
 
+#[test]
+fn one_sound_machine_keeps_any_minority_that_was_paused_from_deciding() {
+    check(THREE_PAUSED);
+}
+
 /// This is the limit that docs/guarantees.md states.
 #[test]
-fn paused_machines_and_slow_clocks_can_decide_if_they_are_most_of_those_that_are_up() {
+fn paused_machines_and_slow_clocks_can_decide_if_no_sound_machine_has_a_time() {
     let model = Clocks {
         paused: 1,
         ..THREE_OF_SEVEN
@@ -61,6 +72,7 @@ fn each_flaw_in_counting_the_clocks_has_a_counterexample() {
         (Flaw::PanelDecides, THREE_OF_SEVEN, RIGHT_TIME),
         (Flaw::ServeWithoutTime, THREE_OF_SEVEN, RIGHT_TIME),
         (Flaw::TakeAnyKeptTime, ONE_PAUSED, RIGHT_TIME),
+        (Flaw::IgnoreSplit, THREE_PAUSED, RIGHT_TIME),
         (Flaw::NoDoubtAfterPause, ONE_PAUSED, RIGHT_TIME),
         (Flaw::AwaitForEver, TWO_OF_SIX, GOES_ON),
         (Flaw::LetTheRestDecide, THREE_OF_SEVEN, RIGHT_TIME),

@@ -796,24 +796,42 @@ fn a_partial_partition_at_a_restart_misleads_no_node() {
     }
 }
 
-/// Three of seven clocks gain a twelfth, in steps that are too small to pass for jumps.
-fn clocks_creep_ahead(world: &mut World, down: usize) {
+/// Just under half of the clocks gain or lose a twelfth, in steps that are too small to pass for jumps.
+/// So many of the other machines are down meanwhile, and the key is renewed just before they return.
+fn clocks_creep(world: &mut World, sign: i64, down: usize) {
     let Subject { key, master, .. } = expiring_subject(world);
-    let others = Vec::from_iter(world.nodes().filter(|&it| it != master));
+    let mut others = Vec::from_iter(world.nodes().filter(|&it| it != master));
+    let mut creeping = others.split_off(others.len() / 2 + 1);
+    creeping.push(master);
     set_expiring(world, key, SECOND * 250);
-    others[2..2 + down].iter().for_each(|&it| world.kill(it));
-    for second in 0..240 {
-        for node in [master, others[0], others[1]] {
-            stray(world, node, second * 1000 / 12);
-        }
+    for &node in &others[..down] {
+        world.kill(node);
+        world.run_for(SECOND * 3);
+    }
+    for second in 0..240 - 3 * down as i64 {
+        (creeping.iter()).for_each(|&it| stray(world, it, sign * second * 1000 / 12));
         world.run_for(SECOND);
     }
-    assert!(exists(world, key), "it has expired early");
+    world.try_get_at(master, key);
+    world.check_history();
+    let command = Command::SetExpiring(world.workload.values.issue(0), 20_000);
+    let reply = world.try_at(master, Request { key, command });
+    world.nodes().for_each(|node| world.start(node));
+    match reply {
+        Some(Reply::Status(_)) => {}
+        _ if down > 0 => set_expiring(world, key, SECOND * 20),
+        _ => panic!("{reply:?}"),
+    }
+    expect_its_whole_life_and_no_more(world, key);
 }
 
 #[test]
-fn a_minority_of_clocks_that_creep_ahead_expires_nothing() {
-    play(7, |world| clocks_creep_ahead(world, 0));
+fn a_minority_of_clocks_that_creep_expires_nothing_early_when_right_machines_are_down() {
+    for (nodes, down) in [(7, 0), (7, 1), (7, 2), (19, 5)] {
+        for sign in [1, -1] {
+            play(nodes, |world| clocks_creep(world, sign, down));
+        }
+    }
 }
 
 /// Returns the active coordinator.
