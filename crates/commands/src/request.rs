@@ -247,6 +247,7 @@ impl<'a> Request<'a> {
             self.confirm(slot_if_any)?;
         } else if has_used_time
             && effects.first_expiry_ms.is_some()
+            && !Mutant::DeadlineUnconfirmed.is_on()
             && !self.session.freshness.confirm_beforehand(self.host)
         {
             // The backups' answer to the write itself would show a hidden pause too late.

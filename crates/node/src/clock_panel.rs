@@ -119,6 +119,7 @@ impl ClockPanel {
         if is_new {
             match self.round_began {
                 Some(_) if self.doubt.is_some() => verdict = self.judge(now, own, true),
+                Some(_) if Mutant::IgnoreSplitTime.is_on() => {}
                 Some(began) if self.ballot(own, true).is_split() => self.doubt(began),
                 _ => {}
             }

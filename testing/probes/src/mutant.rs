@@ -58,6 +58,10 @@ listed_enum! {
         CountOnlyClocksThatAreUp,
         /// A node stays sure of its time although a later one is asking (rule: clocks-are-outvoted).
         IgnoreLaterTime,
+        /// It stays sure although machines keep different times (rule: clocks-are-outvoted).
+        IgnoreSplitTime,
+        /// A write gets its deadline before it is confirmed (rule: clocks-are-outvoted).
+        DeadlineUnconfirmed,
         /// A `WATCH` passes although its slot has been with another owner.
         WatchOutlivesAssignment,
         /// A script takes a key that is not back yet for one that does not exist.

@@ -10,7 +10,7 @@ use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::world::process::Step;
-use scatterback_sim::{Setup, World};
+use scatterback_sim::{Promise, Setup, World};
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -653,6 +653,9 @@ fn write_as_the_master_wakes(
     world.run_for(SECOND);
     let replies = world.heard(client);
     let last = &replies[replies.len() - 3..];
+    if let [Reply::Status(_), Reply::Integer(0), _] = last {
+        Promise::RightAnswers.fail("a key expired early");
+    }
     assert!(
         matches!(
             last,
@@ -665,6 +668,10 @@ fn write_as_the_master_wakes(
 fn stamp(world: &World) -> String {
     let now = world.now.0 / 1000;
     format!("CLIENT STAMP 77 {now} {}", now + 10_000)
+}
+
+pub fn master_wakes_to_a_write_with_a_lifetime(world: &mut World) {
+    write_as_the_master_wakes(world, SECOND * 10, |_| "PING".into());
 }
 
 #[test]
@@ -796,20 +803,20 @@ fn a_partial_partition_at_a_restart_misleads_no_node() {
     }
 }
 
-/// Just under half of the clocks gain or lose a twelfth, in steps that are too small to pass for jumps.
+/// Just under half of the clocks gain or lose a third, in steps that are too small to pass for jumps.
 /// So many of the other machines are down meanwhile, and the key is renewed just before they return.
 fn clocks_creep(world: &mut World, sign: i64, down: usize) {
     let Subject { key, master, .. } = expiring_subject(world);
     let mut others = Vec::from_iter(world.nodes().filter(|&it| it != master));
     let mut creeping = others.split_off(others.len() / 2 + 1);
     creeping.push(master);
-    set_expiring(world, key, SECOND * 250);
+    set_expiring(world, key, SECOND * (70 + 3 * down as u32));
     for &node in &others[..down] {
         world.kill(node);
         world.run_for(SECOND * 3);
     }
-    for second in 0..240 - 3 * down as i64 {
-        (creeping.iter()).for_each(|&it| stray(world, it, sign * second * 1000 / 12));
+    for second in 0..60 {
+        (creeping.iter()).for_each(|&it| stray(world, it, sign * second * 1000 / 3));
         world.run_for(SECOND);
     }
     world.try_get_at(master, key);
@@ -823,6 +830,10 @@ fn clocks_creep(world: &mut World, sign: i64, down: usize) {
         _ => panic!("{reply:?}"),
     }
     expect_its_whole_life_and_no_more(world, key);
+}
+
+pub fn fast_clocks_creep_while_right_machines_are_down(world: &mut World) {
+    clocks_creep(world, 1, 2);
 }
 
 #[test]

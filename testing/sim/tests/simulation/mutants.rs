@@ -64,6 +64,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         LowerExpiryWatermarkAtOnce => clocks::watermark_runs_into_the_future,
         CountOnlyClocksThatAreUp => clocks::right_machines_crash_beside_fast_ones,
         IgnoreLaterTime => clocks::master_is_paused_unawares_and_not_missed,
+        IgnoreSplitTime => clocks::fast_clocks_creep_while_right_machines_are_down,
+        DeadlineUnconfirmed => clocks::master_wakes_to_a_write_with_a_lifetime,
         TrustOwnClock => clocks::master_jumps_either_way,
         ServeWithoutTime => clocks::all_restart_and_one_is_fast,
         WatchOutlivesAssignment => races::watched_slot_leaves_and_returns,
