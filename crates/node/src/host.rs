@@ -147,7 +147,7 @@ impl Host for NodeHost<'_> {
     }
 
     fn knows_time(&self) -> bool {
-        self.master.is_none() || self.expiry.certainty(self.now) != Certainty::Unsettled
+        self.expiry.certainty(self.now) == Certainty::Sure
     }
 
     fn reach_expiry_watermark(&mut self, wall_ms: u64) -> bool {

@@ -13,8 +13,12 @@ use bytesize::ByteSize;
 pub const REDIS_VERSION: &str = "7.2.4";
 const PATTERN_BYTES_MAX: usize = 4096;
 
+/// A node in doubt gives its best guess, which helps an operator. But a script would act on that.
 pub fn time(call: &mut Call) -> Outcome {
-    let wall_ms = call.keys.now_ms();
+    let wall_ms = match call.is_scripted {
+        true => call.keys.now_ms(),
+        false => call.keys.rough_ms(),
+    };
     call.reply
         .bulks(&[wall_ms / 1000, wall_ms % 1000 * 1000].map(|number| number.to_string()));
     Ok(())

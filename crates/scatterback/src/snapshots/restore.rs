@@ -152,8 +152,10 @@ async fn value_bytes_max(client: &Client) -> anyhow::Result<usize> {
     bail!("the cluster does not answer: {failure}")
 }
 
+/// Keys that have expired by this are left out. Only a script's `TIME` is refused by a node in doubt.
 async fn cluster_time_ms(client: &Client) -> anyhow::Result<u64> {
-    let ask = |node| client.call_node(node, Command::keyless("TIME"));
+    let script = || Command::keyless("EVAL").arg("return redis.call('TIME')");
+    let ask = |node| client.call_node(node, script().arg("0"));
     let mut asked = FuturesUnordered::from_iter(client.nodes().into_iter().map(ask));
     while let Some(reply) = asked.next().await {
         if let Ok(Reply::Array(parts)) = reply
@@ -163,7 +165,7 @@ async fn cluster_time_ms(client: &Client) -> anyhow::Result<u64> {
             return Ok(seconds as u64 * 1000 + micros as u64 / 1000);
         }
     }
-    bail!("no node says what time it is")
+    bail!("no node knows the time: see `scatterback status`")
 }
 
 fn check(

@@ -754,7 +754,8 @@ fn a_node_without_the_time_serves_what_does_not_depend_on_it() {
             ("DEL KEY", true),
             ("XADD KEY * a b", false),
             ("XADD KEY 1-1 a b", true),
-            ("TIME", false),
+            ("TIME", true),
+            ("EVAL return(redis.call('TIME')) 0", false),
         ] {
             world.say(
                 client,
