@@ -11,4 +11,4 @@ So they were when two fast machines of nine returned first from a restart, and w
 
 **The tests** are `a_minority_of_clocks_does_not_set_the_time_when_right_machines_are_down`, with the mutant `CountOnlyClocksThatAreUp`, and `a_minority_of_clocks_that_returns_first_does_not_set_the_time`. Each has fast clocks and slow ones.
 
-**The cost.** If all nodes restart while half of the machines are away, no key is served for two minutes, or until those are drained.
+**The cost.** If all nodes restart while most machines are away, no key expires or gets a lifetime until those are started or drained.

@@ -23,7 +23,9 @@ pub fn status(map: &ClusterMap, detector: &Detector, turn: &Turn) -> ClockStatus
         }
     }
     status.lacks_majority = !status.wrong.is_empty() && !is_most(right.len(), machine_count(map));
-    let leads = map.up().filter_map(|it| detector.clock_lead_ms(it.id));
+    // Nodes that do not know the time are no measure of the coordinator's clock.
+    let sure = (map.up()).filter(|it| !status.unsettled.contains(&it.profile.name));
+    let leads = sure.filter_map(|it| detector.clock_lead_ms(it.id));
     if let Some(ahead_ms) = median(leads.collect()).filter(|&it| !agree(it, 0)) {
         let name = turn.config.name.clone();
         status.wrong.push(WrongClock { name, ahead_ms });

@@ -718,6 +718,7 @@ fn a_minority_of_clocks_expires_nothing_however_long_it_is_alone() {
         play_with(setup, |world| {
             let key = only_wrong_clocks_are_left(world, error_ms);
             world.run_for(SECOND * 300);
+            assert_eq!(clock_status(world).wrong, [], "a right clock is blamed");
             let command = Command::SetExpiring(world.workload.values.issue(0), 1_000_000);
             let master = world.subject_of(key).master;
             world.try_get_at(master, key);
