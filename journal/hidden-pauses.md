@@ -66,7 +66,7 @@ The margin is all on the master's side, so new owners wait no longer than before
 ## Smaller decisions
 
 - **A read is held before it runs.** Running it first and keeping its reply back would overlap the round trip. But a deposed master could then only close the connection, where now it answers `-MOVED`.
-- **A write asks nothing,** nor do the requests that had arrived behind it, since their replies wait for its backups. A write that turns out to change nothing is run again after a confirmation. If that run was costly, the connection's next such command is confirmed first.
+- **A write asks nothing,** nor do the requests that had arrived behind it, since their replies wait for its backups. A write that turns out to change nothing is run again after a confirmation. If that run was costly, the connection's commands are confirmed first until one writes. So is [a write with a lifetime](nobody-tells-the-time.md#what-a-review-changed).
 - **A confirmation renews no lease.** The backup then only looks at its seals. The model shows what happens if the master forgets that.
 - **Datagrams are signed with a key from the TLS session** of the peers' connection. So there are no new secrets, and a key ends with its connection, as when an authority is withdrawn.
 - **A backup that has sent no datagram is asked over its connection too.** One of release 0.1 gets a renewal in place of the question. It shows no clock, so during a roll reads wait for a silent backup until its head is left.
@@ -78,3 +78,26 @@ The margin is all on the master's side, so new owners wait no longer than before
 - Four mutants of the lease's wait escaped, because a confirmed read no longer needs that wait ([the changed tests](changed-fault-tests/leases.md)).
 
 [The model](../testing/model/src/leases.rs) finds no stale read in 3.5 million states, and a counterexample for each of 14 pairs of a design and a flaw. Two of those are clocks that stand still together. It has no drift, which a unit test covers.
+
+## What a review tried
+
+**It found a stale read after two pauses that were far apart** (78ddd657). A sender's clock stood still for 10 s while its connection was idle, and later the master's. By the old sample, the next stamp still lay within the lease.
+A hypervisor that empties a host does just that. A sample now counts only if it is less than a lease older than the grant, so a connection that has been idle for longer pays one round trip. The model had missed it, since it takes any two such pauses for the stated limit.
+
+These were read, and showed nothing more:
+
+- Scans, `DBSIZE`, `KEYS` and snapshots pass `admit_whole_slot`. Scripts, transactions, `WATCH`, failed conditions, errors and receipts pass the check for a request that appends nothing. A refusal such as `-TORN` does not, but shows no value.
+- A blocking pop that times out is confirmed only as of its arrival, when its list was indeed empty. Requests behind it, and bytes that come in the middle of a turn, get tickets of their own.
+- A ticket that outlives a move or an incarnation is harmless, since the slot came later than the request. A repeated datagram has an old ticket, and a restarted backup another incarnation.
+- A container that makes up its own boot id passes for another machine. It then falls under the limit of two machines that are paused together.
+
+On real processes, a stock client's longest read was as follows, in ms. Each pause lasted 150 ms, and neither build refused a read. TLS and mixed builds were not run.
+
+| | 72ec694d | now |
+|---|---|---|
+| one backup paused, also with UDP dropped or no coordinator | 2 to 4 | 5 to 6 |
+| two or three backups paused | 3 | 140 to 144 |
+| three machines left, and one of the two backups paused | 2 | 152 |
+| two machines left | 3 | 5 |
+
+The long waits are the price of trusting no single clock, and we left them.

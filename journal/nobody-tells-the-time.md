@@ -10,6 +10,8 @@ In 72ec694d the coordinator read every node's wall clock, took the majority, and
 
 ## The design
 
+This is the first version. [The review](#what-a-review-changed) changed its last three points.
+
 Each node counts for itself ([`Ballot`](../crates/protocol/src/clocks.rs)). An answer has two values: the machine's wall clock, and the time that its node keeps.
 
 1. Wall clocks set the time only as a majority of *all* machines. One that is down keeps its vote until it is drained.
@@ -62,12 +64,52 @@ Each node sends 16 small messages in a heartbeat where it sent one, and the coor
 - We thought that one paused machine could mislead nobody. The model found that it can, if a joining node's clock is slow by the length of the pause and the two are most of three machines that are up. That is the second limit below.
 - At first a silent machine counted against the kept time for as long as it was up. One node of four with a wrong clock then waited 14 s beside one whose answers were lost. A machine that is silent for a whole round now counts as down, for the second rule only.
 
+## What a review changed
+
+The first version had three limits that could expire a key early, and a node in doubt served no key where 72ec694d had. The first two changes landed as 315535dd.
+
+**Doubt refuses only what depends on the time.** A request's view notes whether it has read the time, or found that one has passed. Only then is it refused, after it has run and before it has any effect.
+To take a key for alive needs no certainty, since keys may expire late. That covers the `ONCE` and the `SET ... PXAT` that had defeated "refuse only writes". All requests are still held while the first answers are awaited.
+
+**So there is no need to give up.** Four of nine machines that were two hours fast, and alone after a restart, had served nothing for two minutes and then deleted 3,000 of 3,000 keys.
+Now they serve the keys without a lifetime after 1 s, directly and through the proxy, and lose none (real processes). Fewer than half of the machines never decide. Exactly half do after the two minutes, since no majority could contradict them.
+To go on setting deadlines by the clocks that are there would lose keys if those are slow. The price is that such a cluster sets no lifetimes until an operator drains the missing machines.
+
+**A write with a lifetime is confirmed first.** Each answer of a backup has its monotonic clock, and one that has gained 2 s on the master's causes a doubt before the answer counts. A close has it too, so a change of head hides nothing.
+
+| option | why not |
+|---|---|
+| Let the write's own acknowledgement show the pause. | The early deadline is on three disks by then. Withholding the reply does not help, since `ONCE` would fetch it from the receipt. |
+| Write the keys again with later deadlines. | A crash in between loses the correction. |
+| Let backups refuse an append whose ticket lags. | A delayed append looks the same, and the master cannot take back what it has appended. |
+| Send the backups' cluster time. | Their thread does not have it, and one that disagreed for good would keep its masters in doubt. |
+| **Confirm the write like a read.** | Chosen. A stamp spares the round trip, but only within 2 s of the grant, however long the lease is. |
+
+These are medians of three runs of `SET ... EX` from a stock client. Four nodes and the client shared three cores of a very busy machine, with development builds and disks in memory, so a real sync would hide more of the cost.
+
+| | before | after |
+|---|---|---|
+| a lone write, µs | 111 (103 to 207) | 135 (127 to 311) |
+| 50 clients, thousands a second | 68 (35 to 68) | 42 (41 to 55) |
+| 16 pipelines of 32 | 359 (323 to 398) | 278 (260 to 311) |
+
+**A split time is a doubt.** A clock that is slewed takes the kept time with it, so the second point had been wrong to say that a wrong wall clock never gets in.
+With three of seven clocks gaining a twelfth and only *one* right machine down, a key expired early in the simulator. Now a time that most keep does not count while some machine keeps another, which its own wall clock bears out and which the missing machines could prove right.
+That also covers machines that stood still together. Following the earliest time would have lost keys to slow clocks. A single drifting or paused machine causes such a doubt only while half of all are missing.
+
+| other attack | result |
+|---|---|
+| A failure timeout of 10 s let a reading count that had taken as long, and so passed for an error of 5 s. | Found by reading. None counts after 2 s. |
+| `restore` leaves out expired keys by the first answer to `TIME`, which could be the guess of a node in doubt. | Found by reading. It now asks by a script, which such a node refuses. |
+| `status` called the coordinator's right clock wrong, by the guesses of nodes in doubt. | Fixed. |
+| 19 machines restart with 9 fast, and a third of all pairs hear no clocks of each other. So do 21 nodes on 7 machines. | No key was lost. In 10 of 24 seeds nobody heard a majority, and the doubt lasted as long as the partition. |
+| With several nodes on a machine, nobody asks those that do not speak for it, so no question shows them a pause. | Their backups' answers now do. |
+| Clusters of up to six machines with two down, and a restart (read, not run). | Five or six have a majority. Three or four had no recovery in 72ec694d either. |
+
 ## The limits
 
-The first two have counterexamples in the model's tests. In each, a node sees just what it would see if the others were the wrong ones.
-
-- If every node has restarted, and half of the machines stay away for two minutes more, the clocks of the rest decide.
-- While the right wall clocks are no majority, machines whose monotonic clocks stood still together can set the rest back, if they are most of those that are up.
-- A master that was paused with *all* its clocks standing still, and was not declared dead, learns of that from the questions that have queued up for it. With two threads, a client's write can reach it just before those do, and then gets a deadline that is early by the length of the pause. Closing that would cost each write with a lifetime a round trip before it runs.
+- While the right wall clocks are no majority, the time is wrong if no machine with a right clock has kept it: all that have a time have drifted or stood still together. No node can then see any difference from a healthy cluster with the same machines down,
+  so only refusing lifetimes whenever a majority is missing would help. The model has the counterexample, and finds none if one sound machine is up and each node asks all.
+- From ten machines on, a node learns of a split only from its panel. It stays sure while all of those err with it, and it takes a census at most every 100 s at full size. That was argued, and tried only with 19 machines.
 
 `known_bug_once_with_the_right_time_is_refused_after_clocks_were_fast` did not fall out. There most clocks are wrong, and [the refusal is needed](bugs/future-watermark.md) for as long as receipts are dropped at all.
