@@ -52,6 +52,30 @@ The client's histogram has steps of 8 µs, and it is itself the limit in the sec
 We had guessed that the three sends were the cost, and that larger batches would win it back. Both guesses were wrong: most of it is the round trip itself, which even one backup costs, and waiting for a batch only idles the master.
 Asking fewer backups would make every read rest on their clocks, for a gain of a seventh.
 
+On a quicker machine, which was busy and gave the cluster six cores, the lone `GET` took 47 to 63 µs, against 15 to 23 for 72ec694d (three runs each).
+
+### Under faults
+
+A stock cluster client sent steady traffic to 20 to 100 nodes on those 32 cores, and each fault was made once. No answer was wrong, and the counts of errors were 0. These are the longest waits of other masters' keys, in ms.
+
+| fault | requests a second | 72ec694d | this build | reads' p99, ms |
+|---|---|---|---|---|
+| a backup's disk is slow, then one pauses, then one dies | 20,000 | 43 | 29 | 0.7 and 1.2 |
+| a crash among slow disks | 20,000 | 51 | 69 | 1.0 and 2.1 |
+| a master is paused, and wakes | 10,000 | 44 | 55 | 0.6 and 0.8 |
+| a crash, on a host that withheld a tenth of its CPU | 75,000 | 209 | 232 | 92 and 263 |
+| a machine falls silent | 75,000 | 135 | 326 | 6 and 205 |
+
+**Where 100 nodes nearly fill one machine, confirmations tip it over.** Each read wakes three more processes. We repeated the last row three times with 1a49b276. The host withheld CPU in the first round, which gave the highest figures of "all three".
+
+| asking | CPU for each request, µs | reads' p99, ms | other keys' longest wait | until all keys were back |
+|---|---|---|---|---|
+| nobody (unsafe) | 226 to 233 | 4 to 7 | 166 to 211 | 470 to 522 |
+| all three | 276 to 290 | 45 to 367 | 255 to 624 | 576 to 997 |
+| only one | 271 to 274 | 39 to 52 | 161 to 191 | 500 to 548 |
+
+So a stock client that does not pipeline costs a quarter more CPU there, and asking one backup wins back little of it. This is open. The next thing to try is to spare the master a whole turn for each answer.
+
 ## A late backup
 
 Asking all three would stop reads whenever one is silent, for the 100 to 150 ms until its head is left, and for good without a coordinator. Leaving the head sooner would turn each hiccup into three syncs.
