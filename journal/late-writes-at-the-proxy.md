@@ -56,7 +56,8 @@ A late `HSET` or `LPUSH` in such a part still runs, since the transaction would 
 - At first a full socket passed for an open one once reading on had used up its room. The reply to the first write then brought the reset, but the second write had left in the same turn (`no_further_write_begins_if_the_close_is_still_on_the_clients_machine`). Now only the oldest write goes, and the next waits until its reply is acknowledged.
 - A write that had been late was sent again with 20 ms of grace, as the design said. As a failover ended, that replaced 12 of 618 newer values. The first repeat now has none: 0 of 1,516. The owner's start was made more exact at the same time, so the two gains were not measured apart.
 - A watched transaction got such a grace at its only attempt. A run with overloaded cores lost one value of 1,532 in a way that fits this.
-- With 20 ms for loaders too, eight healthy loaders of a hot key lost 1 write of 160,000.
+- A script went in a task of its own, and so left after a plain write that had arrived just behind it. With random pauses, that replaced 2 values in 8 runs of about 300 closes at once each. A trace of one showed the close being noticed 2 ms after the later write was taken, so nothing had ordered the two. A job's first attempt now leaves at once. A close that late still leaves retries unordered.
+- With 20 ms for loaders too, eight healthy loaders of a hot key lost 1 write of 160,000. With 250 ms, that still happened in 2 of 23 runs at a load of 75 on 32 cores, and has not been traced.
 
 ## In the simulator
 

@@ -11,6 +11,7 @@ use crate::machine::{
 use crate::map::Node;
 use crate::output::Output;
 use crate::replies;
+use futures_util::FutureExt;
 use scatterback_client::Error;
 use scatterback_client::routing::pause;
 use scatterback_protocol::late::{Sighting, Socket, Verdict};
@@ -181,7 +182,16 @@ impl Pipeline {
             output.fill(place, &replies::of(result, cluster));
             held.into_iter().for_each(|slot| this.release(slot));
         });
-        self.submit_job(ask, slots, || drop(spawn_local(job)));
+        let (job, has_begun) = (job.shared(), Rc::new(Cell::new(false)));
+        let (task, begun) = (job.clone(), has_begun.clone());
+        self.submit_job(ask, slots, move || {
+            begun.set(true);
+            spawn_local(task);
+        });
+        // Its first attempt leaves now, or a later client's plain write would overtake it.
+        if has_begun.get() {
+            job.now_or_never();
+        }
     }
 
     /// Replies have gone to the socket.

@@ -364,6 +364,24 @@ fn a_client_that_half_closes_overtakes_no_connection_that_is_not_yet_accepted() 
     assert_order(&rig, "slow", "new");
 }
 
+/// The script's client has closed, but a busy machine has yet to deliver that.
+#[test]
+fn no_write_overtakes_a_script_that_has_arrived_just_before_it() {
+    let rig = Rig::new(1, |_| None);
+    let [mut older, mut newer] = [(); 2].map(|()| rig.connect());
+    older.ask("SET k 1", 1);
+    newer.ask("SET k 2", 1);
+    rig.while_paused(|| {
+        older.ask("EVAL old 1 k", 0);
+        sleep(MOMENT);
+        newer.ask("SET k new", 0);
+    });
+    for mut client in [older, newer] {
+        client.read(1);
+    }
+    assert_order(&rig, "old", "new");
+}
+
 #[test]
 fn a_loader_whose_close_lagged_is_not_stopped_at_the_end_of_its_input() {
     // On a busy machine, it may lag by so much that it has given up, or the other may stand still.
