@@ -106,7 +106,7 @@ The margin is all on the master's side, so new owners wait no longer than before
 ## What a review tried
 
 **It found a stale read after two pauses that were far apart** (78ddd657). A sender's clock stood still for 10 s while its connection was idle, and later the master's. By the old sample, the next stamp still lay within the lease.
-A hypervisor that empties a host does just that. A sample now counts only if it is less than a lease older than the grant, so a connection that has been idle for longer pays one round trip. The model had missed it, since it takes any two such pauses for the stated limit.
+A hypervisor that empties a host does just that. A sample now counts only if it is less than a lease older than the grant, so a connection that has been idle for longer pays one round trip. The model had missed it, since its sender's clock stands still only together with the master's.
 
 These were read, and showed nothing more:
 
@@ -115,7 +115,7 @@ These were read, and showed nothing more:
 - A ticket that outlives a move or an incarnation is harmless, since the slot came later than the request. A repeated datagram has an old ticket, and a restarted backup another incarnation.
 - A container that makes up its own boot id passes for another machine. It then falls under the limit of two machines that are paused together.
 
-On real processes, a stock client's longest read was as follows, in ms. Each pause lasted 150 ms, and neither build refused a read. TLS and mixed builds were not run.
+On real processes, a stock client's longest read was as follows, in ms. Each pause lasted 150 ms, and neither build refused a read. In a cluster that was half of each build, 6,000 reads took at most 3 ms. TLS was not tried.
 
 | | 72ec694d | now |
 |---|---|---|

@@ -93,7 +93,7 @@ These are medians of three runs of `SET ... EX` from a stock client. Four nodes 
 | 50 clients, thousands a second | 68 (35 to 68) | 42 (41 to 55) |
 | 16 pipelines of 32 | 359 (323 to 398) | 278 (260 to 311) |
 
-**A split time is a doubt.** A clock that is slewed takes the kept time with it, so the second point had been wrong to say that a wrong wall clock never gets in.
+**A split time is a doubt** (a5775ade). A clock that is slewed takes the kept time with it, so the second point had been wrong to say that a wrong wall clock never gets in.
 With three of seven clocks gaining a twelfth and only *one* right machine down, a key expired early in the simulator. Now a time that most keep does not count while some machine keeps another, which its own wall clock bears out and which the missing machines could prove right.
 That also covers machines that stood still together. Following the earliest time would have lost keys to slow clocks. A single drifting or paused machine causes such a doubt only while half of all are missing.
 
@@ -104,7 +104,8 @@ That also covers machines that stood still together. Following the earliest time
 | `status` called the coordinator's right clock wrong, by the guesses of nodes in doubt. | Fixed. |
 | 19 machines restart with 9 fast, and a third of all pairs hear no clocks of each other. So do 21 nodes on 7 machines. | No key was lost. In 10 of 24 seeds nobody heard a majority, and the doubt lasted as long as the partition. |
 | With several nodes on a machine, nobody asks those that do not speak for it, so no question shows them a pause. | Their backups' answers now do. |
-| Clusters of up to six machines with two down, and a restart (read, not run). | Five or six have a majority. Three or four had no recovery in 72ec694d either. |
+| Four, five or six machines with two down, and six with three. One clock jumps, and then all nodes restart. | Each read all 500 keys, as in 72ec694d (real processes). We had wrongly assumed that a recovery needs three machines, so two of four now count as half too. |
+| All clocks are stepped by -2 h, +5 min and back, with three of six nodes upgraded, under an old and a new coordinator. | All nodes followed each step within 2.5 s (real processes). Keys expired only at the step ahead by nearly two hours, as the manual says. |
 
 ## The limits
 

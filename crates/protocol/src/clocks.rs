@@ -184,10 +184,10 @@ impl Ballot {
         let is_half = |&wall: &i64| are_given_up && agreeing(&walls, wall) * 2 >= self.machines;
         let are_enough = self.votes.len() >= self.machines.min(COPIES);
         let time = match self.votes.len() >= self.machines || !walls.iter().any(may_win) {
-            true => median(self.kept()).or_else(|| median(walls)),
+            true => (median(self.kept()).or_else(|| median(walls))).filter(|_| are_enough),
             false => walls.iter().copied().find(is_half),
         };
-        time.filter(|_| self.is_census && are_enough)
+        time.filter(|_| self.is_census)
     }
 
     /// Whether the machines that have not answered could give this one of the `walls` a majority.
@@ -268,6 +268,24 @@ fn agreeing(clocks: &[i64], with: i64) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// They can still recover a log, and serve its reads.
+    #[test]
+    fn two_machines_come_by_a_time_if_they_are_half_of_all() {
+        let time = |machines, are_given_up| {
+            let ballot = Ballot {
+                votes: vec![Vote::new(Time(0), 7, None); 2],
+                asked: 2,
+                is_census: true,
+                machines,
+            };
+            ballot.last_resort(are_given_up)
+        };
+        assert_eq!(
+            [time(4, true), time(4, false), time(5, true)],
+            [Some(7), None, None]
+        );
+    }
 
     /// Half of the delay would pass for an error of the clock.
     #[test]
