@@ -5,8 +5,9 @@ use crate::clients::{Charge, Client};
 use crate::foresight::{Change, Foresight};
 use crate::link::read_more;
 use crate::pipeline::Pipeline;
-use scatterback_protocol::late::READ_ON_BYTES;
+use scatterback_protocol::late::{GRACE, READ_ON_BYTES};
 use scatterback_resp::parser::Parser;
+use scatterback_runtime::unread_bytes;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -19,10 +20,13 @@ use tokio::time::Instant;
 
 /// A smaller chunk is joined by the next.
 const CHUNK_BYTES_MIN: usize = 4 << 10;
+/// One read takes at least this much if the socket has it, even through TLS.
+const LITTLE_BYTES: usize = 1 << 10;
 
 pub struct Input {
     pipeline: Rc<Pipeline>,
     state: RefCell<State>,
+    last_read: Cell<Option<Read>>,
     /// The last read had to wait. So its first byte came before the runtime last polled its sockets.
     pub has_waited: Cell<bool>,
 }
@@ -53,7 +57,7 @@ struct State {
 #[derive(Clone, Copy)]
 struct Read {
     ended: Instant,
-    /// When it began, if it has left nothing in the socket.
+    /// When it began, if it has taken all that had arrived by then.
     drained: Option<Instant>,
 }
 
@@ -69,6 +73,7 @@ impl Input {
                 queued: Vec::new(),
                 foresight: None,
             }),
+            last_read: Cell::default(),
             has_waited: Cell::new(false),
         })
     }
@@ -107,15 +112,29 @@ impl Input {
     }
 
     fn poll_more(&self, context: &mut Context, buffer: &mut Vec<u8>) -> Poll<Option<Read>> {
-        let (state, began) = (&mut *self.state.borrow_mut(), Instant::now());
+        let (began, last) = (Instant::now(), self.last_read.get());
+        let unread = || self.pipeline.host.socket.get().map_or(0, unread_bytes);
+        // The proxy may have stood still. Once a read has made room, the kernel's dates no longer show that.
+        let is_after_lull = last.is_none_or(|it| began - it.ended > GRACE / 2);
+        let has_piled_up = is_after_lull && unread() >= LITTLE_BYTES;
+        if has_piled_up {
+            self.pipeline.look();
+        }
+        let (state, length) = (&mut *self.state.borrow_mut(), buffer.len());
         if !state.has_ended {
             state.has_ended =
                 ready!(pin!(read_more(&mut state.reader, buffer)).poll(context)).is_err();
         }
-        Poll::Ready((!state.has_ended).then(|| Read {
+        let may_leave_some = has_piled_up
+            || !is_after_lull
+                && (buffer.len() >= length + LITTLE_BYTES
+                    || last.is_some_and(|it| it.drained.is_none()));
+        let read = Read {
             ended: Instant::now(),
-            drained: (buffer.len() < buffer.capacity()).then_some(began),
-        }))
+            drained: (!may_leave_some || unread() == 0).then_some(began),
+        };
+        self.last_read.set(Some(read));
+        Poll::Ready((!state.has_ended).then_some(read))
     }
 
     /// False at the end.

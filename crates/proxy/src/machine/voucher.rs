@@ -7,7 +7,7 @@ use super::{Ask, Host, Routes};
 use scatterback_client::Error;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{GRACE, LATE, Presence, Sighting, Socket, Verdict};
+use scatterback_protocol::late::{GRACE, LATE, Presence, Sighting, Socket, Verdict, earlier};
 use std::cell::Cell;
 use std::time::Duration;
 
@@ -62,19 +62,23 @@ impl Voucher {
             self.forget_last_wait(now);
         }
         self.input.set((self.drained_at.get(), now));
-        self.drained_at.update(|it| drained_at.unwrap_or(it));
+        if let Some(drained_at) = drained_at {
+            self.drained_at.set(drained_at);
+            self.change(|it| it.note_room(now));
+        }
         self.is_drained.set(drained_at.is_some());
         // This read has made room, and what comes now may have waited on the client's machine.
         if drained_at.is_none() && now - self.drained_at.get() > GRACE / 2 {
+            self.change(|it| it.note_poll(self.drained_at.get()));
             self.change(Presence::note_full);
             self.is_loader.set(true);
         }
     }
 
-    /// All that has been read is answered. Unless more lay in the socket, no close is stuck behind it.
+    /// All that has been read is answered. Unless more lay in the socket, the client is a loader no longer.
     fn forget_last_wait(&self, next_begins: Time) {
-        if self.is_drained.get() && !self.has_hung_up() && self.is_loader.take() {
-            self.presence.set(Presence::new(self.drained_at.get()));
+        if self.is_drained.get() && !self.has_hung_up() {
+            self.is_loader.set(false);
         }
         self.has_queued.set(false);
         self.change(|it| it.note_request(next_begins));
@@ -176,8 +180,4 @@ impl Voucher {
         change(&mut presence);
         self.presence.set(presence);
     }
-}
-
-fn earlier(time: Time, by: Duration) -> Time {
-    Time(time.0.saturating_sub(by.as_nanos() as u64))
 }

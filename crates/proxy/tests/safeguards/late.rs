@@ -569,3 +569,47 @@ fn a_worker_that_has_timed_out_takes_no_later_job() {
         assert_eq!(node.finally("LLEN old"), ":1", "{command}");
     }
 }
+
+/// Far more than a socket holds, so that a close stays on the client's machine until the proxy reads.
+fn set_large(client: &mut Connection, word: &str) {
+    let value = word.repeat(600_000 / word.len());
+    let request = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$600000\r\n{value}\r\n");
+    SockRef::from(&client.0)
+        .set_send_buffer_size(4 << 20)
+        .unwrap();
+    client.0.write_all(request.as_bytes()).unwrap();
+}
+
+#[test]
+fn a_large_value_that_was_given_up_at_a_paused_proxy_replaces_no_newer_one() {
+    let node = Node::new(Fault::Refuses);
+    let mut client = node.rig.connect();
+    client.ask("SET k first", 1);
+    node.rig.while_paused(|| {
+        set_large(&mut client, "stale");
+        sleep(PATIENCE * 2);
+        drop(client);
+        node.write_elsewhere("SET k new");
+    });
+    assert_eq!(node.finally("STRLEN k"), ":3");
+}
+
+#[test]
+fn a_client_that_closes_at_once_after_a_lull_loses_no_large_value() {
+    for has_sent_one in [false, true] {
+        let node = Node::new(Fault::Refuses);
+        let mut client = node.rig.connect();
+        if has_sent_one {
+            set_large(&mut client, "first");
+            client.read(1);
+        }
+        sleep(PATIENCE);
+        node.write_elsewhere("SET k new");
+        sleep(PATIENCE);
+        // It fits the socket, so the close leaves with it even on a busy machine.
+        SockRef::from(&client.0).set_tcp_cork(true).unwrap();
+        client.ask(&format!("SET k {}", "v".repeat(40_000)), 0);
+        drop(client);
+        assert_eq!(node.finally("STRLEN k"), ":40000");
+    }
+}
