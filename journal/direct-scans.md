@@ -59,3 +59,9 @@ Such a node refuses the new word, and is asked without it. Other clients of `INS
 The proxy's own cursor has room for 15 bits within a double, as before. So one change of log in 32,768 in the middle of a slot still goes unseen there.
 
 We read the other cursors for the same hole, and found none. `HSCAN`, `SSCAN` and `ZSCAN` go by a hash that is part of the format. A cursor of `CAPTURE`, which `snapshot` uses, names an assignment and works once. The Rust client has no scan.
+
+## A second reader's attacks
+
+- **The marks.** Logs are numbered in turn, apart from random leaps. So a slot's next log has the same 15 bits only after 32,768 joins, or by that chance. The 8 bits repeat every 255 joins, which a restart of 255 nodes can arrange, but no program of ours relies on them.
+- **Restarts during scans.** Through 13 deaths, no scan missed a key in silence: 63 at the proxy, 57 at one of 0.1.0, 62 with `CLUSTERSCAN` and 48 with redis-py, which was told to begin again 21 times. Nor did any of 164 with three nodes and the coordinator of 0.1.0.
+- **`CLUSTERSCAN` against Valkey 9.1.2.** Of 33 sets of arguments, two differed: the error's text for `SLOT x`, and where the invented cursor `0-{}-0` begins. Valkey also allows it within `MULTI`.

@@ -72,3 +72,26 @@ The machine was too busy to show a difference. Behind clients that keep hanging 
 - A node that is short of buffer memory stops reading on. It then runs a write whose close may be stuck, and scouts only what it has.
 - On a machine with a load of about 75 on 32 cores, half-closing loaders of a hot key lost 1 write of 160,000 through the proxy, in 2 of 23 runs at 9f9bfffc. That was not traced. A loader's first write has no reply to vouch for it.
 - A relay that acknowledges data for a closed client makes it look alive.
+
+## A second reader's attacks
+
+These ran against real processes, at a node and at the proxy.
+
+**Healthy writes were dropped, with no fault at all.** After one value of 40 kB, a connection stayed in doubt about a full socket for good. A later `INCR` with a close then counted as given up long ago, and was lost in 20 of 20 tries if anyone had written its key since.
+At the proxy, so was a large value or 2,000 commands on an idle connection. Release 0.1.0 lost none. Now the doubt ends once the socket has had room for 10 ms (06d75d60).
+And after a lull the proxy looks at a pile of input *before* it reads, since a read lets in the rest and spoils the kernel's dates. That costs one `ioctl` for a request after a lull, and one for each read of 1 kB or more. We did not measure it.
+
+| remedy at the proxy | healthy writes | 900 kB given up at a paused proxy |
+|---|---|---|
+| None | 20 of 20 lost | 0 of 10 replaced |
+| Forget the doubt when all is answered and the socket is empty (718e50df) | lost after a lull of over 250 ms | 10 of 10, since that also holds in the middle of a request |
+| Look before the read, and end the doubt by time | 0 of 180 | 0 of 10 |
+
+A short read of TLS does not show that the socket is empty, so the kernel is asked. Some values are still replaced over TLS, 37 of 120 in the worst scene. Their number matched the sockets whose last data the kernel dated after the close, about 220 ms after the rest.
+We take that for a retransmission into a full socket, and so for a write that the network has delayed.
+
+**A paused proxy cannot always see a wait.** The kernel dates only a socket's last data, and nothing on a Unix socket. With `QUIT`, the farewell of TLS or a Unix socket, 10 of 10 values that were written at another proxy were replaced.
+Taking every close in a pause for a timeout would drop the writes of those who want no reply. So this stands in the guarantees.
+
+**What held.** Ten kinds of client appended to lists beside a rival, through 13 deaths and many pauses of nodes and proxies. They were redis-py with and without TLS, a loader like `redis-cli --pipe`, one with replies off, a client's own `ONCE`, split transactions, and loaders that half-close: by TCP, a Unix socket, a relay and a proxy of 0.1.0.
+Of 856 lists, five had a `-LATE`, all from loaders that half-close, and the rest were exact. With nodes of 0.1.0, all 540 were exact. We did not try flushes or an overflow of the ring.

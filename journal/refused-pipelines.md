@@ -45,3 +45,10 @@ In the same scene ioredis then had 0 wrong of 8,860 and 0 of 20,489. That scene 
 - On a shared connection, healthy keys wait behind a held one for as long as its fetch takes, and for 2 s at most.
 - A loader that never pauses has the rest of its writes refused after one `-TRYAGAIN`.
 - A node cannot see where a batch ends. A command that is still on the network when the refusal leaves looks like a retry, and runs. After a hold of 2 s the batch has long arrived, but not always after a refusal at once.
+
+## A second reader's attacks
+
+- **`-OOM` spread to reads and deletions.** With 100 callers of ioredis on one slot of a full node, 76% of the `GET`s and 82% of the `DEL`s got it. Release 0.1.0 served them all. No library retries that error, so it no longer stops what is behind it (abcf03b0).
+- **Moves, crashes and pauses showed no error.** The same callers made 134,000 calls through two drains, and 388,000 through a crash and two pauses. When a node closes a connection, ioredis sends its commands again in any order, which left 7 and 41 keys wrong in two runs, and 10 with 0.1.0.
+- **Proxies and the Rust client of 0.1.0** send `CLIENT NO-HOLD ON` too, so nothing changes for them.
+- **Holding seems to delay a recovery's newest keys.** In a small, cold recovery on three busy cores, a probe of one fresh key in each slot ended after 386, 418 and 510 ms, and with 0.1.0 after 339, 120 and 219 ms. The other figures were alike, and no answer was wrong. We guess that probes waited behind a held one. It needs measuring on a quiet machine.

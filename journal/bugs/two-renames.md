@@ -16,3 +16,8 @@
 **Cost.** No more round trips, since both keys are watched at once, but a second private connection. A `RENAME` onto a key that others write without a break must try again, and may get `-UNAVAILABLE` at its timeout. A `RENAMENX` onto such a key answers 0.
 
 **What would not do.** Checking the old key again after the copy comes too late, since the copy has then destroyed the only newer value.
+
+**Attacks.** Three clients at two proxies each set and renamed one key, and the newest value stayed in 300 of 300 rounds. But 67 rounds had an `-INDOUBT`, and 21 with release 0.1.0. Three renamings in a ring never left no key.
+Onto a key that four clients kept incrementing, a `RENAME` took 19 to 124 ms, and 2 to 4 ms before. None timed out, but quicker writers could bring that about.
+
+**A move that a proxy of 0.1.0 settles.** By reading, it puts the element back and leaves the copy of the note in the transit list, which stays as a small stray key. The note cannot pass for an element, since the move is no longer expected by then.
