@@ -197,8 +197,8 @@ impl Machine {
         );
     }
 
-    /// Returns the first line that the server says, and then kills it. It never finds an etcd to
-    /// become.
+    /// Returns the first line that the server says besides its version, and then kills it. It never
+    /// finds an etcd to become.
     fn start(&self, line: &str, variables: &[(&str, &str)]) -> String {
         let mut command = self.command(line);
         command.env_clear().envs(variables.iter().copied());
@@ -206,9 +206,11 @@ impl Machine {
             .env("SCATTERBACK_CONFIG", "settings.toml")
             .env("PATH", self.dir.path());
         let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
-        let said = BufReader::new(child.stderr.take().unwrap()).lines().next();
+        let lines = BufReader::new(child.stderr.take().unwrap()).lines();
+        let version = concat!("Scatterback ", env!("CARGO_PKG_VERSION"));
+        let said = lines.map(Result::unwrap).find(|it| !it.contains(version));
         child.kill().and_then(|()| child.wait()).unwrap();
-        said.unwrap().unwrap()
+        said.unwrap()
     }
 
     fn command(&self, line: &str) -> Command {
