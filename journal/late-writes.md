@@ -46,6 +46,19 @@ A server sees only packets and their times. In each row, two clients cause the s
 
 The stamp travels in a word of `ONCE`. A command of its own would cost a parse for each write, and a stamp in the sender's clock would become *later* with each delay, which is the unsafe side.
 
+## A master whose clock has stood still
+
+After a hidden pause, an abandoned write's stamp had not expired by the master's clock, and it replaced a newer value in 2 of 1,500 seeds. Nothing in that write shows the pause, but the newer write can.
+So a stamp also says when it was sent. One from the future tells the master how much time it has lost, which it takes off all stamps and adds to its readings. That costs 8 bytes and one comparison.
+
+| version | first of the script's twelve seeds to fail | why |
+|---|---|---|
+| The master takes the lost time from stamps. | 7 | By reading, a proxy set its idea of the clock back at the next reading, and then had nothing to show. |
+| A proxy never sets it back. | 3 | The lost time was too short by the write's time on the way. |
+| **The master adds 20 ms to each pause that it learns of.** | none | An early stamp costs only a round trip. |
+
+A newer write that comes from a direct client, or over a link that is newer than the pause, has no clock to show. To the master, that is a write which the network has delayed.
+
 ## Wrong guesses
 
 - **That only the slot of the held request need wait.** Random clients in `departures.rs` showed a write passing one that lay behind the held request, for another slot. The line now parses ahead for those slots.

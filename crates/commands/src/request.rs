@@ -62,6 +62,7 @@ impl Default for Standing<'_> {
     fn default() -> Self {
         let stamp = late::Stamp {
             until: Time::NEVER,
+            sent: Time(0),
             writer: 0,
             finishes: false,
         };
@@ -492,7 +493,9 @@ impl<'a> Request<'a> {
         let is_late = is_inherited && !Mutant::IgnoreEarlierOwner.is_on()
             || self.shared.written.conflicts(stamp) && !Mutant::RunLateWrites.is_on();
         match is_late {
-            true if self.standing.is_forwarded => Err(Stop::Refused(late(self.clock.now).into())),
+            true if self.standing.is_forwarded => Err(Stop::Refused(
+                late(self.shared.written.reading(self.clock.now)).into(),
+            )),
             true => Err(Stop::Held(slot, Cause::Late)),
             false => Ok(()),
         }

@@ -10,7 +10,7 @@ use crate::table::Command;
 use foldhash::fast::FixedState;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::Stamp;
+use scatterback_protocol::late::{GRACE, Stamp};
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -19,6 +19,8 @@ use std::ops::Range;
 const ENTRIES_MAX: usize = 1 << 17;
 /// This bit of a key's hash says that all of its value was replaced.
 const OVERWRITTEN: u64 = 1;
+/// Whatever a sender claims, a reading of the clock still fits a reply.
+const LOST_NS_MAX: u64 = 1 << 60;
 
 pub struct Written {
     /// The keys that the running request has named.
@@ -31,6 +33,8 @@ pub struct Written {
     index: foldhash::HashMap<u64, Writers>,
     /// The entries that the index covers, counted from the first that there ever was.
     indexed: Range<usize>,
+    /// For how long senders have shown this node's clock to have stood still.
+    lost_ns: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -76,11 +80,32 @@ impl Default for Written {
             known_since: Time(0),
             index: Default::default(),
             indexed: 0..0,
+            lost_ns: 0,
         }
     }
 }
 
 impl Written {
+    /// The clock by which senders stamp their writes. It makes up for the pauses that are known.
+    pub fn reading(&self, now: Time) -> Time {
+        Time(now.0 + self.lost_ns)
+    }
+
+    /// Puts a sender's stamp on this node's own clock. One that was sent in the future shows a pause, in
+    /// which the stamps before it have expired.
+    #[inline]
+    pub fn adopt(&mut self, mut stamp: Stamp, now: Time) -> Stamp {
+        let ahead_ns = stamp.sent.0.saturating_sub(now.0);
+        if ahead_ns > self.lost_ns {
+            // The pause was longer by the write's time on the way. Too long a one costs only round trips.
+            self.lost_ns = ahead_ns.min(LOST_NS_MAX) + GRACE.as_nanos() as u64;
+        }
+        if stamp.until != Time::NEVER {
+            stamp.until = Time(stamp.until.0.saturating_sub(self.lost_ns));
+        }
+        stamp
+    }
+
     #[inline]
     pub fn begin_request(&mut self) {
         self.named.clear();
@@ -187,6 +212,7 @@ mod tests {
         written.name(&key.to_le_bytes(), true);
         written.conflicts(Stamp {
             until: Time(until),
+            sent: Time(until),
             writer,
             finishes: false,
         })

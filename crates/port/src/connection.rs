@@ -514,6 +514,7 @@ impl Connection {
         }
         Stamp {
             until,
+            sent: context.clock.now,
             writer: self.session.id,
             finishes: false,
         }

@@ -18,13 +18,15 @@ pub const READ_ON_BYTES: usize = 16 << 20;
 /// A master's refusal begins with this. The next word is a reading of its clock.
 pub const LATE: &str = "LATE";
 const DOUBLINGS_MAX: u32 = 10;
-const STAMP_BYTES: usize = 18;
+const STAMP_BYTES: usize = 26;
 
 /// What a sender says of a write. It follows the digits of `ONCE`'s `sent-ms`, in the same word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
     /// The client had not given up by this time, on the master's clock.
     pub until: Time,
+    /// That clock had reached this when the write was sent, unless it has stood still.
+    pub sent: Time,
     /// Stands for the client's connection, whose own writes make none of its others late.
     pub writer: u64,
     /// The write is the rest of a transaction that has begun. It is never refused, but its plain
@@ -37,7 +39,8 @@ impl Stamp {
         let mut bytes = [b':'; STAMP_BYTES];
         bytes[1] = self.finishes.into();
         bytes[2..10].copy_from_slice(&self.until.0.to_le_bytes());
-        bytes[10..].copy_from_slice(&self.writer.to_le_bytes());
+        bytes[10..18].copy_from_slice(&self.sent.0.to_le_bytes());
+        bytes[18..].copy_from_slice(&self.writer.to_le_bytes());
         bytes
     }
 
@@ -49,11 +52,12 @@ impl Stamp {
         let (digits, [_, mode @ (0 | 1), numbers @ ..]) = word.split_at(start) else {
             return None;
         };
-        let (&[until, writer], []) = numbers.as_chunks() else {
+        let (&[until, sent, writer], []) = numbers.as_chunks() else {
             return None;
         };
         let stamp = Stamp {
             until: Time(u64::from_le_bytes(until)),
+            sent: Time(u64::from_le_bytes(sent)),
             writer: u64::from_le_bytes(writer),
             finishes: *mode == 1,
         };
@@ -339,6 +343,7 @@ mod tests {
     fn a_stamp_survives_its_encoding_and_a_damaged_one_is_refused() {
         let stamp = Stamp {
             until: Time(u64::from(b':')),
+            sent: Time(5),
             writer: 7,
             finishes: true,
         };

@@ -65,7 +65,7 @@ pub fn client(request: &mut Request) -> Outcome {
     let (session, reply) = (&mut *request.session, &mut *request.reply);
     match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
         ("id", []) => reply.integer(session.id),
-        ("clock", []) => reply.integer(request.clock.now.0),
+        ("clock", []) => reply.integer(request.shared.written.reading(request.clock.now).0),
         // Addresses are reused, so proxies and our client ask this first on each connection.
         ("cluster", []) => {
             let cluster = request.shared.pubsub.cluster.ok_or(NO_MAP)?;

@@ -48,6 +48,7 @@ fn parse_id<'a>(request: &mut Request<'a>) -> Outcome<RequestId<'a>> {
     };
     let (sent_ms, stamp) = Stamp::split(request.args[4]).ok_or(NOT_NUMBERS)?;
     if let Some(stamp) = stamp {
+        let stamp = request.shared.written.adopt(stamp, request.clock.now);
         (request.standing.stamp, request.standing.is_forwarded) = (stamp, true);
     }
     let (seq, acked) = (number(request.args[2])?, request.args[3]);

@@ -80,6 +80,7 @@ fn expiring_stamp(rig: &mut Rig) -> Stamp {
     rig.wait_ms(1);
     Stamp {
         until,
+        sent: until,
         writer: 77,
         finishes: false,
     }

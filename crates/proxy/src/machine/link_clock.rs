@@ -1,5 +1,5 @@
-//! A master's clock, as one link knows it. What it makes of the proxy's times is never too late, since
-//! a stamp that is too early costs only a round trip.
+//! A master's clock, as one link knows it. What it makes of the proxy's times is never later than that
+//! clock would show had it kept running, since a stamp that is too early costs only a round trip.
 
 use scatterback_client::Error;
 use scatterback_client::routing::error_of;
@@ -42,9 +42,9 @@ impl LinkClock {
     }
 
     /// Takes the answer to `CLIENT CLOCK`.
-    pub(super) fn note_answer(&self, answer: &[u8], asked: Time, now: Time) -> Result<(), Error> {
+    pub(super) fn note_answer(&self, answer: &[u8], now: Time) -> Result<(), Error> {
         match (frames::integer(answer), frames::error(answer)) {
-            (Some(reading), _) => self.learn(Time(reading as u64), asked, now),
+            (Some(reading), _) => self.learn(Time(reading as u64), now),
             (_, Some(text)) if !text.starts_with("ERR") => return Err(error_of(text.into())),
             _ => self.knowledge.set(Knowledge::Unable),
         }
@@ -56,7 +56,7 @@ impl LinkClock {
         if let Error::NoEffect(why) = failure
             && let Some(reading) = NodeClock::reading_in(why)
         {
-            self.learn(reading, Time(0), now);
+            self.learn(reading, now);
         }
     }
 
@@ -70,10 +70,10 @@ impl LinkClock {
         })
     }
 
-    /// The node took the reading between `asked` and `now`. One that has waited behind other replies
-    /// does not replace a better one, unless it shows that the node's clock has lost time.
-    fn learn(&self, reading: Time, asked: Time, now: Time) {
-        if self.translate(now) <= Some(reading) || self.translate(asked) > Some(reading) {
+    /// A reading that has waited behind other replies does not replace a better one. Nor does one of a
+    /// clock that has stood still, since the next stamp is to show that to the node.
+    fn learn(&self, reading: Time, now: Time) {
+        if self.translate(now) <= Some(reading) {
             let mut clock = NodeClock::default();
             clock.learn(reading, now);
             self.knowledge.set(Knowledge::Reading(clock));
@@ -96,16 +96,16 @@ mod tests {
 
     fn translation_after(reading_ms: u64) -> u64 {
         let clock = LinkClock::default();
-        clock.learn(Time(5000 * MS), Time(0), Time(0));
-        clock.learn(Time(reading_ms * MS), Time(64 * MS), Time(128 * MS));
+        clock.learn(Time(5000 * MS), Time(0));
+        clock.learn(Time(reading_ms * MS), Time(128 * MS));
         clock.translate(Time(128 * MS)).unwrap().0 / MS
     }
 
     #[test]
-    fn a_delayed_reading_is_ignored_unless_it_shows_that_the_clock_has_lost_time() {
+    fn a_reading_never_sets_the_clock_back() {
         assert_eq!(
             [5128, 5070, 5010].map(translation_after),
-            [5128, 5126, 5010]
+            [5128, 5126, 5126]
         );
     }
 }

@@ -335,16 +335,12 @@ impl<H: Host> Pipeline<H> {
         link: &H::Link,
         then: impl FnOnce(Result<(), Error>) + 'static,
     ) {
-        let (this, clock, asked) = (
-            self.clone(),
-            link.clock().clone(),
-            self.host.routes().time(),
-        );
-        clock.note_question(asked);
+        let (this, clock) = (self.clone(), link.clock().clone());
+        clock.note_question(self.host.routes().time());
         let question = Command::keyless("CLIENT").arg("CLOCK");
         link.send(question, encode_one, move |_, outcome| {
             let now = this.host.routes().time();
-            let learnt = outcome.and_then(|answer| clock.note_answer(answer, asked, now));
+            let learnt = outcome.and_then(|answer| clock.note_answer(answer, now));
             then(learnt.map_err(|error| Kind::Question.weigh(error)))
         });
     }
@@ -413,11 +409,13 @@ impl<H: Host> Pipeline<H> {
             if Mutant::ProxyRenewsTicket.is_on() {
                 ticket.renew();
             }
-            ticket.stamp = clock.translate(until).map(|until| Stamp {
-                until,
-                writer: self.id,
-                finishes,
-            });
+            ticket.stamp =
+                (clock.translate(until).zip(clock.translate(time))).map(|(until, sent)| Stamp {
+                    until,
+                    sent,
+                    writer: self.id,
+                    finishes,
+                });
             if ticket.stamp.is_none() && !course.must_finish {
                 (self.unstamped.borrow_mut()).insert(course.slot, (way, ticket.withdrawal()));
             }

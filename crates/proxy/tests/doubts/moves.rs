@@ -230,7 +230,8 @@ fn an_abandoned_move_is_settled_under_a_clients_login_if_the_proxys_cannot_write
         _ => RUN.into(),
     });
     let mut rig = rig.with_jobs();
-    rig.connect().ask(&format!("AUTH game old;{MOVE}"), 1);
+    let mut worker = rig.connect();
+    worker.ask(&format!("AUTH game old;{MOVE}"), 1);
     eventually(|| count(&rig.seen(), PUSH) > 0);
     (rig.proxy, rig.proxy_life) = start_proxy(rig.node.addr, LONG_TIMEOUT, Some(own_login()));
     assert_eq!(rig.connect().ask("AUTH other secret", 1), "+OK");

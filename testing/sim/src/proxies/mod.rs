@@ -89,12 +89,10 @@ impl Proxies {
     }
 }
 
-/// The story of an ordinary seed. A master whose clock stands still takes stamps for later than they are, so
-/// this storm hides no pauses.
+/// The story of an ordinary seed.
 pub fn storm_through_proxies(world: &mut World) {
     through_proxies(world, |world| {
         let mut nemesis = Nemesis::new(world);
-        nemesis.hide_no_pauses();
         let duration = world.timeout() * world.rng.u32(8..24);
         nemesis.storm(world, duration);
     })

@@ -74,6 +74,7 @@ fn forward(world: &mut World, subject: Subject, key: &str, stamps: &[Time]) {
     };
     let stamp = Stamp {
         until: stamps[owner],
+        sent: stamps[owner],
         writer: u64::MAX,
         finishes: false,
     };

@@ -32,8 +32,7 @@ fn nor_does_one_that_has_waited_at_a_paused_master() {
 }
 
 #[test]
-#[should_panic(expected = "ran after its client's later write")]
-fn known_bug_an_abandoned_write_can_run_late_at_a_master_whose_clock_has_stood_still() {
+fn nor_does_one_at_a_master_whose_clock_has_stood_still() {
     play(4, |world| {
         through_proxies(world, |it| pause_each_master(it, true))
     });
