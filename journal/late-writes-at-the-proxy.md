@@ -83,3 +83,11 @@ Processor time of the proxy for each request, with 50 clients and pipelines of 3
 | `GET`, busier | 1.82 µs | 1.65 µs | 1.76 µs |
 
 Scattered writes mostly wait for memory, and the first core made each batch larger. The two remedies were measured only together. Lone requests differed by less than the noise.
+
+With input listed ahead again (718e50df), a third session gave 3.60 µs for a scattered `SET` against the old proxy's 3.24, 1.63 against 1.50 for a hot key, and 31.5 against 33.6 for a lone one.
+So pipelined writes are between 9% cheaper and 11% dearer, and only a quiet machine can say which. Reads no longer compare, since the nodes now confirm those of the old proxy with their backups.
+
+## Open
+
+`no_further_write_begins_if_the_close_is_still_on_the_clients_machine` failed once in a run of all the proxy's tests, and then in 1 of 20 copies that shared four cores, where one later batch was sent to a node that takes no stamps.
+The cause is not known. A guess is that a socket with under 32 KiB unread passed for open while the close was still stuck. The test is unchanged.
