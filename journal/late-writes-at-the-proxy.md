@@ -70,7 +70,7 @@ The story found three things.
 
 - A loader's silence was counted from its request's date, which reading a full socket renews. So behind a paused proxy, a loader that had long given up had its oldest write run (3 of 1,500 seeds).
 - A socket that had once been full stayed so in the judgement, and a later close at once passed for a timeout (30 of 882).
-- **A master whose clock has stood still** takes the stamps from before and during that pause for later than they are, and runs an abandoned write (2 of 1,500). This is open. The ordinary story hides no pauses, and an expected failure does.
+- **A master whose clock has stood still** takes the stamps from before and during that pause for later than they are, and runs an abandoned write (2 of 1,500). It has [since been fixed](late-writes.md#a-master-whose-clock-has-stood-still).
 
 ## Cost
 
