@@ -107,4 +107,6 @@ We take that for a retransmission into a full socket, and so for a write that th
 Taking every close in a pause for a timeout would drop the writes of those who want no reply. So this stands in the guarantees.
 
 **What held.** Ten kinds of client appended to lists beside a rival, through 13 deaths and many pauses of nodes and proxies. They were redis-py with and without TLS, a loader like `redis-cli --pipe`, one with replies off, a client's own `ONCE`, split transactions, and loaders that half-close: by TCP, a Unix socket, a relay and a proxy of 0.1.0.
-Of 856 lists, five had a `-LATE`, all from loaders that half-close, and the rest were exact. With nodes of 0.1.0, all 540 were exact. We did not try flushes or an overflow of the ring.
+Of 856 lists, five had a `-LATE`, all from loaders that half-close, and the rest were exact. With nodes of 0.1.0, all 540 were exact.
+Such a loader got no `-LATE` without faults or during orderly stops, and 12 in 58 runs with a proxy that was paused for up to 700 ms. Its close is then stuck behind a full socket, like that of one who has given up.
+A flush, or 140,000 other keys, while a proxy was paused cost no client its write, whether it stayed or closed at once. The writes of those who had given up did not run.
