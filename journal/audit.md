@@ -14,10 +14,11 @@ Its run at c973a552 kept 77. It broke P5, P57 beside two hung disks, and P81, si
 Its run at 12331f3d kept 79 and broke P5. One of the 79 was checked afterwards, since its scenario could not start.
 Its last whole run, at 4315e2bd, also kept 79 and broke P5.
 Some earlier runs broke P81 too, and P5 beside a slow disk.**
+[The runs for release 0.2.0](#the-runs-for-release-020) have 23 more promises. They found no illegal history that was the product's fault, but seven newer values that a departed client's write had replaced, and P5 is still broken.
 
 ## The audit in this repository
 
-[testing/audit](../testing/audit/README.md) has the program and its [82 promises](../testing/audit/PROMISES.md). It checks 80 of them, in 70 scenarios. Up to 954f715, it checked 76 of 80, in 58.
+[testing/audit](../testing/audit/README.md) has the program and its [105 promises](../testing/audit/PROMISES.md). It checks 100 of them, in 87 scenarios. Up to release 0.1.0, it checked 80 of 82, in 70. Up to 954f715, it checked 76 of 80, in 58.
 [Some scenarios had to change](changed-fault-tests.md) with the fixes. Every whole run is listed here. The machine had 32 cores. In all but [the run at 6737967](#the-run-at-6737967) it was overloaded with other work, so the audit ran at a
 raised priority. Before 6737967, two timed scenarios ran at once, beside untimed ones. No history in these runs was illegal, apart from the losses that a scenario accepts on purpose.
 
@@ -291,6 +292,57 @@ P5 broke twice in `no-coordinator`, with the coordinators down and then with the
 Of the review's 98 scripts, 93 behaved, three failed, and two could not set up their fault. Those five are as [at f1c3988f](#the-run-at-f1c3988f), among them the stale read of `loss/paused_clock`. All six corrected copies behaved.
 
 This build has the fixes cf0fd2ed and 4315e2bd. The fix ddeb6f8d came after it, so only [the eight scenarios above](#the-run-at-12331f3d) cover that.
+
+### The runs for release 0.2.0
+
+A review had found that the list still described the manual of 3f21284, and three of its six bugs lay in the gaps. Someone who wrote none of the product's code added P83 to P105, and 17 scenarios.
+The new kinds of client [ride along](../testing/audit/README.md#the-riders) in 16 of those, and do not get a scenario each. So every one meets every fault, and that is how the first two losses below were found. The older scenarios keep their faults, loads and limits.
+
+These runs used optimised development builds, and nodes with one thread. Up to seven scenarios shared five cores, at a load of 47 to 127, so **their times mean little**. No single build got a whole run.
+
+| commit | seed | scenarios | requests | faults | broken |
+|---|---|---|---|---|---|
+| d41011e2 | 9101 | 32 older ones, untimed. We stopped `upgrade`, which was too slow on those cores. | 10,912,070 | 257 | none |
+| d41011e2 | 9102 | 9 new ones, with peers on loopback | 5,738,684 | 126 | **P81**, twice; P83, through our set-up |
+| d41011e2 | 9103 | `hidden-pauses`, which we stopped halfway to free the cores | not judged | | |
+| 89df0c61 | 9104 | 8 new ones, with `pairs` and `upgrade-by-manual` | 5,661,444 | 146 | P99, through our fault |
+| 89df0c61 | 9105 | `torn` and `restore-again`, both mended | 482,414 | 12 | P25 and P90, through our fault |
+| 89df0c61 | 9106 | the first `stutter` | 395,744 | 1 | none |
+| 89df0c61 | 9107 | `stutter`, with more clients | 279,687 | 1 | **P89**, once |
+| d39b37f9 | 9108 | `stutter`, with moves too | 516,731 | 1 | **P89**, four times |
+| d39b37f9 | 9109 | 14 older ones, untimed, with `upgrade` | 5,872,966 | 90 | none |
+| d39b37f9 | 9110 | all 19 timed ones, with `libraries` | 6,184,282 | 90 | P5 |
+| 9f9bfffc | 9112 | `stutter`, `stalls`, `hidden-pauses-together`, `restore-again` | 1,488,188 | 51 | none |
+| 9f9bfffc | 9113 | `stutter`, `hasty-clients`, `chaos` | 1,239,295 | 29 | none |
+| 9f9bfffc | 9114 | the last 5 older ones | 924,722 | 24 | none |
+
+| finding | what is known |
+|---|---|
+| P81, in `stalls`: a watched `SET` went to a proxy, whose client closed after 30 ms without a reply. Another proxy acknowledged a newer value 49 ms later, and the old one replaced it. | Slots were moving, and the cores were overloaded. It was one of 1,532 such clients in that scenario. The cause is not proven. |
+| P81, in `hidden-pauses-together`: a `GET` and a `SET` went to a node, whose client closed after 50 ms. A proxy acknowledged a newer value 68 ms later, and the old one replaced it. | It was one of 3,382, likewise during moves. 9f9bfffc is meant to fix it. Neither case came again, but neither did it in the 8,290 cases of `stutter` before that commit, so the clean runs prove little. |
+| P89, in `stutter`: a lone `SET` or script went to a proxy, whose client closed at once. It replaced a value that the same proxy acknowledged 28 to 138 ms later. | It was 1 of 57 such clients, and then 4 of 311. After 34909056, it was none of 645, in two runs that met fewer moves. |
+| P5, twice in `no-coordinator`: a living master's keys were still waiting after 8 s. | It is [the known issue](bugs/limit-backup-fails-without-coordinator.md). |
+| P83: three stale reads at a proxy that was paused together with its master. | Our set-up. A node whose peer address is on loopback takes the whole cluster to be on its machine, and then believes such a proxy's clock. The new scenarios now give peers other addresses, and the same scenario then kept P83. |
+| P99, and then P25 and P90, in `restore-again` | Our faults. We gave `restore` a folder with part of a snapshot, which it rightly refused. Then our scans objected to the keys with `-restoring-` in their names, which the manual describes. |
+
+The first `torn` kept its promise without losing a transfer, which showed nothing. It is now in error in that case. As mended, 338 of its 3,000 ledgers got `-TORN`, 69 were gone, and none was served in half.
+The first check of P86 also counted `-OOM` as a refusal that nothing overtakes. It never failed on these builds, and we dropped that case when the manual did.
+
+**The new scenarios can fail.** With seed 9111, we ran some on release 0.1.0:
+
+| scenario | what it found there |
+|---|---|
+| `hidden-pauses` | stale reads in 72 groups of keys (P83) |
+| `stalls`, `slow-replay` | replaced values (P81), commands that overtook a refused one (P86), and a value lost by two `RENAME`s (P92) |
+| `minority-clocks` | lifetimes that were two hours out (P85), and illegal histories of keys that expire (P23) |
+| `drained-and-dead` | drained nodes with slots again (P87), and then 25,029 groups of keys that could not be read |
+| `scans` | a scan within `INSLOTS` that missed keys (P25). It ended in error, since that release has no `CLUSTERSCAN`. |
+| `full-disks-crash` | all 11,000 deletes refused for a minute (P93) |
+| `spellings` | backups on one machine (P1, P101) |
+| `reused-address` | a proxy that took the addresses of two clusters (P95). No write reached the other cluster, so that half of the check has not been seen to fail. |
+
+That release also refuses a client's own `ONCE` at the proxy, which makes the counters' histories illegal in all of those. The checks of P84, P94 and P96 to P99 have not been seen to fail on any build, nor have those of P88, P90 and P91.
+Not checked at all are the Rust client, the libraries' own pipelines, and clocks that run at a wrong rate. A hidden pause does not hold back the kernel's timers or the times that it keeps for sockets.
 
 ## The audit of the second version
 
