@@ -668,3 +668,14 @@ With nodes that believe every message, both tests lose a write, as do `a_late_pi
 [Two tests of sorted sets](bugs/largest-elements.md) and [one of scans](bugs/scan-outrun.md) became ordinary tests. [That of messages below level 4](bugs/message-order.md) was renamed, and is still expected to fail.
 
 **Reviewed by someone else, by reading, and accepted.** All four have the same requests, faults, times and seeds as before.
+
+## The changes for release 0.2.0
+
+Each file lists the changes and their verdicts. Their second and third readers are models that had not written the change, and they went by reading unless they say otherwise.
+
+- [late-writes-at-a-node.md](changed-fault-tests/late-writes-at-a-node.md) and [late-writes-at-the-proxy.md](changed-fault-tests/late-writes-at-the-proxy.md), which have changes that were **not approved**
+- [leases.md](changed-fault-tests/leases.md)
+- [clocks.md](changed-fault-tests/clocks.md) and [time-in-doubt.md](changed-fault-tests/time-in-doubt.md)
+- [losses-and-disks.md](changed-fault-tests/losses-and-disks.md)
+- [scans-renames-messages.md](changed-fault-tests/scans-renames-messages.md)
+- [old-releases.md](changed-fault-tests/old-releases.md) and [older-etcd.md](changed-fault-tests/older-etcd.md)

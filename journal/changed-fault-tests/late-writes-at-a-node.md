@@ -58,3 +58,12 @@ The port's `ordering.rs` now also takes the `-UNAVAILABLE` behind a refusal for 
 The simulator's clients did not know `-LATE`, so 3 of 300 wide seeds failed on it. They now take it for a refusal, whose write must have no effect, and fail if it comes without a hang-up.
 
 Every turn that reads now polls again, so a close between a poll and a read is told first once more. That still has no test.
+
+## Second review
+
+A third reader compared each change of the last section, and `connection_flood.py`, with what it replaced.
+
+- The former expected failure keeps its scene and demands the newer value. The tests that pass a client change only how it falls behind. Approved.
+- `ordering.rs` still demands the exact count after each refusal. The simulator's clients gain a check, that `-LATE` needs a hang-up. Approved.
+- **`connection_flood.py` is not approved as equal.** The old script was right, release 0.1.0 promised what it checked, and it was changed after it had failed. The new one is sound, but checks only a client that has waited.
+  What the old one checked is now a known issue, and stands in the changelog. It has no expected failure.

@@ -66,3 +66,25 @@ The protection is back, and so are `untaken_write.py` and `left_behind.rs` as th
 | `a_line_behind_input…does_not_use_up_the_proxys_connections` | **Weaker:** only clients that want no replies overtake in a crowded proxy. Others wait until their timeout, where they used to get `-INDOUBT` at once. |
 | `…is_told_of_writes_whose_replies_were_off` | Moved, as above. |
 | `closes_count_in_their_order…` | **Still deleted, and would fail.** It needs two closes during one pause of the proxy, the second on a connection that is not yet accepted, and the times of packets. The unit tests of that order stay deleted too. |
+
+## When stamps began to show a pause
+
+| test | change | why |
+|---|---|---|
+| `known_bug_an_abandoned_write_can_run_late_at_a_master_whose_clock_has_stood_still` | It is `nor_does_one_at_a_master_whose_clock_has_stood_still`, with the same scene. | It passes since 4ea4d86f. |
+| The storm through proxies | It now hides pauses too. | They were left out for that bug. |
+| The unit test of `link_clock.rs` | An earlier reading no longer sets the clock back, where it had to. | The next stamp must [show the master its pause](../late-writes.md#a-master-whose-clock-has-stood-still). |
+| `an_abandoned_move_is_settled_under_a_clients_login_if_the_proxys_cannot_write` | Its client stays connected, where it closed after the reply to `AUTH`. | The test is of a move that its proxy abandons. By reading, its scripted node takes no stamps, so the move of a client that seems to have given up need not begin. |
+| The real tests of `settings.rs` | They pass over the line with the version. | A server now logs that first. They are no fault tests. |
+
+## Second review
+
+A third reader compared `left_behind.rs`, `untaken_write.py` and `moves.rs` with release 0.1.0's, read the tests in `late.rs` that replace some of those, and compared 4ea4d86f and bec3adda with their parents.
+
+- `untaken_write.py` is the same as in 0.1.0, and so is every test of `left_behind.rs` that the table does not name.
+- The test of many logins has lost only `should_panic`. The client behind a loader has the same five cases and the same assertion. The client behind an outage has lost only the assertion on its seat, which `clients_that_time_out_in_a_long_outage_do_not_take_every_seat` covers. Approved.
+- The three deleted expected failures are no fixes. Two are the limit on a client that ends its input after a wait, which the manual states. The script without keys still holds up all writes, and is back in the known issues.
+- **`closes_count_in_their_order…` and the line of clients that want replies are not approved as equal.** Both were right, and 0.1.0 passed them. They are known issues, without expected failures.
+- **`no_reply_follows_a_refused_write_whose_own_reply_was_off` has two cases where its forerunner had five.** Several writes, a transaction and `RESET` with replies off are no longer tried.
+- The five changes of the last table are approved. The storm is stricter, and the unit test follows a rule that the simulator's script checks.
+  `moves.rs` keeps its faults and assertions. To see whether its change hides a dropped move, clients of a real, healthy cluster sent `LMOVE` across slots and closed at once, in four ways. All 120 moves ran, as with 0.1.0.

@@ -18,3 +18,10 @@
 A second reader compared the simulator's scripts, faults and setups with release 0.1.0's. The hidden pause's script is the same line for line, and the three races only gain a check. Approved.
 The longer wait in `lose_segment_after_its_replay` is a change of timing after a failure. It is approved because it comes before the scene is set, and nothing promises that a scrubber finds a loss within 5 s.
 The mutants, the proxy's scripted nodes and `paused_clock.py` were not compared.
+
+## Second review
+
+A third reader compared these with release 0.1.0's.
+
+- The wait in `lose_segment_after_its_replay` is one round of the scrubbers, by the seed's own setting, and the check that follows is the same. `watch_leases` only adds a check to three races. Approved.
+- `paused_clock.py` has lost only the setting, which is stricter. The scripted nodes answer one more command. The two mutants that also skip the confirmation keep their scripts. Approved.

@@ -45,3 +45,15 @@ A second reader compared the simulator's changed tests and `real/upgrades.rs` wi
 - Two deleted tests also stood for old *data*: a crash of a master whose segments have no directories, and collections without a sum. The first is still met by `every_directory_is_cut_off`,
   and the second by two tests in the port's `torn.rs`, though no longer in a whole cluster.
 - The sample files were not compared.
+
+## Two more tests of the port
+
+These changed in c4d49999, and were not recorded at first.
+
+| test | change | why |
+|---|---|---|
+| `a_script_without_declared_keys_does_not_run_twice_before_the_level_is_raised` | Deleted. | It ran at level 3. |
+| `a_dump_is_in_valkeys_dialect_only_once_every_node_can_read_that` | Its half at level 3 is gone, and it is `a_dump_is_in_valkeys_dialect`. | Only levels below 4 wrote the other dialect. |
+
+A third reader compared both with release 0.1.0's, and approved them. `a_script_without_declared_keys_runs_once_whatever_its_first_key_depends_on` has the same script and waits at level 4, and demands more.
+The half at level 4 keeps its assertion, and `payloads.rs` still reads the other dialect.

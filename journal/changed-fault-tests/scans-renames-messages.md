@@ -18,3 +18,8 @@ A second reader compared `walks.rs`, `maps.rs`, `moves.rs` and the port's `messa
 - The three twins with `CLUSTERSCAN` do not replace the expected failures, whose command still misses keys in silence. They are accepted as limits, because the guarantees name all three cases.
 - `a_recovery_of_other_slots_does_not_keep_a_master_from_being_scanned` and the others in `maps.rs` keep their assertions, and the test of the lost note demands more. Approved.
 - The changes to `doubts.rs`, to the subscriber's race and to the comparison with Valkey were not compared.
+
+## Second review
+
+A third reader compared the port behind `doubts.rs`, the subscriber's race and the comparison with Valkey with release 0.1.0's. The first changes no assertion, the second keeps its own, and the third still tries each mistake by itself.
+The later change to the test of an old coordinator in `maps.rs` adds an assertion. All are approved.
