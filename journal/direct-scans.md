@@ -32,7 +32,7 @@ The node's file went from 316 lines to 208, and lost both timers and the master'
 
 Reading the chosen design found one hole before any test did. A master that gave slots to a node without the map, and then crashed and returned, was cleared, since the gain named its old log. A gain from a dead log now holds back every master that has just joined.
 
-**Costs.** A scan that begins before a new owner has reported gets one error, although it may have missed nothing. That was up to a heartbeat of 800 ms, and `commands/scan_outrun` got an error in one of four runs, where 0.1.0 got none in three. We guess that this was the cause.
+**Costs.** A scan that begins before a new owner has reported gets one error, although it may have missed nothing. That was up to a heartbeat of 800 ms, and a review's script got an error in one of four runs, where 0.1.0 got none in three. We guess that this was the cause.
 The coordinator now pings such an owner every 100 ms. Under a coordinator of 0.1.0, no loss is ever cleared. So each address gets one error from each upgraded node, and more while a takeover that began with the loss goes on, until the coordinators are upgraded.
 If all coordinators die in the moment between a loss and its clearing, and a takeover is unfinished, the loser still refuses direct scans until one returns. The other nodes could tell it, but that is the second design above. `CLUSTERSCAN` works meanwhile.
 

@@ -22,7 +22,7 @@ A proxy and a master that we paused together gave a stale read in one try of thr
 ## The figures
 
 These are medians of three runs, by turns with 72ec694d, on a virtual machine of 32 EPYC cores that ran nothing else. All is on loopback, with one thread for each node. A bare round trip between two blocking sockets took 25 to 39 µs there, so it is a slow machine.
-The two halves of the first table are separate sessions. The commands are `scatterback-bench sidecar speed` and `traffic --mix ycsb-c`.
+The two halves of the first table are separate series of runs. The commands are `scatterback-bench sidecar speed` and `traffic --mix ycsb-c`.
 
 | | 72ec694d | B alone | | 72ec694d | B and A |
 |---|---|---|---|---|---|

@@ -1,37 +1,29 @@
 # Bugs
 
 Each file tells of one bug: how it showed, its cause, the fix, the test, and what the fix cost. Most were found by a review of 3f21284, and the others by attacks on the fixes.
-A name such as `disk/dead_disk_counts` is that of a script from the review. [The README](../../docs/known-issues.md) says what the open bugs mean for a user, worst first.
+A name such as `disk/dead_disk_counts` is that of a script from the review. [The known issues](../../docs/known-issues.md) say what the open bugs mean for a user, worst first.
 [what-our-checks-missed.md](../what-our-checks-missed.md) says why we had not found them, and [cost-of-the-fixes.md](../cost-of-the-fixes.md) has the measurements.
 
 ## Open or partly fixed
 
-Each of these still has a test that is expected to fail.
+Each of these but `untaken-write` still has a test that is expected to fail.
 
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
-- [dead-disk-counts](dead-disk-counts.md): A disk that had died or hung under a running node went on counting as a copy
 - [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
 - [drain-under-overload](drain-under-overload.md): A drain during an overload made reads of the moving slots wait for seconds
 - [fetches-fill-a-slow-link](fetches-fill-a-slow-link.md): Repeated fetches fill a slow link, so that the end of a log is not copied
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
-- [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
 - [island-hides-new-owners](island-hides-new-owners.md): A dead master that was cut off with other nodes did not lead its clients to the new owners
 - [largest-elements](largest-elements.md): Elements that were within the documented limit were refused
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 - [lowered-segment-size](lowered-segment-size.md): After `segment-size` was lowered, large keys could not be deleted or given an expiry
-- [message-order](message-order.md): One channel's messages changed places through the proxy
-- [misplaced-entries](misplaced-entries.md): One misplaced write on one disk could win over two sound replicas
 - [mute-node-stays-silent](mute-node-stays-silent.md): A standby named a running node as silent, and the operator waited for it
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
-- [old-node-cannot-settle](old-node-cannot-settle.md): During an upgrade, a write that was sent again got `-INDOUBT` in place of its error
-- [paused-clock](paused-clock.md): A master whose clocks stand still while it is paused serves a stale read
-- [paused-proxy](paused-proxy.md): A close that got stuck behind a paused proxy let older writes replace a newer one
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
-- [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
 - [starved-request](starved-request.md): A costly request can get a node that is starved of a core declared dead
@@ -41,7 +33,6 @@ Each of these still has a test that is expected to fail.
 - [straggler-holds-writes](straggler-holds-writes.md): After a crash, a living master's writes waited over a second for one slow or hung disk
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
-- [urgent-byte](urgent-byte.md): The proxy's byte of urgent data corrupted replies, or lost them
 
 ## Fixed
 
@@ -56,6 +47,7 @@ Each of these still has a test that is expected to fail.
 - [counter-reached-again](counter-reached-again.md): A master relied on a commit that the store had lost, because the store had reached its counter again
 - [crowd-lists](crowd-lists.md): A crowd of clients that wrote and closed took quadratic time and memory at the proxy
 - [cut-off-master](cut-off-master.md): `accept-loss` gave a slot a second owner, and gave up more than it had shown
+- [dead-disk-counts](dead-disk-counts.md): A disk that had died or hung under a running node went on counting as a copy
 - [deaf-subscriber](deaf-subscriber.md): Subscribers of the proxy went deaf or missed messages, and were not told
 - [doubled-message](doubled-message.md): A subscriber behind the proxy got a message twice
 - [draft-names](draft-names.md): A file or folder whose name ended in `.new` was taken for a draft, and lost
@@ -80,6 +72,7 @@ Each of these still has a test that is expected to fail.
 - [foreign-counter](foreign-counter.md): A new node that had once asked another cluster stopped all coordinators of the right one
 - [full-delete](full-delete.md): At `-OOM`, commands that added nothing failed through the proxy
 - [full-disk-no-start](full-disk-no-start.md): A node whose disk had filled up could not restart
+- [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
 - [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
 - [head-disks-go-back](head-disks-go-back.md): Disks that went back a moment passed for whole
 - [held-request-runs-twice](held-request-runs-twice.md): A large request that was held during a recovery ran twice in one turn
@@ -109,20 +102,25 @@ Each of these still has a test that is expected to fail.
 - [lua-differences](lua-differences.md): Five scripts gave other results than in Valkey
 - [mass-hang-up](mass-hang-up.md): A node was declared dead when clients with many subscriptions, watches or blocked keys hung up
 - [memory-mode-loses-old-keys](memory-mode-loses-old-keys.md): With `--durability memory`, a power cut lost keys that had long been synced
+- [message-order](message-order.md): One channel's messages changed places through the proxy
 - [minority-clocks](minority-clocks.md): A minority of wrong clocks deleted every key that had an expiry, once some right machines were down
+- [misplaced-entries](misplaced-entries.md): One misplaced write on one disk could win over two sound replicas
 - [needless-refusals](needless-refusals.md): Ordinary requests were refused as too large
 - [never-ready](never-ready.md): A proxy with a short timeout never said that it was ready
 - [new-writes-after-loss](new-writes-after-loss.md): After `accept-loss`, a new item was popped again and again, or never shown
 - [old-head-loses-takeover](old-head-loses-takeover.md): Disks that went back half a second lost all keys of a takeover
 - [old-member-outvotes](old-member-outvotes.md): One old disk outvoted a commit although all five members of etcd returned
 - [old-member-votes-at-once](old-member-votes-at-once.md): A member with an old disk could vote before coordinators had begun to doubt the store
+- [old-node-cannot-settle](old-node-cannot-settle.md): During an upgrade, a write that was sent again got `-INDOUBT` in place of its error
 - [one-address-twice](one-address-twice.md): A node that advertised another's peer address had the sound node declared dead
 - [one-node-in-transaction](one-node-in-transaction.md): In a transaction at the proxy, `SCRIPT` and `PUBSUB` spoke for one node only
 - [operator-message](operator-message.md): An operator's certificate was enough to have a node declared dead
 - [outage-never-ends](outage-never-ends.md): After an outage, one node in a crash loop kept an absent node's keys unassigned
 - [page-garbage](page-garbage.md): A node with 22 MB of data in 256 MiB answered `-OOM`, because dead pages piled up
 - [password-change](password-change.md): A write that had been applied was answered with an error of its retry
+- [paused-clock](paused-clock.md): A master whose clocks stood still while it was paused served a stale read
 - [paused-coordinator-sets-time](paused-coordinator-sets-time.md): After a hidden pause, a coordinator set some nodes' time forward, and keys expired early
+- [paused-proxy](paused-proxy.md): A close that got stuck behind a paused proxy let older writes replace a newer one
 - [poison-collision](poison-collision.md): Two members with one hash made `SADD` take quadratic time
 - [poison-dump](poison-dump.md): `DUMP` built a payload of hundreds of megabytes before it refused it
 - [poison-long-key](poison-long-key.md): A very long key was hashed again for each member, without charge
@@ -153,6 +151,7 @@ Each of these still has a test that is expected to fail.
 - [script-error](script-error.md): A script's own error passed for a refusal by the cluster
 - [script-twice](script-twice.md): A script without declared keys could run twice
 - [scrubs-hold-up-writes](scrubs-hold-up-writes.md): On a slow disk without a limit, scrubbing held writes up
+- [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 - [second-end-unchecked](second-end-unchecked.md): After `accept-loss` of a recorded end and a change of coordinator, half of a transaction was served
 - [second-manifest](second-manifest.md): After a change of coordinator, `accept-loss` of a head lost other segments too
 - [served-starts-count](served-starts-count.md): A sound member of the store held back for 20 s because of starts that had succeeded
@@ -187,6 +186,7 @@ Each of these still has a test that is expected to fail.
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount
 - [unread-close](unread-close.md): A write overtook those of a closed client at the same proxy, which was not reading that connection
 - [unreadable-disk-returns](unreadable-disk-returns.md): A disk that could write but not read was taken to work again, and counted as a copy
+- [urgent-byte](urgent-byte.md): The proxy's byte of urgent data corrupted replies, or lost them
 - [vacated-log-short-of-copies](vacated-log-short-of-copies.md): A log that was ended to find an heir had only two copies, so two more failures lost saved writes
 - [watch-keeps-login](watch-keeps-login.md): At the proxy, a watched transaction ran under an earlier login and protocol
 - [watch-refused](watch-refused.md): A transaction ran unguarded after a `WATCH` that got `-CROSSSLOT` or was too large

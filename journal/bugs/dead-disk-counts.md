@@ -1,6 +1,6 @@
 # A disk that had died or hung under a running node went on counting as a copy
 
-**State:** partly fixed.
+**State:** fixed. What this page leaves open needs a process from before release 0.1.0, which is [now refused](../old-releases.md).
 
 **How it showed.** In `disk/dead_disk_counts`, two disks died 25 s apart, and `status` said that all segments had three copies. Two crashes then made keys unavailable.
 In `ops/dead_disk_looks_healthy`, the node stayed `ok` and ready. The audit's `dead-disks` shows the same.

@@ -2,7 +2,7 @@
 
 *The fix below has been replaced by [one rule](../late-writes-at-the-proxy.md).*
 
-**State:** partly fixed.
+**State:** fixed, but for [what no server can tell](../../docs/guarantees.md#an-unanswered-write).
 
 **How it showed.** In [`proxy/gone_client`](../../testing/reproductions/proxy/gone_client.py), a master is paused. A hundred clients send a `SET`, close their connections after 200 ms, and write a newer value over another.
 Once that was acknowledged, the older value came back for 19 to 24 of the 50 lone writes, and for all 50 that had a read before them.

@@ -1,6 +1,6 @@
 # One channel's messages changed places through the proxy
 
-**State:** partly fixed.
+**State:** fixed. What this page leaves open needs a process from before release 0.1.0, which is [now refused](../old-releases.md).
 
 **How it showed.** When transactions and plain commands published by turns (`proxy/message_order`), when the slot moved (`proxy/message_order_move`), and after a lost attempt (`proxy/message_order_late`). A split transaction's message also came before its writes.
 

@@ -1,6 +1,6 @@
 # One misplaced write on one disk could win over two sound replicas
 
-**State:** partly fixed.
+**State:** fixed. What this page leaves open needs a process from before release 0.1.0, which is [now refused](../old-releases.md).
 
 **How it showed.** `disk/misplaced_entries` and the audit's `misplaced-write`. After a power cut, a key had the value before its last saved `SET`.
 

@@ -1,6 +1,6 @@
 # During an upgrade, a write that was sent again got `-INDOUBT` in place of its error
 
-**State:** partly fixed.
+**State:** fixed. What this page leaves open needs a process from before release 0.1.0, which is [now refused](../old-releases.md).
 
 **How it showed.** The audit's `upgrade` broke P37: an `LSET` that was sent again after a crash got `-INDOUBT (ERR no such key)`.
 

@@ -2,7 +2,7 @@
 
 *The fix below has been replaced by [one rule](../late-writes-at-the-proxy.md).*
 
-**State:** partly fixed.
+**State:** fixed, but for [what no server can tell](../../docs/guarantees.md#an-unanswered-write).
 
 **How it showed.** While the proxy was stopped, a client sent 5,000 `SET`s, waited 1.5 s, closed, and wrote a newer value over another connection. The older value came back in 8 of 8 tries, as it did at `be3a1d5`.
 

@@ -1,6 +1,6 @@
 # After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 
-**State:** partly fixed. What is left needs a coordinator of release `8b5a952`.
+**State:** fixed. What this page leaves open needs a process from before release 0.1.0, which is [now refused](../old-releases.md).
 
 **How it showed.** It was found by reading, and has no script on real processes. In the simulator, a new owner acknowledged a `SET`, before or after `accept-loss`, and died before it had made new copies.
 The next owner served a value that the first master had never acknowledged. No part of the new owner's log had been lost.

@@ -1,6 +1,6 @@
 # The proxy's byte of urgent data corrupted replies, or lost them
 
-**State:** partly fixed.
+**State:** fixed, but for [what no server can tell](../../docs/guarantees.md#an-unanswered-write).
 
 **How it showed.** On real processes, a client sent `INCR` and shut down its sending side while the master was paused. With `SO_OOBINLINE` it read a line feed before its reply. Behind a relay that uses Go's `io.Copy`, it got no reply at all.
 Clients that wrote and closed at once lost all of 50 writes in that outage. In a burst without any fault, they lost 120 of 6,000.
