@@ -87,7 +87,18 @@ Scattered writes mostly wait for memory, and the first core made each batch larg
 With input listed ahead again (718e50df), a third session gave 3.60 µs for a scattered `SET` against the old proxy's 3.24, 1.63 against 1.50 for a hot key, and 31.5 against 33.6 for a lone one.
 So pipelined writes are between 9% cheaper and 11% dearer, and only a quiet machine can say which. Reads no longer compare, since the nodes now confirm those of the old proxy with their backups.
 
-## Open
+## A full socket with little in it
 
-`no_further_write_begins_if_the_close_is_still_on_the_clients_machine` failed once in a run of all the proxy's tests, and then in 1 of 20 copies that shared four cores, where one later batch was sent to a node that takes no stamps.
-The cause is not known. A guess is that a socket with under 32 KiB unread passed for open while the close was still stuck. The test is unchanged.
+`no_further_write_begins_if_the_close_is_still_on_the_clients_machine` failed in 5 of 60 copies that shared eight cores: one later batch was sent for a client that had closed.
+A socket passed for open if under 32 KiB were unread. But Linux merges packets, and charges the socket for the whole until its last byte is read. In all 13 traced failures, reading on had stopped with between 2,966 and 27,648 bytes left, and the close never came.
+A bare pair of sockets showed a window of zero with 914 bytes unread, which held 95,666 of the buffer's 131,072.
+
+| option | verdict |
+|---|---|
+| A lower threshold | One byte can hold the window shut. |
+| A socket that was full stays so until it is read empty | It misses one that filled between two looks. Not built. |
+| Ask for the window (`tcpi_rcv_wnd`) | Only recent kernels report it. Not built. |
+| Ask for the memory in use (`SO_MEMINFO`) | Chosen. The kernel shuts the window only when over half is in use. |
+
+Nodes look at their clients' sockets with the same function, so they had the flaw too. A look costs one more system call if something is unread, but under 32 KiB.
+The test is unchanged, and passed in 150 of 150 such copies. `a_socket_that_holds_its_sender_back_is_full_however_little_is_unread` fails without the fix.

@@ -161,16 +161,30 @@ pub fn unread_bytes(socket: std::os::fd::RawFd) -> usize {
     bytes as usize
 }
 
+/// Whether half of the socket's receive buffer is in use, so that the kernel may be holding the sender
+/// back. That can be so with few bytes unread, since merged packets are freed only with their last byte.
+#[expect(unsafe_code)]
+fn is_short_of_memory(socket: std::os::fd::RawFd) -> bool {
+    let mut figures = [0u32; 2];
+    let mut length = size_of_val(&figures) as libc::socklen_t;
+    let (level, value) = (libc::SOL_SOCKET, figures.as_mut_ptr().cast());
+    // SAFETY: the call writes at most `length` bytes, or nothing if it fails.
+    unsafe { libc::getsockopt(socket, level, libc::SO_MEMINFO, value, &raw mut length) };
+    let [in_use, capacity] = figures;
+    in_use > capacity / 2
+}
+
 /// Looks at a client's socket. Only one of TCP can date its traffic.
 pub fn sight(socket: std::os::fd::RawFd) -> late::Sighting {
     let unread = unread_bytes(socket);
+    let is_full = unread >= late::FULL_BYTES || unread > 0 && is_short_of_memory(socket);
     // A reset ends the wait for an acknowledgement too, so it is looked for afterwards.
     let info = tcp_info(socket);
     late::Sighting {
         socket: match has_hung_up(socket) {
             true if has_gone(socket) => late::Socket::Reset,
             true => late::Socket::HungUp,
-            false if unread >= late::FULL_BYTES => late::Socket::Full,
+            false if is_full => late::Socket::Full,
             false => late::Socket::Open,
         },
         since_data: info.since_data,
@@ -280,4 +294,30 @@ fn has_event(socket: std::os::fd::RawFd, events: libc::c_short) -> bool {
     };
     // SAFETY: the call writes only to that one `pollfd`.
     unsafe { libc::poll(&raw mut asked, 1, 0) > 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::time::{Duration, Instant};
+
+    #[test]
+    fn a_socket_that_holds_its_sender_back_is_full_however_little_is_unread() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut receiver, _) = listener.accept().unwrap();
+        std::thread::spawn(move || while sender.write_all(&[0; 130_000]).is_ok() {});
+        for _ in 0..500 {
+            receiver.read_exact(&mut [0; 3000]).unwrap();
+            // If the socket has room, the sender soon takes it.
+            let (socket, began) = (receiver.as_raw_fd(), Instant::now());
+            while sight(socket).socket != late::Socket::Full {
+                let unread = unread_bytes(socket);
+                assert!(began.elapsed().as_secs() < 20, "open with {unread} bytes");
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+    }
 }
