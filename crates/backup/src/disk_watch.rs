@@ -131,12 +131,14 @@ impl DiskWatch {
             self.relapses.push(replica);
         }
         self.failed = self.failed.saturating_add(1);
-        if !may_be_freed || self.has_failed {
+        // Masters free a failed disk's replicas just as it mends, so that must not undo its good probes.
+        let is_to_blame = !may_be_freed || self.failed >= PROBES_IN_A_ROW;
+        if is_to_blame {
             self.passed = 0;
         }
-        if self.failed >= PROBES_IN_A_ROW || self.relapses.len() >= RELAPSES_MAX {
+        if is_to_blame && (self.failed >= PROBES_IN_A_ROW || self.relapses.len() >= RELAPSES_MAX) {
             self.conclude(true);
-        } else if !self.has_failed {
+        } else if !self.has_failed || !is_to_blame {
             self.next_tick = self.next_tick.min(now + timing.retry());
         }
     }
@@ -368,6 +370,20 @@ mod tests {
         let all = |op: &DiskOp| matches!(op, DiskOp::Read { .. }).then_some(ErrorKind::NotFound);
         let verdicts = run_on(&catalog, watch, 120_000..130_000, 0, all);
         assert_eq!(verdicts, [false, true]);
+    }
+
+    #[test]
+    fn nor_do_they_keep_a_disk_that_has_mended_from_counting_again() {
+        let watch = &mut DiskWatch::default();
+        assert_eq!(run(watch, 0..8000, 9000, |_| None), [false, true]);
+        let (lane, results) = (DiskLane::Probe, vec![Ok(DiskValue::Done)]);
+        watch.finished(at(8000), &DiskDone { lane, results }, Timing::default());
+        let reads = std::cell::Cell::new(0);
+        let every_other = |op: &DiskOp| {
+            let read = matches!(op, DiskOp::Read { .. }).then(|| reads.replace(reads.get() + 1));
+            (read? % 2 == 0).then_some(ErrorKind::NotFound)
+        };
+        assert_eq!(run(watch, 8000..12_000, 0, every_other), [true, false]);
     }
 
     /// Masters free the replicas on a failed disk, and the scrubber condemns those that stay.
