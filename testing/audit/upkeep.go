@@ -313,7 +313,7 @@ func (s *scene) interruptRestores() {
 		s.abort("snapshot ended with %d: %s", code, output)
 	}
 	restore := func(timeout time.Duration) (string, int) {
-		return s.tool(timeout, "restore", "--cluster", cluster, "--match", "*other-restored*", fmt.Sprintf("%s/snapshot/slots-%d-%[2]d.rdb", s.data, slot))
+		return s.tool(timeout, "restore", "--cluster", cluster, "--match", "*other-restored*", fmt.Sprintf("%s/snapshot/slots-%05d-%05[2]d.rdb", s.data, slot))
 	}
 	whole := func(when string) (n int) {
 		for _, key := range keys {
