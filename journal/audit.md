@@ -305,10 +305,10 @@ These runs used optimised development builds, and nodes with one thread. Up to s
 | d41011e2 | 9101 | 32 older ones, untimed. We stopped `upgrade`, which was too slow on those cores. | 10,912,070 | 257 | none |
 | d41011e2 | 9102 | 9 new ones, with peers on loopback | 5,738,684 | 126 | **P81**, twice; P83, through our set-up |
 | d41011e2 | 9103 | `hidden-pauses`, which we stopped halfway to free the cores | not judged | | |
-| 89df0c61 | 9104 | 8 new ones, with `pairs` and `upgrade-by-manual` | 5,661,444 | 146 | P99, through our fault |
-| 89df0c61 | 9105 | `torn` and `restore-again`, both mended | 482,414 | 12 | P25 and P90, through our fault |
-| 89df0c61 | 9106 | the first `stutter` | 395,744 | 1 | none |
-| 89df0c61 | 9107 | `stutter`, with more clients | 279,687 | 1 | **P89**, once |
+| d6bad73d | 9104 | 8 new ones, with `pairs` and `upgrade-by-manual` | 5,661,444 | 146 | P99, through our fault |
+| d6bad73d | 9105 | `torn` and `restore-again`, both mended | 482,414 | 12 | P25 and P90, through our fault |
+| d6bad73d | 9106 | the first `stutter` | 395,744 | 1 | none |
+| d6bad73d | 9107 | `stutter`, with more clients | 279,687 | 1 | **P89**, once |
 | d39b37f9 | 9108 | `stutter`, with moves too | 516,731 | 1 | **P89**, four times |
 | d39b37f9 | 9109 | 14 older ones, untimed, with `upgrade` | 5,872,966 | 90 | none |
 | d39b37f9 | 9110 | all 19 timed ones, with `libraries` | 6,184,282 | 90 | P5 |

@@ -54,7 +54,7 @@ A late `HSET` or `LPUSH` in such a part still runs, since the transaction would 
 ## Wrong guesses
 
 - At first a full socket passed for an open one once reading on had used up its room. The reply to the first write then brought the reset, but the second write had left in the same turn (`no_further_write_begins_if_the_close_is_still_on_the_clients_machine`). Now only the oldest write goes, and the next waits until its reply is acknowledged.
-- A write that had been late was sent again with 20 ms of grace, as the design said. As a failover ended, that replaced 12 of 618 newer values. The first repeat now has none: 0 of 1,516. The owner's start was made more exact at the same time, so the two gains were not measured apart.
+- A write that had been late was sent again with 20 ms of grace, as first planned. As a failover ended, that replaced 12 of 618 newer values. The first repeat now has none: 0 of 1,516. The owner's start was made more exact at the same time, so the two gains were not measured apart.
 - A watched transaction got such a grace at its only attempt. A run with overloaded cores lost one value of 1,532 in a way that fits this.
 - A script went in a task of its own, and so left after a plain write that had arrived just behind it. With random pauses, that replaced 2 values in 8 runs of about 300 closes at once each. A trace of one showed the close being noticed 2 ms after the later write was taken, so nothing had ordered the two. A job's first attempt now leaves at once. A close that late still leaves retries unordered.
 - With 20 ms for loaders too, eight healthy loaders of a hot key lost 1 write of 160,000. With 250 ms, that still happened in 2 of 23 runs at a load of 75 on 32 cores, and has not been traced.
@@ -84,7 +84,7 @@ Processor time of the proxy for each request, with 50 clients and pipelines of 3
 
 Scattered writes mostly wait for memory, and the first core made each batch larger. The two remedies were measured only together. Lone requests differed by less than the noise.
 
-With input listed ahead again (718e50df), a third session gave 3.60 µs for a scattered `SET` against the old proxy's 3.24, 1.63 against 1.50 for a hot key, and 31.5 against 33.6 for a lone one.
+With input listed ahead again (718e50df), a third series of runs gave 3.60 µs for a scattered `SET` against the old proxy's 3.24, 1.63 against 1.50 for a hot key, and 31.5 against 33.6 for a lone one.
 So pipelined writes are between 9% cheaper and 11% dearer, and only a quiet machine can say which. Reads no longer compare, since the nodes now confirm those of the old proxy with their backups.
 
 ## A full socket with little in it
