@@ -388,4 +388,36 @@ mod tests {
         cluster.run(3, &[0, -HOUR_MS]);
         assert!(cluster.all_keep(-HOUR_MS));
     }
+
+    /// Only so many of 19 machines stay up, and all of those but the last drift an hour ahead. Returns
+    /// how many are still sure of that time a minute later.
+    fn misled_by_drift(up: usize) -> usize {
+        let mut cluster = Cluster::new(|_| 0);
+        cluster.map = map_of((0..19).map(|it| MapChange::Member(member(it))));
+        cluster.due[19..].fill(Time::NEVER);
+        cluster.run(1, &[0]);
+        for node in up..19 {
+            let mut down = member(node as u16);
+            down.up = false;
+            cluster.map.apply(MapChange::Member(down));
+            cluster.due[node] = Time::NEVER;
+        }
+        cluster.map.version += 1;
+        cluster.run(3, &[0]);
+        let (wall, kept) = (HOUR_MS, Some(HOUR_MS));
+        cluster.votes[..up - 1].fill(Vote { wall, kept });
+        cluster.run(60, &[0, HOUR_MS]);
+        assert!(cluster.votes[..up - 1].iter().all(|it| it.kept == kept));
+        assert_eq!(cluster.votes[up - 1].kept, Some(0));
+        let is_sure = |&it: &usize| cluster.panels[it].certainty(cluster.now) == Certainty::Sure;
+        (0..up - 1).filter(is_sure).count()
+    }
+
+    #[test]
+    #[should_panic(expected = "nodes are sure of a time that is an hour ahead")]
+    fn known_bug_from_ten_machines_on_a_node_drifts_with_its_panel() {
+        assert_eq!(misled_by_drift(9), 0);
+        let misled = misled_by_drift(10);
+        assert_eq!(misled, 0, "nodes are sure of a time that is an hour ahead");
+    }
 }

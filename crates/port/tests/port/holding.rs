@@ -9,7 +9,7 @@ use scatterback_protocol::machine::{ClientId, ClientPort};
 const TRY_AGAIN: &str = "-TRYAGAIN slot 15495 is not ready yet";
 const BEHIND: &str = "-UNAVAILABLE an earlier command for this slot was refused, and must go first";
 
-fn restore(rig: &mut Rig, blocked: Option<&'static str>) {
+pub fn restore(rig: &mut Rig, blocked: Option<&'static str>) {
     rig.ask("SET old 1");
     rig.host.access = Access::Restoring {
         final_above: rig.host.log.last_seq(),

@@ -35,14 +35,14 @@ const CHANGES: [(&str, &str); 8] = [
     ("SET k new", "FLUSHALL"),
 ];
 
-fn rig() -> Rig {
+pub fn rig() -> Rig {
     let mut rig = Rig::new();
     rig.wait_ms(1000);
     rig
 }
 
 /// The kernel has the close, and the driver has read these requests but not yet the end of the input.
-fn close_at_once(rig: &mut Rig, client: usize, requests: &str) {
+pub fn close_at_once(rig: &mut Rig, client: usize, requests: &str) {
     rig.clients.receive(ClientId(client), requests.as_bytes());
     rig.hang_up(client, 0, true);
 }
@@ -57,7 +57,7 @@ fn give_up_and_fall_behind(rig: &mut Rig, still_reads: bool) {
 }
 
 /// Client 1 sends these commands as a proxy would, the last of them in `ONCE`.
-fn forward(rig: &mut Rig, seq: u64, stamp: Stamp, commands: &str) -> String {
+pub fn forward(rig: &mut Rig, seq: u64, stamp: Stamp, commands: &str) -> String {
     let (earlier, last) = commands.rsplit_once(';').unwrap_or(("", commands));
     let sent_ms = [START_MS.to_string().as_bytes(), &stamp.encode()].concat();
     let prefix = format!("ONCE proxy {seq} 0");
@@ -72,7 +72,7 @@ fn forward(rig: &mut Rig, seq: u64, stamp: Stamp, commands: &str) -> String {
 }
 
 /// Returns a stamp that expires now, and lets some time pass.
-fn expiring_stamp(rig: &mut Rig) -> Stamp {
+pub fn expiring_stamp(rig: &mut Rig) -> Stamp {
     rig.send(1, "CLIENT NO-HOLD ON");
     rig.discard_output(1);
     rig.wait_ms(1);
@@ -475,7 +475,7 @@ fn a_client_that_has_closed_at_once_with_much_left_to_run_replaces_no_later_writ
 
 /// Client 1 hangs up at once, with far more to do before its last write than all writes wait for. Returns
 /// how many turns the writes of `other` and of `k` took.
-fn write_behind_much_work(rig: &mut Rig, last: &[u8]) -> [usize; 2] {
+pub fn write_behind_much_work(rig: &mut Rig, last: &[u8], still_reads: bool) -> [usize; 2] {
     rig.ask("SETRANGE large 1000000 v");
     let input = [
         &b"GET large\r\n".repeat(200),
@@ -484,7 +484,7 @@ fn write_behind_much_work(rig: &mut Rig, last: &[u8]) -> [usize; 2] {
     ]
     .concat();
     let (mut unread, mut turns) = (input.chunks(65_536), [0; 2]);
-    rig.hang_up(1, 0, false);
+    rig.hang_up(1, 0, still_reads);
     rig.clients.receive(ClientId(2), b"SET other new\r\n");
     rig.clients.receive(ClientId(0), b"SET k new\r\n");
     for _ in 0..2000 {
@@ -515,7 +515,7 @@ fn meanwhile_only_the_slots_that_it_is_going_to_write_wait() {
         .chain([encode(&["SET", "k", &"v".repeat(300_000)])])
     {
         let mut rig = rig();
-        let [other, k] = write_behind_much_work(&mut rig, &last);
+        let [other, k] = write_behind_much_work(&mut rig, &last, false);
         assert!(
             other < 50 && k > 200 && rig.is_closed(1),
             "{other} and {k} turns"
@@ -527,7 +527,11 @@ fn meanwhile_only_the_slots_that_it_is_going_to_write_wait() {
 #[test]
 fn a_script_that_names_no_key_is_then_late_unless_its_client_still_reads() {
     let mut rig = rig();
-    write_behind_much_work(&mut rig, b"EVAL \"redis.call('set', 'k', 'old')\" 0\r\n");
+    write_behind_much_work(
+        &mut rig,
+        b"EVAL \"redis.call('set', 'k', 'old')\" 0\r\n",
+        false,
+    );
     assert_eq!(rig.ask("GET k"), "+OK $3 new");
 }
 

@@ -10,6 +10,7 @@ mod expensive;
 mod hashes;
 mod holding;
 mod hostile;
+mod known_bugs;
 mod late;
 mod leaving;
 mod maps;

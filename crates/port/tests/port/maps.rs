@@ -221,7 +221,7 @@ fn a_cursor_does_not_pass_again_after_16384_changes_of_the_map() {
 }
 
 /// The node gets all slots again with another log. The keys stay, in the same order.
-fn restart(rig: &mut Rig, log: u64) {
+pub fn restart(rig: &mut Rig, log: u64) {
     let restarted = Member {
         log: LogId(log),
         ..member(1)
@@ -236,7 +236,7 @@ fn restart(rig: &mut Rig, log: u64) {
 }
 
 /// The cursor and the keys of a reply.
-fn step_of(reply: &str) -> (String, Vec<String>) {
+pub fn step_of(reply: &str) -> (String, Vec<String>) {
     let words = Vec::from_iter(reply.split(' ').map(str::to_owned));
     assert_eq!(words[0], "*2", "{reply}");
     let keys = words.iter().skip(5).step_by(2).cloned().collect();

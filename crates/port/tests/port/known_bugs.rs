@@ -1,0 +1,144 @@
+//! Expected failures. Each sets the scene of a known issue, and ends by asserting the right behaviour.
+
+use crate::holding::restore;
+use crate::late::{close_at_once, expiring_stamp, forward, rig, write_behind_much_work};
+use crate::maps::{restart, step_of};
+use crate::rig::Rig;
+use scatterback_log::{Config, Log, SlotState};
+use scatterback_protocol::late::{Presence, Sighting, Stamp, Verdict};
+use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::{AssignmentId, SlotRange};
+use std::collections::BTreeSet;
+
+/// How many of a slot's keys a scan misses, if they pass from log 1 to this one after its first step.
+fn missed_by_scan(next_log: u64) -> usize {
+    let mut rig = Rig::new();
+    (0..200).for_each(|key| drop(rig.ask(&format!("SET {{t}}{key} 1"))));
+    let (cursor, early) = step_of(&rig.ask("INSLOTS 0 16383 SCAN 0 COUNT 50"));
+
+    // Another process has another hash seed, and so keeps the keys in another order.
+    rig.clients.abandon_log();
+    rig.host.log = Log::new(Config {
+        memory_bytes: 256 << 20,
+        segment_bytes: 8 << 20,
+        hash_seed: [3, 4],
+    });
+    (rig.host.log).adopt(SlotRange::ALL, AssignmentId(2), SlotState::Owned);
+    rig.host.log.replay(&rig.saved, usize::MAX).unwrap();
+    restart(&mut rig, next_log);
+    assert_eq!(rig.ask("INSLOTS 0 16383 DBSIZE"), ":200");
+
+    let (end, rest) = step_of(&rig.ask(&format!("INSLOTS 0 16383 SCAN {cursor} COUNT 1000")));
+    assert_eq!(end, "0");
+    200 - BTreeSet::from_iter(early.iter().chain(&rest)).len()
+}
+
+#[test]
+#[should_panic(expected = "the scan has missed keys")]
+fn known_bug_a_scan_misses_keys_if_the_next_log_has_the_same_mark() {
+    assert_eq!(missed_by_scan(255), 0);
+    assert_eq!(missed_by_scan(256), 0, "the scan has missed keys");
+}
+
+#[test]
+#[should_panic(expected = "the older field has replaced the newer")]
+fn known_bug_the_rest_of_a_split_transaction_replaces_a_newer_field() {
+    let mut rig = rig();
+    let (stamp, part) = (expiring_stamp(&mut rig), "MULTI;HSET h f old;EXEC");
+    assert_eq!(rig.ask("HSET h f new"), ":1");
+    assert!(forward(&mut rig, 1, stamp, part).contains("-LATE"));
+
+    // A part in another slot has run, so the proxy finishes this one for a client that has given up.
+    let finishes = true;
+    let reply = forward(&mut rig, 1, Stamp { finishes, ..stamp }, part);
+    assert!(reply.ends_with("*1 :0"), "{reply}");
+    let field = rig.ask("HGET h f");
+    assert_eq!(field, "$3 new", "the older field has replaced the newer");
+}
+
+/// The test plays the proxy, whose clock is the node's.
+#[test]
+#[should_panic(expected = "the write that was given up has run last")]
+fn known_bug_a_write_that_was_late_twice_runs_just_after_its_client_has_given_up() {
+    let mut rig = rig();
+    let mut presence = Presence::new(rig.clock.now);
+    let mut stamp = expiring_stamp(&mut rig);
+    for _ in 0..2 {
+        rig.wait_ms(1);
+        assert_eq!(rig.ask("SET k other"), "+OK");
+        assert!(forward(&mut rig, 1, stamp, "SET k old").starts_with("-LATE"));
+        (stamp.until, stamp.sent) = (rig.clock.now, rig.clock.now);
+    }
+    // Only the second repeat gets a grace, for which the client must still be there.
+    presence.observe(rig.clock.now, Sighting::default());
+    let Verdict::Again(until) = presence.after_late(rig.clock.now, 0) else {
+        panic!("the client is still there");
+    };
+
+    // While the repeat is on its way, the client gives up and writes again.
+    rig.wait_ms(5);
+    assert_eq!(rig.ask("SET k new"), "+OK");
+    rig.wait_ms(5);
+    forward(&mut rig, 1, Stamp { until, ..stamp }, "SET k old");
+    let value = rig.ask("GET k");
+    assert_eq!(value, "$3 new", "the write that was given up has run last");
+}
+
+/// Client 1 reads all its replies, and so gets to its end. Returns the value that `k` then has.
+fn value_after_the_rest(rig: &mut Rig) -> String {
+    for _ in 0..100 {
+        rig.discard_output(1);
+        rig.wait_ms(1);
+        rig.save();
+    }
+    assert!(rig.is_closed(1));
+    assert_eq!(rig.read(0), "+OK");
+    rig.ask("GET k")
+}
+
+#[test]
+#[should_panic(expected = "the later write has gone first")]
+fn known_bug_a_later_write_passes_a_departed_client_with_many_unread_replies() {
+    let value_behind = |megabytes: usize| {
+        let mut rig = rig();
+        rig.ask("SETRANGE large 1000000 v");
+        let requests = "GET large\r\n".repeat(megabytes) + "SET k old\r\n";
+        close_at_once(&mut rig, 1, &requests);
+        rig.clients.end_input(ClientId(1));
+        rig.send(0, "SET k new");
+        rig.save();
+        value_after_the_rest(&mut rig)
+    };
+    assert_eq!(value_behind(7), "$3 new");
+    assert_eq!(value_behind(10), "$3 new", "the later write has gone first");
+}
+
+#[test]
+#[should_panic(expected = "the later write has gone first")]
+fn known_bug_a_later_write_passes_a_departed_clients_script_without_keys() {
+    let value_with = |keys: &str| {
+        let mut rig = rig();
+        let script = format!("EVAL \"redis.call('set', 'k', 'old')\" {keys}\r\n");
+        write_behind_much_work(&mut rig, script.as_bytes(), true);
+        value_after_the_rest(&mut rig)
+    };
+    assert_eq!(value_with("1 k"), "$3 new");
+    assert_eq!(value_with("0"), "$3 new", "the later write has gone first");
+}
+
+#[test]
+#[should_panic(expected = "the healthy key has waited for over a second")]
+fn known_bug_a_healthy_key_waits_behind_one_that_is_being_recovered() {
+    let mut rig = Rig::new();
+    restore(&mut rig, None);
+    assert_eq!(rig.ask("SET healthy v;GET healthy"), "+OK $1 v");
+    rig.send(0, "GET old;GET healthy");
+    rig.wait_ms(1000);
+    let in_time = rig.read(0);
+    rig.wait_ms(1000);
+    assert!((in_time.clone() + &rig.read(0)).ends_with("$1 v"));
+    assert!(
+        in_time.ends_with("$1 v"),
+        "the healthy key has waited for over a second"
+    );
+}
