@@ -67,3 +67,5 @@ A third reader compared each change of the last section, and `connection_flood.p
 - `ordering.rs` still demands the exact count after each refusal. The simulator's clients gain a check, that `-LATE` needs a hang-up. Approved.
 - **`connection_flood.py` is not approved as equal.** The old script was right, release 0.1.0 promised what it checked, and it was changed after it had failed. The new one is sound, but checks only a client that has waited.
   What the old one checked is now a known issue, and stands in the changelog. It has no expected failure.
+
+After this review, `connection_flood.py` was put back as it was in release 0.1.0. It fails, and is the reproduction of that known issue.

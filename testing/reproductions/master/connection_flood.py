@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A node is flooded with connections, while a client writes over a new one, gives up after 40 ms, and writes over one that was open.
+"""A node is flooded with connections, while a client writes over a new one, closes it, and writes over one that was open.
 
-Expected: the newer value stays, also if that second connection is half-closed, and no other write gets an error. The waits of a
+Expected: the newer value stays, also if that second connection is half-closed, and nobody gets an error. The waits of a
 reader and a writer are only shown. RESET=1 has the flood reset its connections, and BUSY=n adds n pipelining clients.
 It needs a C compiler.
 """
@@ -47,24 +47,18 @@ def pipeline():
         errors.extend(it for client in busy for _ in replies if (it := client.file.readline()).startswith(b"-"))
 
 
-def await_arrival(client):
-    """A full queue drops packets, which is as if the network had delayed them."""
-    while any(fcntl.ioctl(client.sock, termios.TIOCOUTQ, bytes(4))):
-        time.sleep(0.001)
-
-
 def overwrite():
     while time.time() < end and spare:
         new, old = spare.pop(), Conn(port)
         key, half_closes = "{x}%d" % new.sock.getsockname()[1], len(spare) % 2
         old.sock.sendall(encode("SET", key, "old"))
-        await_arrival(old)
-        time.sleep(0.04)
         old.sock.shutdown(socket.SHUT_WR)
-        await_arrival(old)
+        # A full queue drops packets, which is as if the network had delayed the close.
+        while any(fcntl.ioctl(old.sock, termios.TIOCOUTQ, bytes(4))):
+            time.sleep(0.001)
         new.sock.sendall(encode("SET", key, "new"))
         half_closes and new.sock.shutdown(socket.SHUT_WR)
-        errors.extend(it for it in [new.read(), old.read()] if it != "OK" and not it.startswith("LATE"))
+        errors.extend(it for it in [new.read(), old.read()] if it != "OK")
         tried.append(checker[threading.current_thread().name]("GET", key))
         time.sleep(0.05)
 
