@@ -14,7 +14,7 @@ Its run at c973a552 kept 77. It broke P5, P57 beside two hung disks, and P81, si
 Its run at 12331f3d kept 79 and broke P5. One of the 79 was checked afterwards, since its scenario could not start.
 Its last whole run, at 4315e2bd, also kept 79 and broke P5.
 Some earlier runs broke P81 too, and P5 beside a slow disk.**
-[The runs for release 0.2.0](#the-runs-for-release-020) have 23 more promises. They found no illegal history that was the product's fault, but seven newer values that a departed client's write had replaced, and P5 is still broken.
+[The runs for release 0.2.0](#the-runs-for-release-020) have 23 more promises. They found no illegal history that was the product's fault, but seven newer values that a departed client's write had replaced, and P5 is still broken. [The last runs](#the-last-runs-for-release-020) found one more such value.
 
 ## The audit in this repository
 
@@ -343,6 +343,19 @@ The first check of P86 also counted `-OOM` as a refusal that nothing overtakes. 
 
 That release also refuses a client's own `ONCE` at the proxy, which makes the counters' histories illegal in all of those. The checks of P84, P94 and P96 to P99 have not been seen to fail on any build, nor have those of P88, P90 and P91.
 Not checked at all are the Rust client, the libraries' own pipelines, and clocks that run at a wrong rate. A hidden pause does not hold back the kernel's timers or the times that it keeps for sockets.
+
+### The last runs for release 0.2.0
+
+All used release builds, on a machine that other tests kept busy. No history was illegal in any of them. 89ef2907 has the same program as the release.
+
+| build | seed | scenarios | requests | faults | result |
+|---|---|---|---|---|---|
+| 13ed5cd4, with two threads | 9201 | all 87 | 34.3 million | 718 | 98 kept, 5 not checked. P5 is broken, as before. P99 failed because the audit gave a file's name too few digits, and was kept once that was mended. |
+| 89ef2907, on three cores | 9203, 9204 | `stutter`, `stalls`, `hidden-pauses-together` | 2.4 million | 80 | Nothing was broken. |
+| 89ef2907 | 9202 | 17, among them `pairs` and `upgrade-by-manual` | 11.0 million | 272 | 53 kept. **P81 was broken once.** |
+
+In that case, a client sent `GET` and `SET` to one proxy as a crashed node returned, had no reply for 22 ms, and closed. Another proxy acknowledged its newer value 70 ms later, and the older one stayed.
+We have not found the cause. The kernel dates both packets by ticks of 4 ms, so one late tick would make that wait look shorter than 20 ms. Or a move made the write late twice, which gives it 20 ms more. It is in the known issues.
 
 ## The audit of the second version
 

@@ -91,3 +91,17 @@ Each is the median of all rounds, with the lowest and the highest in brackets.
 | cluster's memory for each byte of data | 1.34 | 1.34 | 1.34 | 1.34 | 1.34 | 1.34 |
 
 Every command succeeded. In the twelve recoveries, no request failed or got a wrong answer.
+
+## Two workloads with a stock client
+
+Each is one run on a quiet machine of 32 cores, with 72ec694d and then 89ef2907. No answer was wrong.
+
+| workload | build | all keys back, ms | other keys' longest wait, ms | reads' p99, ms | CPU for each request, µs |
+|---|---|---|---|---|---|
+| 21 nodes, 3 GB of cold keys, 15,000 requests a second | 0.1.0 | 118 | 46 | 0.29 | 332 |
+| | 0.2.0 | 108 | 36 | 0.38 | 1,062 |
+| a crash at 75,000 requests a second | 0.1.0 | 129 | 105 | 1.5 | 198 |
+| | 0.2.0 | 176 | **181**, where 150 are allowed | 17.5 | 280 |
+
+So the longer hold of a pipeline did not slow the first. The second passed before and fails now, as [confirmed reads](hidden-pauses.md#under-faults) had suggested it would.
+We guess that the first one's CPU goes to backups that now poll, since each read wakes them.
