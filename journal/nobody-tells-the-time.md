@@ -45,7 +45,7 @@ When most clocks are stepped, every node takes one census. That is a million sma
 | Refuse only writes. | We built this first. Seed 122 then found a slow clock answering `ONCE` with a final error, since a command can depend on the time and yet write nothing. `SET ... PXAT` on a fast clock would even be confirmed and dropped (read in the code). |
 | **Serve no key.** | Chosen. Requests are held for a heartbeat, and then get `-TRYAGAIN` with the reason. |
 
-**Nodes of 0.1.0** ask nobody, and wait to be told. While one is up, the coordinator counts the same ballot for it in each heartbeat ([`old_clocks.rs`](../crates/coordinator/src/membership/old_clocks.rs)). It keeps no time between rounds, and calls a clock wrong only if two rounds in a row find the same error, so one pause cannot mislead it.
+**Nodes of 0.1.0** ask nobody, and wait to be told. While one is up, the coordinator counts the same ballot for it in each heartbeat (`old_clocks.rs`, which only release 0.2.0 has). It keeps no time between rounds, and calls a clock wrong only if two rounds in a row find the same error, so one pause cannot mislead it.
 We had hoped to delete the telling outright, but `can_tell_time` does not help: at level 4 an old node ignores it.
 
 ## The model
@@ -107,10 +107,23 @@ That also covers machines that stood still together. Following the earliest time
 | Four, five or six machines with two down, and six with three. One clock jumps, and then all nodes restart. | Each read all 500 keys, as in 72ec694d (real processes). We had wrongly assumed that a recovery needs three machines, so two of four now count as half too. |
 | All clocks are stepped by -2 h, +5 min and back, with three of six nodes upgraded, under an old and a new coordinator. | All nodes followed each step within 2.5 s (real processes). Keys expired only at the step ahead by nearly two hours, as the manual says. |
 
+## A split reaches every node
+
+In 0.2.0 a node learnt of a split only from its panel, so from ten machines on it stayed sure while its whole panel drifted with it.
+But the machine that disagrees is in doubt, and so asks everyone in each round. Its questions now say that its census was split, and whoever hears that takes a census too.
+A time that another machine *keeps* also calls for a census at once. Only wall clocks still wait for the pause between censuses, which is 100 s at full size.
+
+| option | why not |
+|---|---|
+| Take a census after any question that shows another time. | One machine that wakes from a hidden pause would cause a million messages (computed). |
+| Doubt on the asker's word. | A machine that merely hears few answers could stop all expiry. |
+| Always take a census while half of the machines are down. | It misses a split in which fewer are down, and more of the rest are right. |
+
+In the unit test, 99 of the 100 machines that are up, of 199, drift by an hour, and none is still sure 5 s later. While a split lasts, every node asks all others in each heartbeat.
+
 ## The limits
 
 - While the right wall clocks are no majority, the time is wrong if no machine with a right clock has kept it: all that have a time have drifted or stood still together. No node can then see any difference from a healthy cluster with the same machines down,
   so only refusing lifetimes whenever a majority is missing would help. The model has the counterexample, and finds none if one sound machine is up and each node asks all.
-- From ten machines on, a node learns of a split only from its panel. It stays sure while all of those err with it, and it takes a census at most every 100 s at full size. That was argued, and tried only with 19 machines.
 
 `known_bug_once_with_the_right_time_is_refused_after_clocks_were_fast` did not fall out. There most clocks are wrong, and [the refusal is needed](bugs/future-watermark.md) for as long as receipts are dropped at all.

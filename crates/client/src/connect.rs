@@ -8,7 +8,6 @@ use crate::home::{Home, Identity};
 use crate::reply::Parser;
 use crate::{Command, Login, Reply, Tls};
 use bytes::BytesMut;
-use scatterback_protocol::level::{OLDEST_PEER, UPGRADE_STEP};
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -102,29 +101,7 @@ async fn greet(stream: &mut impl Stream, login: Option<&Login>) -> io::Result<Id
     }
     Command::keyless("CLIENT").arg("CLUSTER").encode(&mut wire);
     let mut replies = ask(stream, &wire, 1 + usize::from(login.is_some())).await?;
-    let identity = Identity::of(replies.pop().expect("it has answered"))?;
-    if identity == Identity::Unnamed {
-        refuse_if_outdated(stream).await?;
-    }
-    Ok(identity)
-}
-
-/// Release 0.1.0 does not say its age either, but its map has a fifth field, which older ones lack.
-async fn refuse_if_outdated(stream: &mut impl Stream) -> io::Result<()> {
-    let mut wire = Vec::new();
-    Command::keyless("CLUSTER")
-        .arg("NEXTMAP")
-        .arg("-1")
-        .encode(&mut wire);
-    match &ask(stream, &wire, 1).await?[..] {
-        [Reply::Array(fields)] if fields.len() < 5 => Err(io::Error::new(
-            io::ErrorKind::Unsupported,
-            format!("it is a build from before release {OLDEST_PEER}: {UPGRADE_STEP}"),
-        )),
-        // It has not joined yet.
-        [Reply::Error(text)] if !text.starts_with("ERR ") => Err(io::Error::other(text.clone())),
-        _ => Ok(()),
-    }
+    Identity::of(replies.pop().expect("it has answered"))
 }
 
 /// Sends so many requests, and reads their replies. An error from any but the last is a refused

@@ -77,7 +77,7 @@ impl Map {
             departures: Mutex::default(),
             dialer: Arc::new(Dialer {
                 options,
-                home: Home::new(seeds).that_may_sleep(),
+                home: Home::new(seeds),
                 denial: Default::default(),
                 failure: Default::default(),
             }),
@@ -218,8 +218,6 @@ impl Map {
     /// A node that has left gets new connections if it returns. If it was cut off, TCP would keep
     /// the old ones dumb for up to as long again as the cut lasted.
     fn adopt(&self, owners: Owners) {
-        let is_listed = |seed| owners.nodes.binary_search(&seed).is_ok();
-        self.dialer.home.note_map(is_listed);
         for left in self
             .nodes()
             .iter()

@@ -7,7 +7,7 @@ use crate::balance::{self, Balancer, Offer, Reserve};
 use crate::membership::admission::{self, Admission, JoinRequest};
 use crate::membership::witnesses::Newcomers;
 use crate::membership::{
-    Detector, Membership, OldClocks, duty, expiry_watermark, feature_level, min_open_segment,
+    Detector, Membership, duty, expiry_watermark, feature_level, min_open_segment,
 };
 use crate::operator::{self, EventLog, Severity, Standbys};
 use crate::publisher::Publisher;
@@ -32,7 +32,6 @@ pub struct Active {
     detector: Detector,
     membership: Membership,
     newcomers: Newcomers,
-    old_clocks: OldClocks,
     recoveries: Recoveries,
     assigner: Assigner,
     source_drops: SourceDrops,
@@ -56,7 +55,6 @@ impl Active {
             detector: Detector::new(turn.ticks),
             membership: Membership::default(),
             newcomers: Newcomers::new(turn.ticks),
-            old_clocks: OldClocks::default(),
             recoveries: Recoveries::default(),
             assigner: Assigner::default(),
             source_drops: SourceDrops::default(),
@@ -133,8 +131,8 @@ impl Active {
                     self.detector.ping(node, store.committed(), turn);
                 }
             }
-            ToCoordinator::Clock(reading) => self.old_clocks.heard(reading),
-            ToCoordinator::ClockJumped { .. } => self.old_clocks.end_round(),
+            // Only nodes ask for the time.
+            ToCoordinator::Clock(_) => {}
             ToCoordinator::Suspect { log } => self.detector.suspect(log, store.committed(), turn),
             ToCoordinator::Exited { .. } if Mutant::ExitEndsSuccessor.is_on() => {
                 self.membership.presume_exit(from, &mut self.store);
@@ -216,7 +214,6 @@ impl Active {
         if is_tick {
             self.tick(turn);
         }
-        (self.old_clocks).poll(is_tick, &self.store.committed().map, &self.detector, turn);
         for log in self.detector.verdicts(self.store.committed(), turn) {
             self.membership.declare_dead(log, &mut self.store);
         }
@@ -259,8 +256,7 @@ impl Active {
         }
         if !map_changes.is_empty() {
             let map = &self.store.committed().map;
-            let is_walked = self.detector.walks.are_under_way(turn);
-            (self.publisher).publish(map, since, &map_changes, is_walked, turn.out);
+            (self.publisher).publish(map, since, &map_changes, turn.out);
             self.follow_map(turn);
         }
     }

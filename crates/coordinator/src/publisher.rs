@@ -53,7 +53,6 @@ impl Publisher {
         map: &ClusterMap,
         since: u64,
         changes: &[MapChange],
-        is_walked: bool,
         out: &mut Outbox,
     ) {
         if !map.is_formed() {
@@ -68,7 +67,7 @@ impl Publisher {
             since,
             version: map.version,
             changes: encode(&changes),
-            is_walked,
+            is_walked: false,
             heard_inquiry: Default::default(),
         };
         if self.first_updates.is_empty() {
@@ -79,14 +78,11 @@ impl Publisher {
             self.first_versions.1 = map.version;
         }
         for member in map.up() {
-            let mut message = if since == 0 || newcomers.contains(&member.log) {
+            let message = if since == 0 || newcomers.contains(&member.log) {
                 self.whole_map(map)
             } else {
                 update.clone()
             };
-            if let ToNode::Map { is_walked: it, .. } = &mut message {
-                *it = is_walked;
-            }
             out.send(member.profile.peer_addr, message);
         }
     }
@@ -102,7 +98,7 @@ mod tests {
     fn only_a_member_whose_entry_changed_gets_the_whole_map() {
         let (store, mut out) = (testing::store(3), Outbox::default());
         let changes = [MapChange::Member(member(2))];
-        Publisher::default().publish(&store.committed().map, 7, &changes, false, &mut out);
+        Publisher::default().publish(&store.committed().map, 7, &changes, &mut out);
         let since = out.messages.iter().map(|(_, message)| match message {
             Message::Node(ToNode::Map { since, .. }) => *since,
             other => panic!("{other:?}"),

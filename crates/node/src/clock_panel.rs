@@ -3,6 +3,9 @@
 //! In each round it asks a *panel* of a few machines. They can confirm the time that it keeps, or
 //! give it theirs if it has none. To change the time takes a *census* of all machines that are up,
 //! since most of a panel may be a small part of the cluster. In a small cluster the two are the same.
+//!
+//! A whole panel may drift with its node. So a node whose census finds the time split says so in its
+//! questions, and all who hear that take a census too.
 
 use scatterback_probes::Mutant;
 use scatterback_protocol::clocks::{
@@ -34,9 +37,12 @@ pub struct ClockPanel {
     round_began: Option<Time>,
     wants_all: bool,
     retry: Retry,
-    /// A node that is sure of the time takes no census before this.
+    /// Wall clocks alone, which may be wrong for good, call no sure node to a census before this.
     next_census: Time,
-    is_contradicted: bool,
+    /// The next round is to be a census.
+    is_called: bool,
+    /// The last round was one, and found the time split.
+    is_split: bool,
 }
 
 struct Doubt {
@@ -91,7 +97,8 @@ impl ClockPanel {
 
     /// When a cluster forms, a question may reach a node before the map does, and is then dropped.
     /// That node's own question shows that it is ready.
-    pub fn was_asked_by(&mut self, asker: Addr) {
+    pub fn was_asked_by(&mut self, asker: Addr, is_split: bool) {
+        self.is_called |= is_split;
         if self.doubt.is_some()
             && let Some(seat) = self.seats.values_mut().find(|it| it.addr == asker)
             && seat.vote.is_none()
@@ -117,11 +124,14 @@ impl ClockPanel {
             .flatten();
         let is_new = self.round_began.is_none_or(|it| now >= it + heartbeat);
         if is_new {
-            match self.round_began {
-                Some(_) if self.doubt.is_some() => verdict = self.judge(now, own, true),
-                Some(_) if Mutant::IgnoreSplitTime.is_on() => {}
-                Some(began) if self.ballot(own, true).is_split() => self.doubt(began),
-                _ => {}
+            if let Some(began) = self.round_began {
+                self.is_split =
+                    self.ballot(own, true).is_split() && !Mutant::IgnoreSplitTime.is_on();
+                if self.doubt.is_some() {
+                    verdict = self.judge(now, own, true);
+                } else if self.is_split {
+                    self.doubt(began);
+                }
             }
             self.begin_round(now, own, (me, map));
         }
@@ -179,18 +189,17 @@ impl ClockPanel {
             let patience = &mut self.doubt.as_mut()?.patience;
             ballot.last_resort(patience.is_over(&ballot, now, self.timing))
         });
-        self.is_contradicted =
-            !ballot.is_census && (verdict.or(own.kept)).is_some_and(|it| ballot.contradicts(it));
-        if self.is_contradicted && self.may_take_census(now, own) {
+        let may_follow_walls = self.doubt.is_some() || now >= self.next_census;
+        if !ballot.is_census
+            && let Some(time) = own.kept.map(|kept| verdict.unwrap_or(kept))
+            && (ballot.disputes(time) || may_follow_walls && ballot.outvotes(time))
+        {
+            self.is_called = true;
             self.round_began = None;
             return None;
         }
         self.doubt.take_if(|_| verdict.is_some());
         verdict
-    }
-
-    fn may_take_census(&self, now: Time, own: Vote) -> bool {
-        own.kept.is_some() && (self.doubt.is_some() || now >= self.next_census)
     }
 
     fn begin_round(&mut self, now: Time, own: Vote, (me, map): (&Member, &ClusterMap)) {
@@ -202,8 +211,7 @@ impl ClockPanel {
         };
         let wait = self.timing.heartbeat() * rounds_to_wait;
         let is_stuck = (self.doubt.as_ref()).is_some_and(|it| now >= it.since + wait);
-        let is_called = std::mem::take(&mut self.is_contradicted) && self.may_take_census(now, own);
-        self.wants_all = is_called || is_stuck;
+        self.wants_all = std::mem::take(&mut self.is_called) || is_stuck;
         if self.wants_all {
             // Over time, a node then asks at most twice as many questions as its panel gets.
             self.next_census = now + self.timing.heartbeat() * (self.others / PANEL_SEATS) as u32;
@@ -255,6 +263,7 @@ impl ClockPanel {
                     ToNode::AskTime {
                         asked_at,
                         cluster_ms,
+                        is_split: self.is_split,
                     },
                 );
             }
@@ -318,7 +327,11 @@ mod tests {
                         self.votes[node].kept = verdict.or(self.votes[node].kept);
                         self.due[node] = if out.messages.is_empty() { due } else { now };
                         for (to, message) in out.messages.drain(..) {
-                            assert!(matches!(message, Message::Node(ToNode::AskTime { .. })));
+                            let Message::Node(ToNode::AskTime { is_split, .. }) = message else {
+                                panic!("{message:?}");
+                            };
+                            let asker = member(node as u16).profile.peer_addr;
+                            self.panels[usize::from(to.port())].was_asked_by(asker, is_split);
                             let vote = self.votes[usize::from(to.port())];
                             self.panels[node].heard(ClockReading {
                                 log: LogId(to.port().into()),
@@ -389,14 +402,14 @@ mod tests {
         assert!(cluster.all_keep(-HOUR_MS));
     }
 
-    /// Only so many of 19 machines stay up, and all of those but the last drift an hour ahead. Returns
-    /// how many are still sure of that time a minute later.
-    fn misled_by_drift(up: usize) -> usize {
+    /// Only so many of the machines stay up, and all of those but the last drift an hour ahead. Returns
+    /// how many are still sure of that time five seconds later, or a minute later.
+    fn misled_by_drift(up: usize, machines: usize) -> usize {
         let mut cluster = Cluster::new(|_| 0);
-        cluster.map = map_of((0..19).map(|it| MapChange::Member(member(it))));
-        cluster.due[19..].fill(Time::NEVER);
+        cluster.map = map_of((0..machines as u16).map(|it| MapChange::Member(member(it))));
+        cluster.due[machines..].fill(Time::NEVER);
         cluster.run(1, &[0]);
-        for node in up..19 {
+        for node in up..machines {
             let mut down = member(node as u16);
             down.up = false;
             cluster.map.apply(MapChange::Member(down));
@@ -406,18 +419,20 @@ mod tests {
         cluster.run(3, &[0]);
         let (wall, kept) = (HOUR_MS, Some(HOUR_MS));
         cluster.votes[..up - 1].fill(Vote { wall, kept });
-        cluster.run(60, &[0, HOUR_MS]);
+        let misled = [5, 55].map(|seconds| {
+            cluster.run(seconds, &[0, HOUR_MS]);
+            let is_sure = |it: &&ClockPanel| it.certainty(cluster.now) == Certainty::Sure;
+            cluster.panels[..up - 1].iter().filter(is_sure).count()
+        });
         assert!(cluster.votes[..up - 1].iter().all(|it| it.kept == kept));
         assert_eq!(cluster.votes[up - 1].kept, Some(0));
-        let is_sure = |&it: &usize| cluster.panels[it].certainty(cluster.now) == Certainty::Sure;
-        (0..up - 1).filter(is_sure).count()
+        misled[0].max(misled[1])
     }
 
     #[test]
-    #[should_panic(expected = "nodes are sure of a time that is an hour ahead")]
-    fn known_bug_from_ten_machines_on_a_node_drifts_with_its_panel() {
-        assert_eq!(misled_by_drift(9), 0);
-        let misled = misled_by_drift(10);
-        assert_eq!(misled, 0, "nodes are sure of a time that is an hour ahead");
+    fn no_node_drifts_with_its_panel_while_one_right_machine_is_up() {
+        for (up, machines) in [(9, 19), (10, 19), (100, 199)] {
+            assert_eq!(misled_by_drift(up, machines), 0, "{up} of {machines}");
+        }
     }
 }

@@ -149,10 +149,10 @@ impl ExpiryClock {
         self.swept_for_map
     }
 
-    pub fn asked(&mut self, asker: Addr, asked_at: u64, cluster_ms: Option<u64>) {
+    pub fn asked(&mut self, asker: Addr, asked_at: u64, cluster_ms: Option<u64>, is_split: bool) {
         self.asked.insert(asker, asked_at);
         self.askers_ms = self.askers_ms.max(cluster_ms);
-        self.panel.was_asked_by(asker);
+        self.panel.was_asked_by(asker, is_split);
     }
 
     fn answer(&mut self, now: Time, log: LogId, out: &mut Outbox) {

@@ -20,12 +20,6 @@ pub struct Build {
 }
 
 impl Build {
-    /// What a peer runs that does not say.
-    pub const UNTOLD: Build = Build {
-        version: [0, 1, 0],
-        commit: None,
-    };
-
     pub fn own() -> Build {
         let version = [
             env!("CARGO_PKG_VERSION_MAJOR"),

@@ -166,13 +166,14 @@ impl Ballot {
             && majority(walls, self.machines).is_none()
     }
 
-    /// Whether most wall clocks agree on another time, or any machine keeps one. A census is then called for.
-    pub fn contradicts(&self, own: i64) -> bool {
-        let mut times = self
-            .kept()
-            .into_iter()
-            .chain(majority(self.walls(), self.asked));
-        times.any(|it| !agree(it, own))
+    /// Whether most of these wall clocks agree on another time.
+    pub fn outvotes(&self, own: i64) -> bool {
+        majority(self.walls(), self.asked).is_some_and(|it| !agree(it, own))
+    }
+
+    /// Whether any machine keeps another time.
+    pub fn disputes(&self, own: i64) -> bool {
+        self.kept().into_iter().any(|it| !agree(it, own))
     }
 
     /// The time for an asker that has no verdict and needs one. If no majority can agree, the middle

@@ -200,17 +200,9 @@ pub enum ToNode {
         /// The time that the asker keeps. It shows a node that it has been paused unawares.
         #[n(1)]
         cluster_ms: Option<u64>,
-    },
-    /// This was the cluster's time when the node's monotonic clock showed `read_at`. Only a node of
-    /// release 0.1.0 heeds it.
-    #[n(21)]
-    TellTime {
-        #[n(0)]
-        log: LogId,
-        #[n(1)]
-        read_at: u64,
-        #[n(2)]
-        cluster_ms: u64,
+        /// The asker's last census has found that machines keep different times.
+        #[cbor(n(2), default)]
+        is_split: bool,
     },
 }
 
@@ -518,12 +510,6 @@ pub enum ToCoordinator {
     },
     #[n(35)]
     Clock(#[n(0)] ClockReading),
-    /// The wall clock of a node of release 0.1.0 has jumped, so it wants to be asked for it.
-    #[n(36)]
-    ClockJumped {
-        #[n(0)]
-        log: LogId,
-    },
     /// A node has lost touch with the master of this log.
     #[n(3)]
     Suspect {
@@ -802,11 +788,6 @@ impl Malformed {
     /// Whether the bytes name a variant that only a later build has, and so need not be damaged.
     pub fn is_unknown_variant(&self) -> bool {
         self.0.is_unknown_variant()
-    }
-
-    /// Whether the bytes end before a field that an earlier build did not have.
-    pub fn lacks_field(&self) -> bool {
-        self.0.is_missing_value()
     }
 }
 

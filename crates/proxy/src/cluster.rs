@@ -195,7 +195,6 @@ impl Cluster {
         if old.digest == map.digest {
             return;
         }
-        self.home.note_map(|seed| map.node_at(seed).is_some());
         for &node in old.nodes().iter().filter(|&&node| map.has_lost(node)) {
             self.departures.borrow_mut().note(node);
             self.last_loss.set(map.version);

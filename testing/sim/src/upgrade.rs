@@ -4,7 +4,6 @@
 
 use fastrand::Rng;
 use scatterback_protocol::FeatureLevels;
-use scatterback_protocol::message::{Message, ToMaster};
 
 pub(crate) const NEW: FeatureLevels = FeatureLevels::OF_THIS_BUILD;
 const OLD: FeatureLevels = FeatureLevels {
@@ -31,16 +30,4 @@ impl Builds {
         };
         if is_new { NEW } else { OLD }
     }
-}
-
-/// Release 0.1 answers no question of this kind, and its acknowledgements show no clock. Returns
-/// whether a process of this build would have sent the message at all.
-pub(crate) fn adapt(sender: FeatureLevels, message: &mut Message) -> bool {
-    match message {
-        _ if sender == NEW => {}
-        Message::Master(ToMaster::Confirmed { .. }) => return false,
-        Message::Master(ToMaster::Ack { clock, .. }) => *clock = None,
-        _ => {}
-    }
-    true
 }

@@ -1,8 +1,8 @@
 //! Which builds a cluster's nodes and coordinators run.
 
 use super::some_of;
+use scatterback_protocol::Build;
 use scatterback_protocol::admin::{NodeStatus, Status};
-use scatterback_protocol::{Build, FeatureLevel};
 use std::collections::BTreeMap;
 
 /// The names of the processes that run each build, as far as that is known.
@@ -14,7 +14,7 @@ impl Versions {
         let mut note = |build, name| versions.entry(build).or_default().push(name);
         // A coordinator often has the name of the node on its host.
         note(
-            status.build.or(Some(Build::UNTOLD)),
+            status.build,
             format!("{} (the coordinator)", status.coordinator),
         );
         for standby in &status.standbys {
@@ -49,10 +49,9 @@ impl Versions {
     }
 }
 
-/// None if the node has not been heard, or if its coordinator is too old to pass that on.
+/// None if the node has not been heard.
 pub(crate) fn build_of(node: &NodeStatus) -> Option<Build> {
-    let is_untold = node.member.profile.feature_levels.highest == FeatureLevel::SAFEGUARDS;
-    node.health?.build.or(is_untold.then_some(Build::UNTOLD))
+    node.health?.build
 }
 
 #[cfg(test)]
@@ -69,10 +68,10 @@ mod tests {
         (0..2).for_each(|node| health(&mut status, node).build = build);
         assert_eq!(Versions::of(&status).describe(), ["0.2.0 (000000ab)"]);
 
-        let (addr, build) = (([10, 0, 0, 1], 9).into(), Build::UNTOLD);
+        let (version, commit) = ([0, 1, 0], None);
+        let (addr, build) = (([10, 0, 0, 1], 9).into(), Build { version, commit });
         status.standbys.push(StandbyStatus { addr, build });
-        health(&mut status, 1).build = None;
-        status.nodes[1].member.profile.feature_levels.highest = FeatureLevel::SAFEGUARDS;
+        health(&mut status, 1).build = Some(build);
         let expected = [
             "0.1.0 on the standby at 10.0.0.1:9, node-1",
             "0.2.0 (000000ab) on first (the coordinator), node-0",

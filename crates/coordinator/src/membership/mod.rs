@@ -13,7 +13,6 @@
 //! | [`min_open_segment`] | the lowest segment that may be taken for a log's end |
 //! | [`durable_marks`], [`timeline`] | how far each log has been saved, and when |
 //! | [`clocks`] | what an operator is shown of the wall clocks |
-//! | [`old_clocks`] | telling the time to nodes of the previous release |
 //! | [`expiry_watermark`] | letting keys expire while writes are refused |
 //! | [`feature_level`] | when the cluster may begin to use newer formats |
 
@@ -27,7 +26,6 @@ mod exits;
 pub mod expiry_watermark;
 pub mod feature_level;
 pub mod min_open_segment;
-mod old_clocks;
 pub mod spelling;
 mod timeline;
 mod verdict;
@@ -36,7 +34,6 @@ pub mod witnesses;
 
 pub use detector::Detector;
 pub use exits::RecentExits;
-pub use old_clocks::OldClocks;
 pub use timeline::Timeline;
 
 use crate::Turn;

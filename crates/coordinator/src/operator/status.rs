@@ -30,8 +30,7 @@ pub struct Standbys(BTreeMap<Addr, (Ticks, Build)>);
 
 impl Standbys {
     pub fn heard(&mut self, standby: Addr, build: Option<Build>, turn: &Turn) {
-        self.0
-            .insert(standby, (turn.ticks, build.unwrap_or(Build::UNTOLD)));
+        self.0.extend(build.map(|it| (standby, (turn.ticks, it))));
     }
 
     fn heard_lately(&self, turn: &Turn) -> impl Iterator<Item = StandbyStatus> {

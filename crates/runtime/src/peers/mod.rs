@@ -7,7 +7,6 @@
 
 mod connection;
 pub(crate) mod datagrams;
-mod outdated;
 mod queue;
 pub(crate) mod wire;
 
@@ -326,16 +325,6 @@ impl Peers {
                     }
                     let is_join =
                         matches!(message, Message::Coordinator(ToCoordinator::Join { .. }));
-                    if connection.decoder.may_be_outdated
-                        && let Some((cluster, question)) = outdated::question(cluster, &message)
-                    {
-                        connection.queue.push(cluster, question);
-                        self.plan_write(key);
-                        // The node asks again.
-                        if is_join {
-                            continue;
-                        }
-                    }
                     // The answer is for whoever asks, even if another has the same address.
                     if is_join && !self.connections[key].said_goodbye {
                         self.routes.insert((from, self.connections[key].lane), key);

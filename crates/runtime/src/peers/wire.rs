@@ -12,7 +12,6 @@
 //! Two peers go on only if they have the same version and some feature level in common. Which of
 //! those levels they use is up to the cluster's map.
 
-use super::outdated;
 use bytes::{Buf, BufMut, Bytes};
 use scatterback_protocol::level::{OLDEST_PEER, UPGRADE_STEP};
 use scatterback_protocol::message::{self, Lane, MESSAGE_BYTES_MAX, Malformed, WIRE_VERSION};
@@ -73,8 +72,6 @@ pub enum WireError {
 #[derive(Default)]
 pub struct Decoder {
     greeted: bool,
-    /// See [`outdated`].
-    pub may_be_outdated: bool,
     /// The start of an item. It has no capacity between items.
     partial: Vec<u8>,
 }
@@ -197,7 +194,6 @@ impl Decoder {
             } else if theirs.lowest > FeatureLevels::OF_THIS_BUILD.highest {
                 return Err(WireError::NoCommonLevel(theirs));
             }
-            self.may_be_outdated = outdated::may_be_outdated(theirs);
             let lane = if whole.get_u8() == 0 {
                 Lane::Urgent
             } else {
@@ -216,12 +212,8 @@ impl Decoder {
         let (encoded, payload) = whole.split_at(length as usize);
         let mut message = match message::decode(encoded) {
             Err(error) if error.is_unknown_variant() => return Ok(Item::Unknown),
-            Err(error) if error.lacks_field() && self.may_be_outdated => {
-                return Err(WireError::Outdated);
-            }
             decoded => decoded?,
         };
-        self.may_be_outdated = self.may_be_outdated && !outdated::clears_its_sender(&message);
         if !payload.is_empty() {
             *payload_of(&mut message).ok_or(WireError::StrayPayload)? = keep(payload);
         }
@@ -378,9 +370,8 @@ mod tests {
             b"\x82\x03\x81\x82\x01\x82\x07\0",
             b"\x82\x03\x81\x82\x01\x81\x07",
         );
-        assert!(greet(4, whole).is_ok());
-        assert!(greet(3, whole).unwrap_err().ends_with(UPGRADE_STEP));
-        assert!(greet(4, short).unwrap_err().ends_with(UPGRADE_STEP));
+        assert!(greet(5, whole).is_ok());
+        assert!(greet(4, whole).unwrap_err().ends_with(UPGRADE_STEP));
         assert!(greet(5, short).unwrap_err().contains("malformed"));
     }
 

@@ -58,10 +58,9 @@ fn a_running_cluster_below_the_lowest_level_is_told_to_raise_it() {
     upgrade.check();
 }
 
-/// Release 0.0.3 announces the same feature levels as the next.
 #[test]
-fn this_build_does_not_join_a_cluster_of_release_0_0_3() {
-    let mut upgrade = Upgrade::start(&program_of("0.0.3"), None);
+fn this_build_does_not_join_a_cluster_of_release_0_1_0() {
+    let mut upgrade = Upgrade::start(&program_of("0.1.0"), None);
     for name in [&upgrade.standby(), "node-0"] {
         upgrade.expect_to_stop(name, Build::New, UPGRADE_STEP);
         upgrade.start_as(name, Build::Old);
@@ -91,7 +90,7 @@ fn this_build_does_not_join_a_cluster_of_release_0_0_3() {
 }
 
 #[test]
-fn a_node_of_release_0_0_3_is_never_admitted() {
+fn a_node_of_release_0_1_0_is_never_admitted() {
     let mut upgrade = Upgrade::start(&program_of(OLDEST_PEER), None);
     upgrade.replace(&upgrade.fixture.names(Role::Coordinator), Build::New);
     let node = upgrade
@@ -100,7 +99,7 @@ fn a_node_of_release_0_0_3_is_never_admitted() {
         .find(|it| it.name == "node-0")
         .unwrap();
     let folder = node.data_dir.clone();
-    node.argv[0] = program_of("0.0.3");
+    node.argv[0] = program_of("0.1.0");
     let log = upgrade.log_of("node-0");
     upgrade.expect_to_stop("node-0", Build::Old, UPGRADE_STEP);
     fs::remove_dir_all(folder).unwrap();
@@ -121,10 +120,9 @@ fn a_node_of_release_0_0_3_is_never_admitted() {
     upgrade.traffic.check();
 }
 
-/// An old node has to be told the time, and a new one asks old nodes for it.
 #[test]
-fn a_wrong_clock_is_outvoted_in_every_mix_with_release_0_1_0() {
-    let mut upgrade = Upgrade::start(&program_of("0.1.0"), None);
+fn a_wrong_clock_is_outvoted_in_every_mix_with_the_last_release() {
+    let mut upgrade = Upgrade::start(&program_of(OLDEST_PEER), None);
     let coordinators = upgrade.fixture.names(Role::Coordinator);
     let clock = shifted_clock(upgrade.fixture.home.dir.path(), 7200);
     for (coordinators_build, nodes_build) in [(Build::New, Build::Old), (Build::Old, Build::New)] {

@@ -67,13 +67,6 @@ fn rare_messages() -> Vec<Message> {
         .into(),
         ToBackup::Verify { log, segment }.into(),
         ToCoordinator::CannotReplay { log, assignment }.into(),
-        ToCoordinator::ClockJumped { log }.into(),
-        ToNode::TellTime {
-            log,
-            read_at: 1,
-            cluster_ms: 2,
-        }
-        .into(),
         ToCoordinator::Admin(AdminRequest::Store).into(),
         AdminReply::Store(StoreStatus {
             members: vec![member],
