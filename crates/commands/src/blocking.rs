@@ -16,7 +16,7 @@ use crate::table::Command;
 use crate::view::LOOKUP_WORK;
 use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::stream::StreamId;
-use scatterback_log::{Log, Write};
+use scatterback_log::{Kind, Log, Write};
 use scatterback_probes::Mark;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{AssignmentId, Slot, Time};
@@ -288,6 +288,11 @@ impl Waiters {
         }
     }
 
+    /// Those that anybody waits for.
+    pub fn awaited(&self) -> impl Iterator<Item = &[u8]> {
+        self.by_key.keys().map(Vec::as_slice)
+    }
+
     /// Offers a key to its line, from the first client on.
     fn offer(&mut self, key: &[u8]) {
         if let Some(line) = self.by_key.get_mut(key)
@@ -337,7 +342,7 @@ impl Waiters {
                 && let Some((&ticket, &client)) = line.clients.range(from..).find(still_waits)
                 && log
                     .get(Slot::of(key), key)
-                    .is_some_and(|entry| entry.kind.is_key())
+                    .is_some_and(|entry| entry.kind != Kind::Tombstone)
             {
                 line.next_offer = Some(ticket + 1);
                 return Some(client);

@@ -18,6 +18,7 @@
 //! | `shared` | the configuration, and what commands share among connections |
 //! | `written`, `departed` | keeping the writes of a client that has gone from replacing later ones |
 //! | `request` | running one request on a `View` of the `keyspace` crate |
+//! | `commit` | writes that are too many for one record |
 //! | `lookahead` | dry runs of queued requests, to fetch their keys early in a recovery |
 //! | `blocking` | requests that wait for a key to be written |
 //! | `table`, `families` | the commands |
@@ -30,6 +31,7 @@
 
 pub mod arguments;
 pub mod blocking;
+pub mod commit;
 mod decimal;
 mod departed;
 pub mod families;

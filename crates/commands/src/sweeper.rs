@@ -103,8 +103,10 @@ impl PageSweeper {
                 continue;
             };
             let mut cost = 0;
+            let is_ahead =
+                (context.host.log()).is_written_ahead(candidate.slot, candidate.collection);
             let is_unfinished = run(context, candidate.slot, &[], &mut cost, |call| {
-                if Mutant::KeepDeadPages.is_on() {
+                if is_ahead || Mutant::KeepDeadPages.is_on() {
                     return Ok(false);
                 }
                 scatterback_keyspace::sweep(&mut call.keys, candidate.collection)

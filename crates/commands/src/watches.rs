@@ -48,6 +48,10 @@ impl Watches {
         }
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.counts.keys().map(Vec::as_slice)
+    }
+
     pub fn has_ended(&self) -> bool {
         !self.ended.is_empty()
     }

@@ -60,6 +60,10 @@ pub enum Kind {
     Receipts = 7,
     /// Says which receipts a slot has dropped.
     DedupWatermark = 8,
+    /// Two versions of any other entry: see [`crate::intent`]. It needs feature level 6.
+    Intent = 9,
+    /// Says that a commit's intents count. Its key ends with the commit's id. It needs level 6 too.
+    Decision = 10,
 }
 
 /// Which other keys were written together with a key's value, or with one that it was made from.
@@ -164,7 +168,7 @@ impl Kind {
     #[inline]
     fn from_byte(byte: u8) -> Option<Kind> {
         use Kind::*;
-        const ALL: [Kind; 8] = [
+        const ALL: [Kind; 10] = [
             Tombstone,
             String,
             Collection,
@@ -173,6 +177,8 @@ impl Kind {
             Anchor,
             Receipts,
             DedupWatermark,
+            Intent,
+            Decision,
         ];
         let kind = *ALL.get(usize::from(byte & !TIES).wrapping_sub(1))?;
         (byte & TIES == 0 || kind.is_key()).then_some(kind)
@@ -247,6 +253,18 @@ impl<'a> Write<'a> {
             out[last] = u8::try_from(list.len()).expect("a longer list is left unlisted");
         }
         stamp(out, checksum(&out[KIND_AT..]), label, assignment);
+    }
+}
+
+impl<'a> From<Entry<'a>> for Write<'a> {
+    fn from(entry: Entry<'a>) -> Write<'a> {
+        Write {
+            kind: entry.kind,
+            expires_at_ms: entry.expires_at_ms,
+            key: entry.key,
+            value: entry.value,
+            ties: entry.ties,
+        }
     }
 }
 

@@ -8,7 +8,7 @@
 //!
 //! The check then goes through the slots again, and marks each key whose ties it
 //! cannot show to be whole, or that is older than a tombstone which names it (rule: no-torn-transactions). That comes second, because a collection
-//! that is removed takes its part of a transaction with it.
+//! that is removed takes its part of a transaction with it. Before either, it replaces all intents.
 
 use crate::collection::header::{Header, Paged, Shape};
 use crate::item::Item;
@@ -19,7 +19,7 @@ use crate::ties;
 use crate::tree::{Branch, Tree};
 use crate::types::Type;
 use crate::view::LOOKUP_WORK;
-use scatterback_log::{Entry, Kind, Log, Ties, Write};
+use scatterback_log::{Entry, Kind, Log, Ties, Write, hidden_tag};
 use scatterback_probes::Mutant;
 use scatterback_protocol::{FeatureLevel, Seq, Slot, SlotRange};
 use std::collections::BTreeSet;
@@ -146,6 +146,20 @@ impl LossCheck {
         ties::end_era(log, inherited_up_to);
         let began = *self.began.get_or_insert(log.last_seq());
         while *work_left > 0 {
+            if log.has_commits(self.slots) {
+                let tidied = may_append.then(|| log.tidy_after_loss(self.slots, in_doubt));
+                let Some(Ok(record)) = tidied else {
+                    return Checked::Waiting;
+                };
+                self.last_write = log.last_seq();
+                let withheld = record.iter().filter(|it| it.ties == Ties::Broken);
+                let count = withheld
+                    .inspect(|it| harmed(Harm::Withheld, it.key))
+                    .count();
+                let work = LOOKUP_WORK + record.bytes() * PAGE_BYTE_WORK + count * WITHHOLDING_WORK;
+                *work_left = work_left.saturating_sub(work);
+                continue;
+            }
             let mut work = LOOKUP_WORK;
             match (self.found.last(), self.cursor, &mut self.walk) {
                 (None, None, _) if !self.is_at_ties && !Mutant::ServeTornTransactions.is_on() => {
@@ -234,6 +248,22 @@ impl LossCheck {
             None => (slot < self.slots.last).then(|| (Slot::at(slot.index() + 1), 0)),
         };
         work
+    }
+}
+
+/// What replaces an intent. Its commit's decision or its other writes may have been lost, so a client's
+/// key is withheld. Pages are left to the check of their collection.
+fn in_doubt(slot: Slot, current: Write) -> Write {
+    match current.kind {
+        _ if current.key.starts_with(&hidden_tag(slot)) => current,
+        Kind::Tombstone => Write {
+            value: ties::REMOVED_AS_TORN,
+            ..current
+        },
+        _ => Write {
+            ties: Ties::Broken,
+            ..current
+        },
     }
 }
 

@@ -18,6 +18,7 @@
 //! | `contents` | reading and writing a whole value of any type |
 //! | `captured` | the same from a copy of a slot's entries, away from the log |
 //! | `glob` | the patterns that match keys and channels |
+//! | `plan` | the order of writes that are too many for one record |
 //! | `ties` | which keys were written together |
 //! | `check` | finding the collections and transactions that an accepted loss has torn |
 
@@ -32,6 +33,7 @@ mod item;
 mod order;
 pub mod outcome;
 mod pages;
+pub mod plan;
 pub mod read_ahead;
 pub mod sorted_set;
 pub mod stream;

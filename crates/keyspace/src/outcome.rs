@@ -78,6 +78,8 @@ pub const NO_MAP: Stop = refused("TRYAGAIN this node has no current map of the c
 pub const TOO_MUCH: Stop = refused("ERR the request reads or writes too much at once");
 /// The request has had more processor time than one request may.
 pub const TOO_SLOW: Stop = refused("ERR the request ran for too long, and has had no effect");
+/// The request would add data, and the log is at its limit.
+pub const OUT_OF_MEMORY: Stop = refused("OOM command not allowed: there is no room for more data");
 /// A value has passed its checksum, but is not in the format of its type.
 pub const CORRUPT: Stop = refused("ERR the stored value cannot be decoded");
 /// The key may hold part of a transaction whose rest was lost (rule: no-torn-transactions).
@@ -99,6 +101,15 @@ pub const fn refused(text: &'static str) -> Stop {
 /// As [`error`], for a text that is made at run time.
 pub fn error_from(text: String) -> Stop {
     Stop::Error(Cow::Owned(text))
+}
+
+/// The refusal of what no log with this limit on values could take.
+pub fn too_large(value_bytes_max: usize) -> Stop {
+    let limits = format!(
+        "a value may have {value_bytes_max} bytes, and so may an element together with its \
+         header of a few bytes. One request's writes must fit a segment"
+    );
+    Stop::Refused(format!("ERR key, value or request too large: {limits}").into())
 }
 
 /// The error for too few or too many arguments, in Redis's words.

@@ -15,7 +15,7 @@ use crate::item::Varint;
 use crate::outcome::{Outcome, Stop};
 use crate::tree::Branch;
 use crate::view::View;
-use scatterback_log::{Kind, hidden_tag};
+use scatterback_log::{Kind, Write, hidden_tag};
 use scatterback_probes::Mark;
 use scatterback_protocol::Slot;
 
@@ -209,6 +209,26 @@ impl Pages {
 pub fn parse_key(key: &[u8]) -> Option<(u64, u64)> {
     let mut rest = key.get(3..)?.strip_prefix(b"p")?;
     Some((Varint::read(&mut rest)?, Varint::read(&mut rest)?))
+}
+
+/// The place of a hidden entry in its collection.
+pub struct Owned {
+    pub id: u64,
+    /// [`sweep`] finds an entry by way of those with a lower depth.
+    pub depth: u8,
+}
+
+/// None unless the write is to a page, a tally or an anchor.
+pub fn owner(slot: Slot, write: &Write) -> Option<Owned> {
+    let (&purpose, mut rest) = write.key.strip_prefix(&hidden_tag(slot))?.split_first()?;
+    let level = write.value.first().copied().unwrap_or(0);
+    let (id, depth) = match purpose {
+        ANCHOR => (u64::from_le_bytes(rest.try_into().ok()?), 0),
+        PAGE => (Varint::read(&mut rest)?, u8::MAX - level),
+        TALLY => (Varint::read(&mut rest)?, u8::MAX),
+        _ => return None,
+    };
+    Some(Owned { id, depth })
 }
 
 /// A page of a dead collection that is still there, with all that is below it.

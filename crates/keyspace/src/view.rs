@@ -10,7 +10,9 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
 use scatterback_cost::Deadline;
-use scatterback_log::{Entry, Gap, Kind, Log, Superseded, Ties, Write, hidden_tag};
+use scatterback_log::{
+    Entry, Gap, Intent, Kind, Log, Superseded, Ties, Write, decision_key, hidden_tag,
+};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 use siphasher::sip::SipHasher13;
@@ -622,7 +624,9 @@ impl<'a, 'log> View<'a, 'log> {
         self.effects.first_expiry_ms = both.min();
     }
 
-    fn look_up(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
+    /// The key's entry as it is stored, which may be an intent.
+    #[inline]
+    fn settled_entry(&mut self, key: &'a [u8]) -> Outcome<Option<Entry<'log>>> {
         scatterback_probes::lag();
         let entry = match self.is_of_saved {
             true => {
@@ -645,7 +649,9 @@ impl<'a, 'log> View<'a, 'log> {
                 };
                 // (rule: no-torn-collections) (rule: no-torn-transactions)
                 if entry.is_some_and(|it| {
-                    it.kind == Kind::Root || it.ties != Ties::None || ties::is_tied_tombstone(&it)
+                    matches!(it.kind, Kind::Root | Kind::Intent)
+                        || it.ties != Ties::None
+                        || ties::is_tied_tombstone(&it)
                 }) && self.log.gap(self.slot) == Some(Gap::Accepted)
                 {
                     return Err(Stop::Held(self.slot, Cause::NotReady));
@@ -655,6 +661,24 @@ impl<'a, 'log> View<'a, 'log> {
             }
         };
         self.effects.work += entry.as_ref().map_or(0, check_work);
+        Ok(entry)
+    }
+
+    /// The decision is read like any key, so it is fetched in a recovery, and the reply waits until
+    /// it is saved (rule: one-record-decides).
+    #[cold]
+    fn current_version(&mut self, intent: Intent<'log>) -> Outcome<Entry<'log>> {
+        self.effects.work += LOOKUP_WORK;
+        let key = self.keep(&decision_key(self.slot, intent.commit));
+        let decision = self.look_up(key)?;
+        Ok(intent.current(decision.is_some_and(|it| it.kind == Kind::Decision)))
+    }
+
+    fn look_up(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
+        let mut entry = self.settled_entry(key)?;
+        if let Some(intent) = entry.as_ref().and_then(Intent::of) {
+            entry = Some(self.current_version(intent)?);
+        }
         let seq = entry.as_ref().map_or(Seq(0), |entry| entry.seq);
         // A page is reached only through its collection's key, which is written with every change.
         if !self.log.is_saved(seq)

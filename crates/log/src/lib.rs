@@ -24,7 +24,7 @@
 //! | `replay` | entries that come from another master, and keys looked up ahead of them |
 //! | `cleaner` | compaction of memory, merging on disk, and the choice of victims |
 //! | `sweeper` | finding expired keys, and dropping tombstones |
-//! | `observers` | snapshots of a slot, orphaned collections, and the index of receipts |
+//! | `observers` | snapshots of a slot, orphaned collections, and the indexes of receipts and commits |
 //! | `turn` | the time limit on one step of background work |
 
 #![warn(missing_docs)]
@@ -44,11 +44,14 @@ mod tail;
 mod turn;
 
 pub use disk_log::{Revision, RevisionId, SideBuffer};
-pub use log::{Config, Gap, Log};
+pub use log::{Config, Gap, Log, RunningCommit};
 pub use memory::{AppendError, Usage};
-pub use observers::{CaptureStep, OrphanCandidate, OrphanCandidates, ReceiptCursor};
+pub use observers::{CaptureStep, OrphanCandidate, OrphanCandidates, ReceiptCursor, decision_key};
 pub use remains::Remains;
 pub use replay::{ReplayError, ReplayNeeds, Unsettled};
-pub use scatterback_format::entry::{Entry, Kind, Ties, Write, entries, whole_records};
+pub use scatterback_format::entry::{
+    Entry, KEY_BYTES_MAX, Kind, Ties, Write, entries, whole_records,
+};
+pub use scatterback_format::intent::{Intent, WriteList};
 pub use store::{BufferId, PLACE_STEP, SlotState, hidden_tag};
 pub use tail::{Appended, Superseded};

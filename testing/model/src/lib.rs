@@ -9,9 +9,11 @@
 //!
 //! [`leases`] shows in the same way that no read is stale although a master's clock stands still.
 //!
-//! [`late`] does the same for the write of a client that has given up.
+//! [`late`] does the same for the write of a client that has given up, and [`commits`] for a request
+//! whose writes take several records.
 
 pub mod clocks;
+pub mod commits;
 pub mod fencing;
 pub mod late;
 pub mod leases;

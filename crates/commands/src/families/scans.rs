@@ -412,7 +412,7 @@ impl Listing {
             let slot = Slot::of(name);
             let range = ranges.get(ranges.partition_point(|it| it.last < slot));
             if range.is_some_and(|it| it.first <= slot)
-                && let Some(entry) = request.host.log().get(slot, name)
+                && let Some(entry) = request.host.log().get_current(slot, name)
                 && entry.kind.is_key()
             {
                 checking += check_work(&entry);

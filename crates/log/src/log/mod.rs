@@ -1,9 +1,13 @@
 //! The log as a whole. It owns the parts, and passes each one what it needs of the others.
 
+mod commits;
+
+pub use commits::RunningCommit;
+
 use crate::cleaner::{Candidates, Compactor, Merger};
 use crate::disk_log::{DiskLog, Revision, RevisionId};
 use crate::memory::{AppendError, Backpressure, Budget, Memory, Purpose, Record, Usage};
-use crate::observers::{CaptureStep, Observers, OrphanCandidates, ReceiptCursor};
+use crate::observers::{Observers, OrphanCandidates, ReceiptCursor};
 use crate::remains::Remains;
 use crate::replay::{Replay, ReplayError, ReplayNeeds, Shedder, Target, Unsettled};
 use crate::store::{BufferId, ENTRY_BYTES_AVERAGE, SlotState, Store, damage};
@@ -192,18 +196,6 @@ impl Log {
         (self.store).scan(slot, cursor, count, |entry| visit(entry.decode()))
     }
 
-    /// As [`Self::scan`], but an entry whose key has the [`crate::hidden_tag`] is not read, and is
-    /// visited as `None`. That takes next to no time.
-    pub fn scan_visible<'a>(
-        &'a self,
-        slot: Slot,
-        cursor: u32,
-        count: usize,
-        mut visit: impl FnMut(Option<Entry<'a>>),
-    ) -> Option<u32> {
-        (self.store).scan_visible(slot, cursor, count, |it| visit(it.map(Encoded::decode)))
-    }
-
     /// As [`Self::scan`], but appends the entries to `out` in the form that [`Self::replay`] takes.
     pub fn export(&self, slot: Slot, cursor: u32, count: usize, out: &mut Vec<u8>) -> Option<u32> {
         (self.store).scan(slot, cursor, count, |it| out.extend_from_slice(it.bytes()))
@@ -212,23 +204,6 @@ impl Log {
     /// The key's newest entry, in the form that [`Self::replay`] takes.
     pub fn export_key(&self, slot: Slot, key: &[u8]) -> Option<&[u8]> {
         self.store.get(slot, key).map(Encoded::bytes)
-    }
-
-    /// Takes the first step through a slot as it is now, or returns `None` if too many captures are
-    /// open. All of the slot must be in memory. What is given out may be shown only once
-    /// [`Self::last_seq`], as of this call, is saved.
-    pub fn begin_capture(&mut self, slot: Slot, wall_ms: u64) -> Option<CaptureStep> {
-        (self.observers.captures).begin(&self.store, slot, self.tail.last_seq(), wall_ms)
-    }
-
-    /// Returns `None` if the capture has been dropped, or the cursor has been used before.
-    pub fn continue_capture(
-        &mut self,
-        slot: Slot,
-        cursor: u64,
-        wall_ms: u64,
-    ) -> Option<CaptureStep> {
-        (self.observers.captures).resume(&self.store, slot, cursor, wall_ms)
     }
 
     /// See [`OrphanCandidates::is_made_here`].
@@ -698,15 +673,10 @@ impl Log {
             capacity_bytes: memory.limits.capacity_bytes as u64,
             used_bytes: memory.used_bytes() as u64,
             disk_bytes: self.disk_log.bytes() as u64,
-            keys: total.keys,
+            keys: total.keys + self.observers.commits.key_count(SlotRange::ALL),
             keys_expiring: total.keys_expiring,
             keys_expired: self.keys_expired,
         }
-    }
-
-    /// Counts expired keys too, until they are reclaimed.
-    pub fn key_count(&self, slot: Slot) -> u64 {
-        self.store.index().key_count(slot)
     }
 
     /// The slots that hold anything, in order.
@@ -776,6 +746,7 @@ impl Log {
     /// While the backups' disks are nearly full, the cleaner frees all that it can of them.
     pub fn set_disks_full(&mut self, are_full: bool) {
         self.merger.set_disks_full(are_full);
+        self.observers.commits.are_disks_full = are_full;
     }
 
     /// Does one short turn of cleaning and expiry. Returns whether there is more to do at once.
@@ -803,7 +774,8 @@ impl Log {
             let merged = self.merge_turn(wall_ms, write_waits && !compacted);
             let wall_ms = wall_ms + u64::from(Mutant::ExpireEarly.is_on()) * 86_400_000;
             let swept = self.sweep_turn(wall_ms, may_append, write_waits);
-            swept || compacted || merged || is_shedding || is_forgetting
+            let tidied = may_append && self.tidy_turn();
+            swept || tidied || compacted || merged || is_shedding || is_forgetting
         })
     }
 

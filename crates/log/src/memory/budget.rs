@@ -174,6 +174,7 @@ impl Budget {
         let is_too_large = |write: &Write| {
             write.key.len() > KEY_BYTES_MAX
                 || write.value.len() > self.limits.value_bytes_max
+                    && write.kind != Kind::Intent
                     && (write.kind != Kind::Receipts
                         || write.value.len() > self.receipt_bytes_max())
         };

@@ -9,8 +9,10 @@
 
 use crate::store::damage::Verify;
 use crate::store::{KeyHash, Observer, Store};
-use scatterback_format::entry::{Encoded, Kind, Ties};
+use scatterback_format::entry::{Encoded, Kind, Ties, Write};
+use scatterback_format::intent::Intent;
 use scatterback_protocol::{Seq, Slot};
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 /// A step ends after this many bytes or entries. A read may have to wait for one step, so it should
@@ -43,6 +45,8 @@ struct Capture {
     slot: Slot,
     /// The instant: entries with higher numbers came later.
     last_seq: Seq,
+    /// The commits that were decided by then.
+    decided: Vec<u64>,
     /// The lowest hash that the scan has yet to visit. None once it has ended.
     unscanned: Option<u32>,
     /// The copies are kept in chunks of about [`STEP_BYTES`].
@@ -58,12 +62,13 @@ impl Captures {
         &mut self,
         store: &Store,
         slot: Slot,
-        last_seq: Seq,
+        (last_seq, decided): (Seq, Vec<u64>),
         wall_ms: u64,
     ) -> Option<CaptureStep> {
         let capture = Capture {
             slot,
             last_seq,
+            decided,
             unscanned: Some(0),
             preserved: VecDeque::new(),
             preserved_bytes: 0,
@@ -129,9 +134,10 @@ impl Captures {
         let mut total: usize = self.open.iter().map(|it| it.preserved_bytes).sum();
         self.open.retain_mut(|capture| {
             let is_ahead = capture.unscanned.is_some_and(|from| key.hash >= from);
-            if capture.slot != key.slot || !is_ahead || !capture.includes(old.verified()) {
+            let is_wanted = capture.slot == key.slot && is_ahead;
+            let Some(old) = is_wanted.then(|| capture.shown(old.verified())).flatten() else {
                 return true;
-            }
+            };
             if total + old.len() > PRESERVED_BYTES_MAX {
                 total -= capture.preserved_bytes;
                 return false;
@@ -141,8 +147,8 @@ impl Captures {
                 .back_mut()
                 .filter(|it| it.len() < STEP_BYTES)
             {
-                Some(copies) => copies.extend_from_slice(old.bytes()),
-                None => capture.preserved.push_back(old.bytes().to_vec()),
+                Some(copies) => copies.extend_from_slice(&old),
+                None => capture.preserved.push_back(old.to_vec()),
             }
             capture.preserved_bytes += old.len();
             total += old.len();
@@ -168,26 +174,36 @@ impl Capture {
                 break;
             };
             self.unscanned = store.scan(self.slot, from, 1, |entry| {
-                if self.includes(entry) {
-                    entries.extend_from_slice(entry.bytes());
-                }
+                entries.extend_from_slice(&self.shown(entry).unwrap_or_default());
             });
         }
         entries
     }
 
-    fn includes(&self, entry: Encoded) -> bool {
-        entry.seq() <= self.last_seq
-            && (entry.kind().is_key() || entry.kind() == Kind::Page)
+    /// What it gives out for an entry. Of an intent, that is the version that counted at its instant.
+    fn shown<'e>(&self, stored: Encoded<'e>) -> Option<Cow<'e, [u8]>> {
+        let intent = Intent::of(&stored.decode());
+        let version = intent.map(|it| it.current(self.decided.contains(&it.commit)));
+        let entry = version.unwrap_or(stored.decode());
+        let is_included = entry.seq <= self.last_seq
+            && (entry.kind.is_key() || entry.kind == Kind::Page)
             // A restore would serve it (rule: no-torn-transactions).
-            && entry.decode().ties != Ties::Broken
+            && entry.ties != Ties::Broken;
+        is_included.then(|| match version.map(Write::from) {
+            None => Cow::Borrowed(stored.bytes()),
+            Some(write) => {
+                let mut bytes = vec![0; write.encoded_bytes()];
+                write.encode(entry.slot, entry.assignment, entry.seq, true, &mut bytes);
+                Cow::Owned(bytes)
+            }
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Config, Log, SlotState, Write, entries};
+    use crate::{Config, Log, SlotState, entries};
     use scatterback_protocol::{AssignmentId, SlotRange};
     use std::collections::BTreeMap;
 

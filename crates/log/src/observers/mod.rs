@@ -1,15 +1,19 @@
 //! The parts that must see every entry that is written or replayed, on behalf of the commands.
 
 mod capture;
+mod commits;
 mod orphans;
 mod receipts;
 
 pub use capture::CaptureStep;
+pub(crate) use commits::CommitKey;
+pub use commits::decision_key;
 pub use orphans::{OrphanCandidate, OrphanCandidates};
 pub use receipts::ReceiptCursor;
 
 use crate::store::{KeyHash, Observer};
 use capture::Captures;
+use commits::Commits;
 use receipts::ReceiptIndex;
 use scatterback_format::entry::Encoded;
 use scatterback_protocol::Slot;
@@ -18,6 +22,7 @@ use scatterback_protocol::Slot;
 #[derive(Default)]
 pub(crate) struct Observers {
     pub captures: Captures,
+    pub commits: Commits,
     pub orphans: OrphanCandidates,
     pub receipts: ReceiptIndex,
 }
@@ -26,6 +31,7 @@ impl Observers {
     pub fn forget_slot(&mut self, slot: Slot) {
         self.orphans.forget_slot(slot);
         self.captures.forget_slot(slot);
+        self.commits.forget_slot(slot);
     }
 }
 
@@ -35,5 +41,6 @@ impl Observer for Observers {
         self.receipts.observe(hash, old, new);
         self.orphans.observe(hash, old, new);
         self.captures.observe(hash, old, new);
+        self.commits.observe(hash, old, new);
     }
 }

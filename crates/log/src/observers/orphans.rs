@@ -10,6 +10,7 @@
 
 use crate::store::{KeyHash, Observer, hidden_tag};
 use scatterback_format::entry::{Encoded, Entry, Kind};
+use scatterback_format::intent::Intent;
 use scatterback_protocol::{Seq, Slot};
 use std::collections::{BTreeMap, BTreeSet, btree_set};
 
@@ -105,6 +106,14 @@ impl OrphanCandidates {
         next.or_else(|| self.after_slot_of(candidate))
     }
 
+    /// Has these collections checked, as if their anchors were new.
+    pub(crate) fn add_new(&mut self, slot: Slot, collections: Vec<u64>) {
+        if !collections.is_empty() {
+            let queue = self.queues.entry((Reason::AnchorIsNew, slot));
+            queue.or_default().extend(collections);
+        }
+    }
+
     /// Notes that `new` has taken the place of `old`.
     fn note(&mut self, old: Option<Entry>, new: Entry) {
         let root_of = |entry: Entry| {
@@ -115,8 +124,13 @@ impl OrphanCandidates {
             let queue = self.queues.entry((reason, new.slot)).or_default();
             queue.insert(u64::from_le_bytes(id));
         };
-        if let Some(id) = old.and_then(root_of).filter(|&id| Some(id) != root_of(new)) {
-            candidate(Reason::RootReplaced, id);
+        // An intent keeps the root that it replaces, and then either of its own may go.
+        let intent = old.as_ref().and_then(Intent::of);
+        let versions = intent.map_or([old, None], |it| it.versions.map(Some));
+        for id in versions.into_iter().flatten().filter_map(root_of) {
+            if Some(id) != root_of(new) {
+                candidate(Reason::RootReplaced, id);
+            }
         }
         if new.kind == Kind::Anchor
             && old.is_none_or(|old| old.kind != Kind::Anchor)
@@ -169,7 +183,9 @@ fn first_of(
 impl Observer for OrphanCandidates {
     #[inline]
     fn observe(&mut self, _: KeyHash, old: Option<Encoded>, new: Encoded) {
-        if new.kind() == Kind::Anchor || old.is_some_and(|old| old.kind() == Kind::Root) {
+        if new.kind() == Kind::Anchor
+            || old.is_some_and(|old| matches!(old.kind(), Kind::Root | Kind::Intent))
+        {
             self.note(old.map(Encoded::decode), new.decode());
         }
     }

@@ -1,0 +1,183 @@
+//! Brings a request's writes, however many, down to one small record (rule: one-record-decides).
+//!
+//! All that a commit appends by itself has no effect. The request takes effect with its last record,
+//! which is appended like that of any request, and under the same rules.
+
+use crate::host::{Access, Host, Writes};
+use crate::outcome::{Cause, OUT_OF_MEMORY, Outcome, Stop, too_large};
+use crate::shared::Shared;
+use scatterback_keyspace::plan::Plan;
+use scatterback_log::{
+    AppendError, Entry, Intent, Kind, Log, RunningCommit, Write, WriteList, decision_key,
+};
+use scatterback_protocol::{Seq, Slot};
+
+/// Dropping it before its last record is appended undoes it.
+pub struct Commit {
+    plan: Plan,
+    /// None until it has anything to append by itself.
+    running: Option<RunningCommit>,
+    /// How far it may go beyond the limit on growth, because it takes data away in the end.
+    overdraft_bytes: usize,
+    has_staged_keys: bool,
+}
+
+/// How far [`Commit::prepare`] has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// It can go on in the next turn.
+    Again,
+    /// It waits for the backups, the cleaner, the lease, or keys that are being fetched.
+    Waiting,
+    /// The last record may be appended, in this turn.
+    Ready,
+}
+
+impl Commit {
+    pub fn new(plan: Plan, only_removes: bool, log: &Log) -> Commit {
+        Commit {
+            plan,
+            running: None,
+            overdraft_bytes: usize::from(only_removes) * log.record_bytes_max(),
+            has_staged_keys: false,
+        }
+    }
+
+    /// Appends one small record at most. If it is held, the request has to run again.
+    pub fn prepare(&mut self, host: &mut dyn Host, shared: &mut Shared) -> Outcome<Progress> {
+        let slot = self.plan.slot;
+        let again = Err(Stop::Held(slot, Cause::NotReady));
+        let is_ready = self.plan.ahead.is_empty() && self.plan.staged.is_empty();
+        if is_ready && self.running.is_none() {
+            return Ok(Progress::Ready);
+        }
+        let final_above = match host.access(slot) {
+            Access::Open => None,
+            Access::Restoring { final_above, .. } => Some(final_above),
+            Access::Wait => return Ok(Progress::Waiting),
+            _ => return again,
+        };
+        let (log, collections) = (host.log(), &mut self.plan.collections);
+        let begin = || log.begin_commit(slot, std::mem::take(collections));
+        let running = self.running.get_or_insert_with(begin);
+        // The check after a loss would undo it (rule: no-torn-transactions).
+        if !log.is_intact(running) || log.gap(slot).is_some() {
+            return again;
+        } else if is_ready {
+            return Ok(Progress::Ready);
+        }
+        match host.writes() {
+            Writes::OnlyRemovals(_) if self.overdraft_bytes > 0 => {}
+            Writes::OnlyRemovals(why) | Writes::Refused(why) => {
+                return Err(Stop::Refused(format!("TRYAGAIN {why}").into()));
+            }
+            Writes::Backlogged => return Ok(Progress::Waiting),
+            Writes::Open => {}
+        }
+        if !host.log().takes_part() {
+            return Ok(Progress::Waiting);
+        }
+        let (parts, intents) = match self.plan.ahead.is_empty() {
+            false => (&mut self.plan.ahead, None),
+            true => match stage(running, &self.plan.staged[0], slot, final_above, host)? {
+                None => return Ok(Progress::Waiting),
+                intents => (&mut self.plan.staged, intents),
+            },
+        };
+        let record = intents.as_ref().unwrap_or(&parts[0]);
+        let (log, writes) = (host.log(), Vec::from_iter(record.iter()));
+        let mut appended = log.append_part(slot, &writes, false);
+        if appended == Err(AppendError::OutOfMemory) && self.overdraft_bytes > 0 {
+            let grown_before = log.grown_bytes();
+            appended = log.append_part(slot, &writes, true);
+            let growth = (log.grown_bytes() - grown_before).max(0) as usize;
+            self.overdraft_bytes = self.overdraft_bytes.saturating_sub(growth);
+        }
+        match appended {
+            Ok(_) => running.note_appended(&writes),
+            Err(AppendError::CleanerBehind) => return Ok(Progress::Waiting),
+            Err(AppendError::OutOfMemory) => return Err(OUT_OF_MEMORY),
+            Err(AppendError::TooLarge) => return Err(too_large(log.value_bytes_max())),
+        }
+        self.has_staged_keys |= writes.last().is_some_and(|it| Slot::of(it.key) == slot);
+        let count = writes.len();
+        shared.pages_written += if intents.is_none() { count } else { 0 };
+        parts[0].drop_first(count);
+        parts.pop_front_if(|it| it.bytes() == 0);
+        Ok(Progress::Again)
+    }
+
+    /// The writes that are left, with the decision.
+    pub fn last_record(&self) -> impl Iterator<Item = Write<'_>> {
+        assert!(self.plan.ahead.is_empty() && self.plan.staged.is_empty());
+        let decision = self.running.as_ref().and_then(RunningCommit::decision);
+        self.plan.last.iter().chain(decision)
+    }
+
+    /// To be called once the last record is appended, which is when the staged keys have changed.
+    /// Those may be millions, so this goes through the keys that anybody watches or waits for.
+    pub fn decided(self, log: &Log, shared: &mut Shared) {
+        let (slot, Some(running)) = (self.plan.slot, self.running) else {
+            return;
+        };
+        if !self.has_staged_keys {
+            return;
+        }
+        let wanted = shared.watches.keys().chain(shared.waiters.awaited());
+        let staged = wanted
+            .filter(|key| Slot::of(key) == slot)
+            .filter_map(|key| Intent::of(&log.get(slot, key)?))
+            .filter(|it| it.commit == running.id());
+        let writes = Vec::from_iter(staged.map(|it| Write::from(it.current(true))));
+        shared.watches.note(&writes);
+        shared.waiters.note(&writes);
+    }
+}
+
+/// The intents for the first of these writes, as many as make one record. None if what some of the
+/// keys have now is yet to be fetched.
+fn stage(
+    running: &RunningCommit,
+    writes: &WriteList,
+    slot: Slot,
+    final_above: Option<Seq>,
+    host: &mut dyn Host,
+) -> Outcome<Option<WriteList>> {
+    let (log, mut awaited) = (&*host.log(), Vec::new());
+    let mut intents = WriteList::with_capacity(log.part_bytes());
+    for write in writes.iter() {
+        match current(log, slot, write.key, final_above) {
+            Err(key) => awaited.push(key),
+            Ok(_) if !awaited.is_empty() => {}
+            Ok(before) => running.stage(before, write, &mut intents),
+        }
+        if intents.bytes() >= log.part_bytes() {
+            break;
+        }
+    }
+    for key in &awaited {
+        let unavailable = |why| Stop::Refused(format!("UNAVAILABLE {why}").into());
+        host.fetch(slot, key).map_err(unavailable)?;
+    }
+    Ok(awaited.is_empty().then_some(intents))
+}
+
+/// The version of a key that counts, or else the key that has to be settled first.
+fn current<'l>(
+    log: &'l Log,
+    slot: Slot,
+    key: &[u8],
+    final_above: Option<Seq>,
+) -> Result<Option<Entry<'l>>, Vec<u8>> {
+    let settled = |key: &[u8]| match (log.get(slot, key), final_above) {
+        (entry, None) => Ok(entry),
+        (entry, Some(above)) => (log.settled((slot, key), entry, above)).map_err(|_| key.to_vec()),
+    };
+    let entry = settled(key)?;
+    let Some(intent) = entry.as_ref().and_then(Intent::of) else {
+        return Ok(entry);
+    };
+    let decision = settled(&decision_key(slot, intent.commit))?;
+    let is_decided = decision.is_some_and(|it| it.kind == Kind::Decision);
+    Ok(Some(intent.current(is_decided)))
+}

@@ -1,0 +1,255 @@
+//! Writes that count together although they take many records (rule: one-record-decides).
+//!
+//! A *commit* first *stages* its writes. Each replaces its key's entry by an *intent*, which holds
+//! both the old version and the new one. Its last record has a hidden *decision*. Whoever meets an
+//! intent takes the new version if that decision exists, and otherwise the old one. So no reader
+//! waits, and a new owner has nothing to do before it answers.
+//!
+//! A commit that is no longer running will never be decided. The log then *tidies* up: it replaces
+//! each intent by the version that counts, and last deletes the decision.
+//!
+//! Whatever reads a whole slot is in this file too, since it has to look through the intents.
+
+use super::Log;
+use crate::memory::AppendError;
+use crate::observers::{CaptureStep, CommitKey, decision_key};
+use crate::store::{PLACE_STEP, SlotState};
+use scatterback_format::entry::{Encoded, Entry, Kind, Write};
+use scatterback_format::intent::{Intent, WriteList};
+use scatterback_protocol::{Seq, Slot, SlotRange};
+use std::sync::Arc;
+
+/// A turn appends a record of about this size, which takes a tenth of a millisecond.
+const PART_BYTES_MAX: usize = 32 << 10;
+/// Other writes are saved after so many such records at most, which take a disk of 100 MB/s 2 ms.
+const UNSAVED_PARTS_MAX: usize = 6;
+
+/// A commit that may yet be decided. Dropping it before that undoes it.
+pub struct RunningCommit {
+    key: CommitKey,
+    decision_key: [u8; 12],
+    staged: u64,
+    runner: Arc<()>,
+}
+
+impl RunningCommit {
+    /// What its intents know it by.
+    pub fn id(&self) -> u64 {
+        self.key.1
+    }
+
+    /// What its last record must include. Without intents it needs no decision.
+    pub fn decision(&self) -> Option<Write<'_>> {
+        (self.staged > 0).then(|| Write {
+            kind: Kind::Decision,
+            ..Write::tombstone(&self.decision_key)
+        })
+    }
+
+    /// Adds the intent for a write to a record. `before` is what the key has now, which is no intent.
+    pub fn stage(&self, before: Option<Entry>, after: Write, record: &mut WriteList) {
+        let before = before.map_or(Write::tombstone(after.key), Write::from);
+        assert_ne!(before.kind, Kind::Intent, "intents are never nested");
+        let value = Intent::encode(self.id(), [before, after]);
+        let intent = Write {
+            kind: Kind::Intent,
+            value: &value,
+            ..Write::tombstone(after.key)
+        };
+        record.push(intent);
+    }
+
+    /// Says that these writes of its own have been appended.
+    pub fn note_appended(&mut self, writes: &[Write]) {
+        self.staged += writes.iter().filter(|it| it.kind == Kind::Intent).count() as u64;
+    }
+}
+
+impl Log {
+    /// Sets aside so many sequence numbers, and returns the first. Once a later record is saved, no
+    /// entry has any of them under any owner, so they serve as ids.
+    pub fn reserve_numbers(&mut self, count: u64) -> Seq {
+        let first = self.last_seq().next();
+        self.skip_past(Seq(self.last_seq().0 + count));
+        first
+    }
+
+    /// Begins a commit, which writes the collections with these ids ahead of their keys.
+    pub fn begin_commit(&mut self, slot: Slot, collections: Vec<u64>) -> RunningCommit {
+        assert!(collections.is_sorted());
+        let (key, runner) = ((slot, self.reserve_numbers(1).0), Arc::new(()));
+        let traces = self.observers.commits.all.entry(key).or_default();
+        assert!(
+            traces.intents == 0 && !traces.is_decided,
+            "no two commits have one id"
+        );
+        (traces.runner, traces.collections) = (Arc::downgrade(&runner), collections);
+        RunningCommit {
+            key,
+            decision_key: decision_key(slot, key.1),
+            staged: 0,
+            runner,
+        }
+    }
+
+    /// Whether the commit may be decided: its slot has stayed in this log, and so have all its intents.
+    pub fn is_intact(&self, commit: &RunningCommit) -> bool {
+        (self.observers.commits.all.get(&commit.key)).is_some_and(|it| {
+            it.runner.as_ptr() == Arc::as_ptr(&commit.runner) && it.intents == commit.staged
+        })
+    }
+
+    /// Whether a running commit is writing this collection, to which no key leads yet.
+    pub fn is_written_ahead(&self, slot: Slot, collection: u64) -> bool {
+        let mut commits = self.observers.commits.of(slot);
+        commits.any(|(_, it)| it.is_running() && it.collections.binary_search(&collection).is_ok())
+    }
+
+    /// As [`Self::get`], but gives the version of an intent that counts. All of the slot must be in
+    /// memory.
+    pub fn get_current(&self, slot: Slot, key: &[u8]) -> Option<Entry<'_>> {
+        Some(self.observers.commits.current(self.get(slot, key)?))
+    }
+
+    /// As [`Self::scan`], but an entry whose key has the [`crate::hidden_tag`] is not read, and is
+    /// visited as `None`. That takes next to no time. Others are as [`Self::get_current`] gives them.
+    pub fn scan_visible<'a>(
+        &'a self,
+        slot: Slot,
+        cursor: u32,
+        count: usize,
+        mut visit: impl FnMut(Option<Entry<'a>>),
+    ) -> Option<u32> {
+        let current = |it: Encoded<'a>| self.observers.commits.current(it.decode());
+        (self.store).scan_visible(slot, cursor, count, |it| visit(it.map(current)))
+    }
+
+    /// Takes the first step through a slot as it is now, or returns `None` if too many captures are
+    /// open. All of the slot must be in memory. What is given out may be shown only once
+    /// [`Self::last_seq`], as of this call, is saved.
+    pub fn begin_capture(&mut self, slot: Slot, wall_ms: u64) -> Option<CaptureStep> {
+        let instant = (self.last_seq(), self.observers.commits.decided(slot));
+        (self.observers.captures).begin(&self.store, slot, instant, wall_ms)
+    }
+
+    /// Returns `None` if the capture has been dropped, or the cursor has been used before.
+    pub fn continue_capture(
+        &mut self,
+        slot: Slot,
+        cursor: u64,
+        wall_ms: u64,
+    ) -> Option<CaptureStep> {
+        (self.observers.captures).resume(&self.store, slot, cursor, wall_ms)
+    }
+
+    /// Counts expired keys too, until they are reclaimed.
+    pub fn key_count(&self, slot: Slot) -> u64 {
+        let (first, last) = (slot, slot);
+        self.store.index().key_count(slot)
+            + self.observers.commits.key_count(SlotRange { first, last })
+    }
+
+    /// About how large the records are that stage a commit, or tidy up after it.
+    pub fn part_bytes(&self) -> usize {
+        PART_BYTES_MAX.min(self.record_bytes_max() / 16)
+    }
+
+    /// Whether another such record would hold up other writes only briefly. One at a time is always
+    /// allowed, so that those cannot keep it out.
+    pub fn takes_part(&self) -> bool {
+        self.unsaved_bytes() < (UNSAVED_PARTS_MAX - 1) * self.part_bytes()
+            || self.is_saved(self.observers.commits.last_write)
+    }
+
+    /// Appends such a record. See [`Self::append_removal`] for what it means that it `only_removes`.
+    pub fn append_part(
+        &mut self,
+        slot: Slot,
+        writes: &[Write],
+        only_removes: bool,
+    ) -> Result<Seq, AppendError> {
+        let appended = match only_removes {
+            true => self.append_removal(slot, writes),
+            false => self.append(slot, writes),
+        };
+        appended.inspect(|&seq| self.observers.commits.last_write = seq)
+    }
+
+    /// Whether any commit in these slots is running, or has not been tidied up after.
+    pub fn has_commits(&self, slots: SlotRange) -> bool {
+        self.observers.commits.within(slots).next().is_some()
+    }
+
+    /// For the check after an accepted loss. Takes one step in tidying up after such a commit, even if
+    /// it is running, and lets `amend` change what an intent is replaced by. Returns the record.
+    pub fn tidy_after_loss(
+        &mut self,
+        slots: SlotRange,
+        amend: fn(Slot, Write) -> Write,
+    ) -> Result<WriteList, AppendError> {
+        let first = self.observers.commits.within(slots).next().map(|it| *it.0);
+        first.map_or(Ok(WriteList::default()), |commit| self.tidy(commit, amend))
+    }
+
+    /// Returns whether there is more to do at once.
+    pub(super) fn tidy_turn(&mut self) -> bool {
+        let commits = &self.observers.commits;
+        if commits.all.is_empty() || commits.are_disks_full || !self.takes_part() {
+            return false;
+        }
+        // After a loss, the next owner may find less than this one has, and must still see the intents.
+        let is_whole = |slot| {
+            let is_replaying = self.store.index().state(slot) == Some(SlotState::Replaying);
+            !is_replaying && self.gap(slot).is_none()
+        };
+        let mut ended = commits.all.iter().filter(|(_, it)| !it.is_running());
+        let next = ended.find(|&(&(slot, _), _)| is_whole(slot));
+        (next.map(|(&commit, _)| commit)).is_some_and(|it| self.tidy(it, |_, write| write).is_ok())
+    }
+
+    /// Replaces some of a commit's intents. If it has none, deletes its decision and forgets it.
+    fn tidy(
+        &mut self,
+        commit @ (slot, id): CommitKey,
+        amend: fn(Slot, Write) -> Write,
+    ) -> Result<WriteList, AppendError> {
+        let traces = &self.observers.commits.all[&commit];
+        let (mut record, mut left) = (WriteList::default(), traces.hashes.len());
+        let is_done = traces.intents == 0;
+        assert!(is_done || left > 0, "every intent is listed");
+        let lowest = left.saturating_sub(self.part_bytes().div_ceil(256));
+        while !is_done && left > lowest && record.bytes() < self.part_bytes() {
+            let (hash, mut has_more) = (traces.hashes[left - 1], false);
+            self.store.scan(slot, hash - hash % PLACE_STEP, 1, |entry| {
+                let Some(intent) = Intent::of(&entry.decode()).filter(|it| it.commit == id) else {
+                    return;
+                };
+                let write = amend(slot, intent.current(traces.is_decided).into());
+                if record.bytes() == 0
+                    || record.bytes() + write.encoded_bytes() <= self.part_bytes()
+                {
+                    record.push(write);
+                } else {
+                    has_more = true;
+                }
+            });
+            if has_more {
+                break;
+            }
+            left -= 1;
+        }
+        if is_done && traces.is_decided {
+            record.push(Write::tombstone(&decision_key(slot, id)));
+        }
+        self.append_part(slot, &record.iter().collect::<Vec<_>>(), true)?;
+        let commits = &mut self.observers.commits.all;
+        let traces = commits.get_mut(&commit).expect("it was just found");
+        traces.hashes.truncate(left);
+        if is_done {
+            // They were passed over while it ran, and it may not have given them keys.
+            (self.observers.orphans).add_new(slot, std::mem::take(&mut traces.collections));
+            commits.remove(&commit);
+        }
+        Ok(record)
+    }
+}

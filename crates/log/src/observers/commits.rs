@@ -1,0 +1,116 @@
+//! A secondary index of the commits that are running, or that have left intents or a decision.
+//!
+//! It is made from the entries alone, so a replay rebuilds it. It is complete only while all of a
+//! slot is in memory.
+
+use crate::store::{KeyHash, Observer, hidden_tag};
+use scatterback_format::entry::{Encoded, Entry, Kind};
+use scatterback_format::intent::Intent;
+use scatterback_protocol::{Seq, Slot, SlotRange};
+use std::collections::BTreeMap;
+use std::sync::Weak;
+
+/// A commit's slot and id.
+pub(crate) type CommitKey = (Slot, u64);
+
+/// The key of the entry that says that this commit is decided.
+pub fn decision_key(slot: Slot, commit: u64) -> [u8; 12] {
+    let mut key = [b'd'; 12];
+    key[..3].copy_from_slice(&hidden_tag(slot));
+    key[4..].copy_from_slice(&commit.to_le_bytes());
+    key
+}
+
+#[derive(Default)]
+pub(crate) struct Commits {
+    pub all: BTreeMap<CommitKey, Traces>,
+    /// The last record that any commit has staged, or that has tidied up after one.
+    pub last_write: Seq,
+    pub are_disks_full: bool,
+}
+
+/// What the log has of one commit.
+#[derive(Default)]
+pub(crate) struct Traces {
+    /// Those of its intents' keys, and of some that have been replaced since.
+    pub hashes: Vec<u32>,
+    pub intents: u64,
+    /// How many of its intents are clients' keys before it is decided, and after.
+    keys: [u64; 2],
+    pub is_decided: bool,
+    /// Alive for as long as it may yet be decided.
+    pub runner: Weak<()>,
+    /// The ids, in order, of the collections that it writes ahead.
+    pub collections: Vec<u64>,
+}
+
+impl Commits {
+    pub fn within(&self, slots: SlotRange) -> impl Iterator<Item = (&CommitKey, &Traces)> {
+        self.all.range((slots.first, 0)..=(slots.last, u64::MAX))
+    }
+
+    pub fn of(&self, slot: Slot) -> impl Iterator<Item = (&CommitKey, &Traces)> {
+        self.all.range((slot, 0)..=(slot, u64::MAX))
+    }
+
+    /// The clients' keys that are in intents, and so not counted by the index.
+    pub fn key_count(&self, slots: SlotRange) -> u64 {
+        let commits = self.within(slots);
+        (commits.map(|(_, it)| it.keys[usize::from(it.is_decided)])).sum()
+    }
+
+    pub fn decided(&self, slot: Slot) -> Vec<u64> {
+        let decided = self.of(slot).filter(|(_, it)| it.is_decided);
+        decided.map(|(&(_, id), _)| id).collect()
+    }
+
+    /// The entry itself, or the version that counts if it is an intent.
+    #[inline]
+    pub fn current<'a>(&self, entry: Entry<'a>) -> Entry<'a> {
+        Intent::of(&entry).map_or(entry, |intent| {
+            let traces = self.all.get(&(entry.slot, intent.commit));
+            intent.current(traces.is_some_and(|it| it.is_decided))
+        })
+    }
+
+    pub fn forget_slot(&mut self, slot: Slot) {
+        let of_slot = (slot, 0)..=(slot, u64::MAX);
+        self.all.extract_if(of_slot, |_, _| true).for_each(drop);
+    }
+
+    /// Counts an entry that has come, with its key's hash, or that has gone.
+    #[cold]
+    fn count(&mut self, entry: Entry, arrival: Option<u32>) {
+        let change = if arrival.is_some() { 1 } else { -1 };
+        if let Some(intent) = Intent::of(&entry) {
+            let traces = self.all.entry((entry.slot, intent.commit)).or_default();
+            traces.hashes.extend(arrival);
+            traces.intents = traces.intents.strict_add_signed(change);
+            for (count, version) in traces.keys.iter_mut().zip(intent.versions) {
+                *count = count.strict_add_signed(change * i64::from(version.kind.is_key()));
+            }
+        } else if let (Kind::Decision, Some(&id)) = (entry.kind, entry.key.last_chunk()) {
+            let traces = self.all.entry((entry.slot, u64::from_le_bytes(id)));
+            traces.or_default().is_decided = arrival.is_some();
+        }
+    }
+}
+
+impl Traces {
+    pub fn is_running(&self) -> bool {
+        self.runner.strong_count() > 0
+    }
+}
+
+impl Observer for Commits {
+    #[inline]
+    fn observe(&mut self, key: KeyHash, old: Option<Encoded>, new: Encoded) {
+        let is_ours = |entry: &Encoded| matches!(entry.kind(), Kind::Intent | Kind::Decision);
+        if let Some(old) = old.filter(is_ours) {
+            self.count(old.decode(), None);
+        }
+        if is_ours(&new) {
+            self.count(new.decode(), Some(key.hash));
+        }
+    }
+}
