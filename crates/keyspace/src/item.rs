@@ -52,14 +52,21 @@ impl<'v> Item<'v> {
         with_length(self.name) + with_length(self.value)
     }
 
-    pub(crate) fn encode_all(items: impl IntoIterator<Item = Item<'v>>) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        for Item { name, value } in items {
-            bytes.extend_from_slice(&Varint::new(name.len() as u64));
-            bytes.extend_from_slice(&Varint::new(value.len() as u64));
-            bytes.extend_from_slice(name);
-            bytes.extend_from_slice(value);
+    #[inline]
+    pub(crate) fn encode(self, out: &mut Vec<u8>) {
+        for length in [self.name.len(), self.value.len()] {
+            match length {
+                ..0x80 => out.push(length as u8),
+                _ => out.extend_from_slice(&Varint::new(length as u64)),
+            }
         }
+        out.extend_from_slice(self.name);
+        out.extend_from_slice(self.value);
+    }
+
+    pub(crate) fn encode_all(items: impl IntoIterator<Item = Item<'v>>) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(256);
+        items.into_iter().for_each(|item| item.encode(&mut bytes));
         bytes
     }
 

@@ -7,9 +7,8 @@ use crate::outcome::{Outcome, SYNTAX, WRONG_TYPE, error, error_from};
 use crate::request::Call;
 use crate::score::parse_double;
 use scatterback_keyspace::Item;
-use scatterback_keyspace::collection::{Collection, Type};
+use scatterback_keyspace::collection::{Collection, NameIndex, Type};
 use scatterback_keyspace::sorted_set::{self, Score};
-use std::collections::BTreeMap;
 
 /// What finding a member in a map, or sorting it, costs in bytes copied.
 const MEMBER_WORK: usize = 512;
@@ -254,12 +253,19 @@ fn unite<'a, 'log>(
     sources: &[Source<'a, 'log>],
     aggregate: Aggregate,
 ) -> Outcome<Vec<Member<'log>>> {
-    let (mut members, mut positions) = (Vec::<Member>::new(), BTreeMap::new());
-    for source in sources {
+    // No later source looks for the members of the last, which is the largest.
+    let last = sources.len() - 1;
+    let capacity = sources[..last].last().map_or(0, |it| it.len as usize);
+    call.keys.charge(capacity * 64)?;
+    let (mut members, mut positions) = (Vec::<Member>::new(), NameIndex::new(&call.keys, capacity));
+    for (index, source) in sources.iter().enumerate() {
         for (name, score) in source.read(call, 0..u64::MAX)? {
             call.keys.charge(member_work(name))?;
-            let position = *positions.entry(name).or_insert(members.len());
-            match members.get_mut(position) {
+            let position = match index < last {
+                true => Some(positions.insert(name)),
+                false => positions.position(name),
+            };
+            match position.and_then(|it| members.get_mut(it)) {
                 Some((_, so_far)) => *so_far = aggregate.of(*so_far, score),
                 None => members.push((name, score)),
             }
@@ -306,11 +312,10 @@ impl<'a: 'log, 'log> Source<'a, 'log> {
                 .map(|item| item.name)
                 .chain(members.iter().map(|it| it.0));
             call.keys.charge(names.map(member_work).sum())?;
-            let own: BTreeMap<_, _> = items
-                .iter()
-                .map(|&it| (it.name, self.weighted(it)))
-                .collect();
-            scores.extend(members.iter().map(|(name, _)| own.get(name).copied()));
+            let mut own = NameIndex::new(&call.keys, items.len());
+            items.iter().for_each(|item| _ = own.insert(item.name));
+            let score = |name| own.position(name).map(|at| self.weighted(items[at]));
+            scores.extend(members.iter().map(|&(name, _)| score(name)));
         }
         let mut scores = scores.into_iter();
         members.retain_mut(|(_, so_far)| keep(so_far, scores.next().flatten()));

@@ -8,7 +8,7 @@ pub const BUILD_WORK: usize = 192;
 /// bytes.
 pub const EDIT_IN_BYTES_BUILT: u64 = 256;
 /// Fewer changes than this are always made one by one.
-const BATCH_MIN: u64 = 16;
+pub const BATCH_MIN: u64 = 16;
 /// What any command on a collection costs, however little it finds there.
 pub const OPEN_WORK: usize = 1024;
 /// What an edit costs besides its pages, and what hashing a byte costs, in bytes copied.

@@ -12,9 +12,11 @@ use crate::item::Item;
 use crate::order::{Order, SortKey};
 use crate::outcome::{CORRUPT, Outcome, WRONG_TYPE};
 use crate::pages::{Page, Pages};
-use crate::tree::{self, Edit, Leaf, Path, Target, Tree};
+use crate::tree::{self, Change, Edit, Leaf, Path, Target, Tree};
 use crate::view::{Value, View};
-use cost::{BUILD_WORK, EDIT_IN_BYTES_BUILT, EDIT_WORK, HASH_BYTE_WORK, OPEN_WORK, Size};
+use cost::{
+    BATCH_MIN, BUILD_WORK, EDIT_IN_BYTES_BUILT, EDIT_WORK, HASH_BYTE_WORK, OPEN_WORK, Size,
+};
 use header::{Header, Paged, Shape};
 use names::find;
 use scatterback_log::Entry;
@@ -22,6 +24,7 @@ use scatterback_probes::{Mark, Mutant};
 use std::ops::Range;
 
 pub use crate::types::Type;
+pub use names::NameIndex;
 
 const WHOLE_BYTES_MAX: usize = 2048;
 
@@ -327,6 +330,11 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             if self.of.is_touched_by_any_put() || all != old {
                 self.rebuild(keys, all)?;
             }
+        } else if self.is_batch(items.len() as u64) {
+            let mut items = items.to_vec();
+            keys.charge(names::remove_duplicates_work(&items))?;
+            names::remove_duplicates(&mut items);
+            self.change_all(keys, items, true)?;
         } else {
             self.prefetch(keys, items.iter().map(|item| item.name))?;
             for &item in items {
@@ -340,17 +348,22 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     pub fn remove_all(&mut self, keys: &mut View<'a, 'log>, names: &[&[u8]]) -> Outcome<u64> {
         let before = self.len();
         if self.size(keys).is_cheaper_to_rebuild(names.len()) {
-            // The names are sorted, and then searched for each item.
             keys.charge(names.len() * 2 * BUILD_WORK)?;
-            let (mut names, mut kept) = (names.to_vec(), self.all(keys)?);
+            let mut kept = self.all(keys)?;
             keys.charge(
                 kept.len() * BUILD_WORK + 16 * names.iter().map(|it| it.len()).sum::<usize>(),
             )?;
-            names.sort_unstable();
-            kept.retain(|item| names.binary_search(&item.name).is_err());
+            let mut doomed = NameIndex::new(keys, names.len());
+            names.iter().for_each(|name| _ = doomed.insert(name));
+            kept.retain(|item| doomed.position(item.name).is_none());
             if kept.len() as u64 != before {
                 keys.removing(|keys| self.rebuild(keys, kept))?;
             }
+        } else if self.is_batch(names.len() as u64) {
+            let mut items = names.iter().copied().map(Item::named).collect::<Vec<_>>();
+            keys.charge(names::remove_duplicates_work(&items))?;
+            names::remove_duplicates(&mut items);
+            keys.removing(|keys| self.change_all(keys, items, false))?;
         } else {
             self.prefetch(keys, names.iter().copied())?;
             for name in names {
@@ -384,6 +397,10 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
                 let mut kept = self.range(keys, 0..ranks.start)?;
                 kept.append(&mut self.range(keys, ranks.end..len)?);
                 return self.rebuild(keys, kept);
+            }
+            if self.of.trees().len() > 1 && self.is_batch(removed) {
+                let doomed = self.range(keys, ranks)?;
+                return self.change_all(keys, doomed, false);
             }
             let mut doomed = Vec::new();
             keys.prefetching(|keys| self.range(keys, ranks.clone()).map(|it| doomed = it))?;
@@ -467,10 +484,57 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         keys.charge(self.of.trees().len() * (items.len() * BUILD_WORK + 6 * bytes))?;
         if self.of.ranked().order == Order::Value {
             keys.charge(items.len() * BUILD_WORK + 4 * bytes)?;
-            items.sort_by_cached_key(|&item| Order::Value.key(item));
+            items.sort_unstable_by_key(|&item| Order::Value.key(item));
+        }
+        if self.needs_pages(keys, bytes, items.len() > 1) {
+            return self.set_paged(keys, &items, bytes);
         }
         let items = keys.keep(&Item::encode_all(items));
         self.set_whole(keys, items)
+    }
+
+    /// Whether so many changes are made in one pass through each tree.
+    fn is_batch(&self, changes: u64) -> bool {
+        self.is_paged() && changes >= BATCH_MIN
+    }
+
+    /// Puts or removes items whose names all differ, in a paged collection.
+    fn change_all(&mut self, keys: &mut View<'a, 'log>, items: Vec<Item>, is_put: bool) -> Outcome {
+        let (of, Shape::Paged(paged)) = (self.of, &mut self.shape) else {
+            unreachable!("a small collection takes no batch")
+        };
+        let mut changes = Vec::with_capacity(items.len());
+        for item in items {
+            keys.check_value_size(usize::from(is_put) * item.encoded_bytes())?;
+            keys.charge(of.trees().len() * (2 * BUILD_WORK + 6 * item.encoded_bytes()))?;
+            changes.push(Change::new(Order::Hash, item, is_put));
+        }
+        let (mut of_ranks, mut is_touched) = (Vec::new(), is_put && of.is_touched_by_any_put());
+        let mut only_leaf =
+            of.by_name()
+                .change_all(keys, &mut paged.pages, changes, &mut |change, old| {
+                    if old == change.item() {
+                        return;
+                    }
+                    is_touched = true;
+                    for (item, gain) in [(old, -1), (change.item(), 1)] {
+                        let Some(item) = item else { continue };
+                        let bytes = gain * item.encoded_bytes() as i64;
+                        paged.items = paged.items.saturating_add_signed(gain);
+                        paged.item_bytes = paged.item_bytes.saturating_add_signed(bytes);
+                        if of.trees().len() > 1 {
+                            of_ranks.push(Change::new(Order::Value, item, gain > 0));
+                        }
+                    }
+                })?;
+        if of.trees().len() > 1 {
+            only_leaf =
+                (of.ranked()).change_all(keys, &mut paged.pages, of_ranks, &mut |_, _| {})?;
+        }
+        match is_touched {
+            true => self.finish_change(keys, only_leaf),
+            false => Ok(()),
+        }
     }
 
     /// Returns the value that the name had.
@@ -637,24 +701,37 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
 
     /// Makes these its items, and moves them into new pages if they are too many for one value.
     fn set_whole(&mut self, keys: &mut View<'a, 'log>, items: &'log [u8]) -> Outcome {
-        self.shape = Shape::Whole(items);
-        // Pages would gain nothing for a single item, unless it leaves no room for the metadata.
-        if items.len() > whole_bytes_max(keys.value_bytes_max())
-            && (Item::walk(items).nth(1).is_some()
-                || items.len() + self.metadata.len() >= keys.value_bytes_max())
-        {
-            Mark::CollectionCutIntoPages.hit();
-            let mut pages = Pages::create(keys, self.key);
-            for tree in self.of.trees() {
-                tree.build(keys, &mut pages, items)?;
-                keys.charge(0)?;
-            }
-            self.shape = Shape::Paged(Paged {
-                pages,
-                items: self.len(),
-                item_bytes: items.len() as u64,
-            });
+        if self.needs_pages(keys, items.len(), Item::walk(items).nth(1).is_some()) {
+            return self.set_paged(keys, &Vec::from_iter(Item::decode_all(items)), items.len());
         }
+        self.shape = Shape::Whole(items);
+        self.store(keys);
+        Ok(())
+    }
+
+    /// Pages would gain nothing for a single item, unless it leaves no room for the metadata.
+    fn needs_pages(&self, keys: &View, item_bytes: usize, are_several: bool) -> bool {
+        item_bytes > whole_bytes_max(keys.value_bytes_max())
+            && (are_several || item_bytes + self.metadata.len() >= keys.value_bytes_max())
+    }
+
+    fn set_paged(
+        &mut self,
+        keys: &mut View<'a, 'log>,
+        items: &[Item],
+        item_bytes: usize,
+    ) -> Outcome {
+        Mark::CollectionCutIntoPages.hit();
+        let mut pages = Pages::create(keys, self.key);
+        for tree in self.of.trees() {
+            tree.build(keys, &mut pages, items)?;
+            keys.charge(0)?;
+        }
+        self.shape = Shape::Paged(Paged {
+            pages,
+            items: items.len() as u64,
+            item_bytes: item_bytes as u64,
+        });
         self.store(keys);
         Ok(())
     }

@@ -3,7 +3,44 @@
 use super::cost::{BUILD_WORK, HASH_BYTE_WORK};
 use crate::item::Item;
 use crate::order::Order;
+use crate::view::View;
+use hashbrown::HashTable;
+use siphasher::sip::SipHasher13;
 use std::ops::Range;
+
+/// Numbers names in the order in which they first come.
+pub struct NameIndex<'n> {
+    positions: HashTable<(&'n [u8], usize)>,
+    hasher: SipHasher13,
+}
+
+impl<'n> NameIndex<'n> {
+    /// Clients cannot know its hashes, and so cannot choose names that collide.
+    pub fn new(keys: &View, capacity: usize) -> Self {
+        NameIndex {
+            positions: HashTable::with_capacity(capacity),
+            hasher: SipHasher13::new_with_keys(keys.fresh_number(), 0),
+        }
+    }
+
+    /// Adds the name if it is new, and returns its position.
+    #[inline]
+    pub fn insert(&mut self, name: &'n [u8]) -> usize {
+        let (hasher, next) = (self.hasher, self.positions.len());
+        let entry =
+            (self.positions).entry(hasher.hash(name), |it| it.0 == name, |it| hasher.hash(it.0));
+        entry.or_insert((name, next)).get().1
+    }
+
+    /// None unless the name has been inserted.
+    #[inline]
+    pub fn position(&self, name: &[u8]) -> Option<usize> {
+        let found = self
+            .positions
+            .find(self.hasher.hash(name), |it| it.0 == name);
+        found.map(|it| it.1)
+    }
+}
 
 /// The item with this name among the encoded `items`, and where it lies.
 #[inline]

@@ -6,10 +6,12 @@
 //! and no branch unless a page is split or merged.
 
 mod branch;
+mod bulk;
 mod column;
 mod node;
 
 pub use branch::Branch;
+pub use bulk::Change;
 
 use crate::item::Item;
 use crate::order::{Order, SortKey};
@@ -75,13 +77,6 @@ pub struct Edit<'e> {
 }
 
 impl Tree {
-    /// Writes a new tree of these items, which are in order.
-    pub fn build(self, keys: &mut View, pages: &mut Pages, items: &[u8]) -> Outcome {
-        self.sum_items(pages, &[], items);
-        self.store_root(keys, pages, Node::Leaf(items), 0, Growth::Back)
-            .map(drop)
-    }
-
     /// The leaf for a key. This reads no tallies, so its rank is not known.
     #[inline]
     pub fn items_at<'log>(
@@ -488,12 +483,8 @@ fn small_neighbour<'log>(
             let page = pages.read(keys, parent.branch.page(index), node.level() > 0)?;
             let other = Node::of(keys, page);
             let between = parent.branch.boundary_after(index.min(parent.child));
-            let between = between.map_or(0, |it| it.rest.len());
-            let boundaries = node.boundary_bytes() + between + other.boundary_bytes();
-            // A removal may join branches at every level, and all must fit its record.
-            let fits = node.weight(most) + other.weight(most) <= most - most / 8
-                && (node.level() == 0 || boundaries <= keys.value_bytes_max() / 8);
-            found = (fits && other.level() == node.level()).then_some((index, other));
+            let fits = node.may_join(keys, between.unwrap_or_default(), &other, most);
+            found = fits.then_some((index, other));
         }
         Ok(())
     })?;

@@ -74,11 +74,20 @@ impl<'v> Node<'v> {
     }
 
     /// The true length of the boundaries that it stores, which its weight does not show.
-    pub fn boundary_bytes(&self) -> usize {
+    fn boundary_bytes(&self) -> usize {
         match self {
             Node::Leaf(_) => 0,
             Node::Branch(_, children) => boundary_bytes(children),
         }
+    }
+
+    /// Whether it would fit one page with a neighbour, and still leave room to grow.
+    pub fn may_join(&self, keys: &View, between: SortKey, other: &Node, most: usize) -> bool {
+        let boundaries = self.boundary_bytes() + between.rest.len() + other.boundary_bytes();
+        // A removal may join branches at every level, and all must fit its record.
+        self.weight(most) + other.weight(most) <= most - most / 8
+            && (self.level() == 0 || boundaries <= keys.value_bytes_max() / 8)
+            && other.level() == self.level()
     }
 
     /// This node followed by its right neighbour, which must be of the same level.

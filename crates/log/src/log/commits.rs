@@ -154,11 +154,14 @@ impl Log {
         PART_BYTES_MAX.min(self.record_bytes_max() / 16)
     }
 
-    /// Whether another such record would hold up other writes only briefly. One at a time is always
-    /// allowed, so that those cannot keep it out.
-    pub fn takes_part(&self) -> bool {
+    /// Whether another such record would hold up other writes only briefly.
+    pub fn has_few_unsaved(&self) -> bool {
         self.unsaved_bytes() < (UNSAVED_PARTS_MAX - 1) * self.part_bytes()
-            || self.is_saved(self.observers.commits.last_write)
+    }
+
+    /// Whether one may be appended. One at a time always may, so that other writes cannot keep it out.
+    pub fn takes_part(&self) -> bool {
+        self.has_few_unsaved() || self.is_saved(self.observers.commits.last_write)
     }
 
     /// Appends such a record. See [`Self::append_removal`] for what it means that it `only_removes`.

@@ -124,6 +124,49 @@ fn a_sorted_set_agrees_with_a_sorted_vector() {
 }
 
 #[test]
+fn batches_of_changes_keep_a_sorted_set_right_and_its_pages_filled() {
+    let (mut rig, mut rng) = (rig_with(8 << 20, 256 << 20), Rng::with_seed(1));
+    let mut model = BTreeMap::new();
+    for step in 0..900 {
+        let size = rng.usize(16..300);
+        let ranked = |model: &BTreeMap<String, u32>| {
+            let pairs = BTreeSet::from_iter(model.iter().map(|(name, &score)| (score, name)));
+            Vec::from_iter(pairs.into_iter().map(|it| it.1.clone()))
+        };
+        let names = Vec::from_iter((0..size).map(|_| name(&mut rng, 30_000)));
+        let before = model.len();
+        let command = match rng.u8(..if step < 400 { 8 } else { 2 }) {
+            0 => {
+                names.iter().for_each(|name| _ = model.remove(name));
+                format!("ZREM k {}", names.join(" "))
+            }
+            1 => {
+                let (first, last) = some_ranks(&mut rng, before, size);
+                let doomed = &ranked(&model)[clamp((first, last), before)];
+                doomed.iter().for_each(|name| _ = model.remove(name));
+                format!("ZREMRANGEBYRANK k {first} {last}")
+            }
+            sort => names
+                .into_iter()
+                .fold("ZADD k".into(), |command: String, name| {
+                    let score = if sort == 2 { step } else { rng.u32(..200) };
+                    model.insert(name.clone(), score);
+                    format!("{command} {score} {name}")
+                }),
+        };
+        assert_eq!(count(&mut rig, &command), before.abs_diff(model.len()));
+        if step % 50 == 49 {
+            let names = ranked(&model);
+            assert_eq!(ask(&mut rig, "ZRANGE k 0 -1"), names);
+            for (rank, name) in names.iter().enumerate().step_by(97) {
+                assert_eq!(count(&mut rig, &format!("ZRANK k {name}")), rank);
+            }
+            assert!(rig.count(Kind::Page) < 100 + names.len() / 2);
+        }
+    }
+}
+
+#[test]
 fn a_list_agrees_with_a_vector() {
     exercise(|rig, model: &mut Vec<String>, rng, grows| {
         let (first, last) = some_ranks(rng, model.len(), if grows { 4 } else { 40 });
