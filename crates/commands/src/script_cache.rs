@@ -36,11 +36,20 @@ pub struct Compiled {
     pub script: Script,
     /// Its first line has the flag `no-writes`.
     pub is_read_only: bool,
+    may_write: bool,
 }
 
 impl ScriptCache {
     pub fn get(&self, digest: &[u8]) -> Option<Arc<Compiled>> {
         Some(self.scripts.get(&Digest::parse(digest)?)?.0.clone())
+    }
+
+    /// Whether an `EVAL` or `EVALSHA` with this first argument may write, as far as that shows without a run.
+    pub fn may_write(&self, argument: &[u8], is_digest: bool) -> bool {
+        match is_digest {
+            true => self.get(argument).is_none_or(|it| it.may_write),
+            false => scatterback_lua::may_run_commands(argument),
+        }
     }
 
     /// Compiles a script unless it is here already, and charges that to the request.
@@ -97,6 +106,7 @@ fn compile(source: &[u8], keys: &mut View) -> Outcome<Compiled> {
     Ok(Compiled {
         source: source.to_vec(),
         is_read_only,
+        may_write: !is_read_only && scatterback_lua::may_run_commands(body),
         script: script.map_err(|error| match error {
             CompileError::Syntax(why) => {
                 error_from(format!("ERR Error compiling script (new function): {why}"))

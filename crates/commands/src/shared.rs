@@ -60,7 +60,7 @@ pub struct Shared {
     pub feature_level: Option<FeatureLevel>,
     pub(crate) map_replies: MapReplies,
     pub(crate) encoded_map: EncodedMap,
-    pub(crate) scripts: ScriptCache,
+    pub scripts: ScriptCache,
     pub(crate) ledger: Ledger,
     pub(crate) written: Written,
     pub(crate) new_keys: NewKeys,

@@ -91,6 +91,13 @@ pub struct Answer<'a> {
     pub work: usize,
 }
 
+/// Whether a script with this text can run any command. It would have to name the server's table, the
+/// table of all globals, or one of the functions that compile more text.
+pub fn may_run_commands(source: &[u8]) -> bool {
+    let mut names = source.split(|&it| !it.is_ascii_alphabetic() && it != b'_');
+    names.any(|it| matches!(it, b"redis" | b"server" | b"_G" | b"load" | b"loadstring"))
+}
+
 impl Script {
     /// Also returns the work done.
     pub fn compile(

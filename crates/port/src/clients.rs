@@ -564,7 +564,7 @@ impl Clients {
                     break;
                 }
                 Step::Held(hold) => {
-                    (work, held) = (work + hold.work, Some((hold.slot, hold.cause)));
+                    (work, held) = (work + hold.work, Some(hold.cause));
                     self.scheduler.hold(client, hold);
                     break;
                 }
@@ -597,7 +597,7 @@ impl Clients {
         if has_hung_up(self) != before {
             self.has_news = true;
             self.shared.waiters.remove(client);
-            self.shared.departed.join(client);
+            self.shared.departed.join(client, self.now);
             self.schedule(client);
         }
     }
@@ -714,6 +714,19 @@ impl ClientPort for Clients {
     fn observe(&mut self, client: ClientId, now: Time, sighting: Sighting) {
         let times = (self.now, now);
         self.update_presence(client, |it| it.observe(times, sighting));
+    }
+
+    fn date_hang_up(&mut self, client: ClientId, at: Time) {
+        self.shared.departed.set_date(client, at);
+    }
+
+    fn set_hang_ups_told_until(&mut self, until: Time) {
+        self.shared.departed.set_told_until(until);
+        self.has_news |= self.shared.departed.has_moved();
+    }
+
+    fn note_neglect(&mut self, client: ClientId, since: Time) {
+        self.update(client, |it| it.sender.note_neglect(since));
     }
 
     fn end_input(&mut self, client: ClientId) {

@@ -6,18 +6,19 @@ use crate::latency::Latencies;
 use crate::output::Output;
 use crate::sender::Sender;
 use bumpalo::Bump;
-use scatterback_commands::Command;
+use scatterback_commands::arguments::{Args, Keyword};
 use scatterback_commands::families::auth::{
     UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX,
 };
 use scatterback_commands::families::channels::ANNOUNCING_MAX;
+use scatterback_commands::families::once::PREFIX_ARGS;
 use scatterback_commands::families::slowlog;
 use scatterback_commands::families::transactions::{self, Transaction};
 use scatterback_commands::lookahead::{self, DRY_RUN_WORK};
 use scatterback_commands::request::{self, Request, Standing, Tally};
 use scatterback_commands::session::{Session, refusals::Refusals};
 use scatterback_commands::shared::Shared;
-use scatterback_commands::{Access, Conditions, Host};
+use scatterback_commands::{Access, Command, Conditions, Host, Role};
 use scatterback_keyspace::outcome::{Cause, Outcome, Stop, refused};
 use scatterback_keyspace::read_ahead::read_ahead;
 use scatterback_probes::{Mark, Mutant};
@@ -36,7 +37,7 @@ pub struct Connection {
     pub input: Input,
     pub output: Output,
     pub session: Session,
-    sender: Sender,
+    pub sender: Sender,
     refusals: Option<Box<Refusals>>,
 }
 
@@ -94,8 +95,20 @@ impl Connection {
         if self.session.wait.is_none() {
             self.output.throttle(context.host.log().unsaved_bytes());
         }
-        if self.session.quitting || !self.has_room() {
+        if self.session.quitting || !self.has_room() && !self.session.has_hung_up {
             return Step::Idle;
+        }
+        if !self.has_room()
+            && let Some(until) = self.bear_with_stall(context)
+        {
+            let slot = Slot::default();
+            return Step::Held(Hold {
+                slot,
+                cause: Cause::Claimed,
+                conditions: Conditions::of(slot, context.host),
+                until,
+                work: 0,
+            });
         }
         self.output.reply.begin();
         let is_partly_parsed = self.input.exceeds_window();
@@ -170,6 +183,23 @@ impl Connection {
         Step::Worked(work + self.finish(tally, work, context))
     }
 
+    /// The client has hung up, and cannot go on until it takes its replies. It could keep its slots from
+    /// others for ever, so it is muted before their writes would be refused. Until then, this returns when
+    /// to ask again.
+    #[cold]
+    fn bear_with_stall(&mut self, context: &mut Context) -> Option<Time> {
+        let (now, patience) = (context.clock.now, hold::HOLD_MAX / 2);
+        let is_its_fault = self.output.first_gate().is_none() || !self.output.released().is_empty();
+        let (client, taken) = (self.session.origin.client, self.output.ends().0);
+        if is_its_fault
+            && let Some(since) = context.shared.departed.note_stall(client, taken, now)
+            && now >= since + patience
+        {
+            self.output.mute();
+        }
+        (!self.output.is_muted()).then_some(now + patience / 4)
+    }
+
     /// Returns what the front request is to wait for, or else writes its error as its reply.
     fn wait_or_answer(
         &mut self,
@@ -195,7 +225,8 @@ impl Connection {
             Stop::Held(_, Cause::SameMap) => return Some(Step::AwaitsMap),
             // The acknowledgement of an earlier reply would show that the client is still there.
             Stop::Held(_, Cause::Late)
-                if self.output.is_empty() && self.sender.has_given_up(now) =>
+                if self.output.is_empty() && self.sender.has_given_up(now)
+                    || self.session.has_hung_up && self.bear_with_stall(context).is_none() =>
             {
                 self.refuse(&request::late(now), tally, context)
             }
@@ -231,6 +262,7 @@ impl Connection {
     /// the request from the input. Returns the work of removing it.
     #[inline]
     fn finish(&mut self, tally: Tally, work: usize, context: &mut Context) -> usize {
+        self.output.drop_muted();
         if !context.host.log().is_saved(tally.shown) && !Mutant::ReplyBeforeSaved.is_on() {
             self.output
                 .gate(tally.shown, tally.appended_bytes, context.clock.now);
@@ -329,14 +361,14 @@ impl Connection {
     }
 
     /// Keeps the line of departed clients up to date with this one, which has had a turn with so much `work`
-    /// and may be `held`. Returns the work of scouting it, if that is to go on in another turn.
+    /// and may be held for a `cause`. Returns the work of scouting it, if that is to go on in another turn.
     pub fn keep_place(
         &mut self,
         work: usize,
-        held: Option<(Slot, Cause)>,
+        cause: Option<Cause>,
         shared: &mut Shared,
     ) -> Option<usize> {
-        let (client, cause) = (self.session.origin.client, held.map(|it| it.1));
+        let client = self.session.origin.client;
         let (is_memory_short, departed) = (is_memory_short(shared), &mut shared.departed);
         let work = match cause {
             // Its replies may never be acknowledged, so each look counts for much.
@@ -350,8 +382,7 @@ impl Connection {
             self.input.offset()
         };
         let has_lapsed = departed.note_turn(client, work, done)?;
-        // Nobody waits for a client that waits for itself.
-        if self.session.quitting || !self.has_room() || has_lapsed && cause == Some(Cause::Late) {
+        if self.session.quitting {
             departed.leave(client);
             return None;
         }
@@ -363,16 +394,24 @@ impl Connection {
             return None;
         }
         self.sender.is_scouted = !is_memory_short;
-        if !self.sender.has_input_ended && !is_memory_short {
+        if !self.sender.has_input_ended {
             return None;
         }
-        let begun = self.session.transaction.as_ref().and_then(|it| it.slot());
-        for slot in begun.into_iter().chain(held.map(|it| it.0)) {
-            departed.claim(client, slot, self.input.offset() + 1);
+        if let Some(begun) = &self.session.transaction {
+            departed.claim(client, begun.slot(), self.input.offset() + 1);
         }
         let from = *departed.scouted(client)?;
-        let (to, has_more) =
-            (self.input).scout(from, |slot, end| departed.claim(client, slot, end));
+        let may_write = self.session.role.is_some_and(|it| it != Role::ReadOnly);
+        let input_end = self.input.ends().1;
+        let (to, has_more) = self.input.scout(from, |args, end| match args {
+            Some(args) if may_write => written_by(args, |it, is_digest| {
+                shared.scripts.may_write(it, is_digest)
+            })
+            .into_iter()
+            .for_each(|slot| departed.claim(client, slot, end)),
+            Some(args) if !is_login(args) => {}
+            _ => departed.claim(client, None, input_end),
+        });
         *departed.scouted(client)? = to;
         if !has_more {
             departed.give_way(client);
@@ -465,8 +504,11 @@ impl Connection {
             );
         }
         let stamp = self.stamp(context);
-        let number =
-            (context.shared.departed).number(self.session.origin.client, self.input.ends());
+        let number = (context.shared.departed).number(
+            self.session.origin.client,
+            self.input.ends(),
+            context.clock.now,
+        );
         (self.refusals).take_if(|it| it.input_end <= self.input.offset());
         let is_first_in_line =
             self.output.first_gate().is_none() || Mutant::SavedReadPassesOwnWrite.is_on();
@@ -498,15 +540,6 @@ impl Connection {
 
     #[inline]
     fn stamp(&mut self, context: &Context) -> Stamp {
-        if self.session.has_hung_up
-            && !context
-                .shared
-                .departed
-                .is_running(self.session.origin.client)
-            && !std::mem::replace(&mut self.sender.is_passed, true)
-        {
-            (self.sender.presence).demand_acknowledgement(!self.output.is_empty());
-        }
         let mut until = self.sender.vouch(context.clock.now);
         let cannot_read_on = || self.input.has_read_on() || is_memory_short(context.shared);
         if until <= context.clock.now && !self.session.has_hung_up && cannot_read_on() {
@@ -597,6 +630,27 @@ impl Connection {
         }
         hold::retry_at(cause, self.input.waiting(now), &self.session, now)
     }
+}
+
+/// The slot that a request may write, if it is a write. That is None if it may be any.
+fn written_by(args: Args, script_may_write: impl Fn(&[u8], bool) -> bool) -> Option<Option<Slot>> {
+    let is_flush = |word: &&[u8]| matches!(Keyword::new(word).as_str(), "flushall" | "flushdb");
+    let args = match Keyword::new(args.first()?).as_str() {
+        "once" if args.len() > PREFIX_ARGS => &args[PREFIX_ARGS..],
+        "inslots" => return args.iter().any(is_flush).then_some(None),
+        _ => args,
+    };
+    let command = Command::find(args).ok().filter(|it| it.writes)?;
+    let slot = command.slot(args).ok()?;
+    match command.name().as_str() {
+        name @ ("eval" | "evalsha") => script_may_write(args[1], name == "evalsha").then_some(slot),
+        _ => Some(slot),
+    }
+}
+
+/// Whether the connection may have another user after this request.
+fn is_login(args: Args) -> bool {
+    (args.first()).is_some_and(|it| matches!(Keyword::new(it).as_str(), "auth" | "hello" | "reset"))
 }
 
 /// Reading further than usual must not get a connection closed for lack of memory.

@@ -9,7 +9,7 @@ use scatterback_protocol::Time;
 use std::time::Duration;
 
 /// This is less than common clients wait before they send a whole pipeline again on a new connection.
-const HOLD_MAX: Duration = Duration::from_secs(2);
+pub const HOLD_MAX: Duration = Duration::from_secs(2);
 /// Waiting for the backups or the cleaner is backpressure, which a refusal would only turn into
 /// retries.
 const FOR_BACKLOG: Duration = Duration::from_secs(30);

@@ -2,15 +2,14 @@
 
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
-use scatterback_commands::Command;
 use scatterback_commands::arguments::Args;
 use scatterback_commands::arguments::Keyword;
 use scatterback_commands::families::once::PREFIX_ARGS;
 use scatterback_commands::lookahead::{DryRuns, Finding};
 use scatterback_commands::score;
 use scatterback_keyspace::read_ahead::Wanted;
+use scatterback_protocol::Time;
 use scatterback_protocol::late::READ_ON_BYTES;
-use scatterback_protocol::{Slot, Time};
 use scatterback_resp::parser::{Malformed, Parsed, Parser};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -181,12 +180,26 @@ impl Input {
     }
 
     /// Goes through about a window of requests from the offset `from`, or else from the front, and tells
-    /// of each write's slot and where it ends. Returns how far that went, and whether any more can be found.
-    pub fn scout(&mut self, from: usize, mut found: impl FnMut(Slot, usize)) -> (usize, bool) {
+    /// of each one and where it ends. For what it cannot parse, it tells of no arguments. Returns how far
+    /// that went, and whether any more can be found.
+    pub fn scout(
+        &mut self,
+        from: usize,
+        mut found: impl FnMut(Option<Args>, usize),
+    ) -> (usize, bool) {
+        let (first, front) = (from.max(self.offset), &self.bytes[self.start..]);
+        let (mut offset, mut parser, end) = (first, Parser::default(), self.ends().1);
+        if self.parser.is_oversized() {
+            found(None, end);
+            return (end, false);
+        }
         // Parsing a typed line changes it, so it cannot be parsed twice.
-        let is_typed = !self.bytes[self.start..].starts_with(b"*");
-        let first = from.max(self.offset + if is_typed { self.parser.extent() } else { 0 });
-        let (mut offset, mut parser) = (first, Parser::default());
+        let words = self.parser.arguments();
+        if first == self.offset && !front.starts_with(b"*") && !words.is_empty() {
+            offset += self.parser.extent();
+            let args = Vec::from_iter(words.iter().map(|it| &front[it.clone()]));
+            found(Some(&args), offset);
+        }
         while offset < first + WINDOW_BYTES {
             let (mut rest, mut line) = (
                 &mut self.bytes[self.start + offset - self.offset..],
@@ -200,17 +213,17 @@ impl Input {
                 );
                 rest = &mut line;
             }
-            let Ok(Parsed::Request) = parser.parse(rest) else {
-                return (offset, false);
-            };
-            let args = Vec::from_iter(parser.arguments().iter().map(|it| &rest[it.clone()]));
-            let is_wrapped = args.len() > PREFIX_ARGS && args[0].eq_ignore_ascii_case(b"once");
-            let args = &args[if is_wrapped { PREFIX_ARGS } else { 0 }..];
-            let command = args.first().and_then(|_| Command::find(args).ok());
-            offset += parser.finish();
-            if let Some(Ok(Some(slot))) = command.filter(|it| it.writes).map(|it| it.slot(args)) {
-                found(slot, offset);
+            match parser.parse(rest) {
+                Ok(Parsed::Request) => {}
+                Ok(Parsed::Oversized) => {
+                    found(None, end);
+                    return (end, false);
+                }
+                _ => return (offset, false),
             }
+            let args = Vec::from_iter(parser.arguments().iter().map(|it| &rest[it.clone()]));
+            offset += parser.finish();
+            found(Some(&args), offset);
         }
         (offset, true)
     }

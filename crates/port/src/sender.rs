@@ -13,8 +13,6 @@ pub struct Sender {
     pub has_input_ended: bool,
     /// It has hung up, and the rest of its input is wanted to see which slots that writes.
     pub is_scouted: bool,
-    /// It has hung up, and later writes have stopped waiting for it.
-    pub is_passed: bool,
     /// The front request is held until a look, or more input, has shown whether the client is there.
     pub is_undecided: bool,
     /// There has been a look since the front request last ran, or none could tell more.
@@ -50,6 +48,14 @@ impl Sender {
         (self.is_undecided, self.has_looked) = (false, !self.presence.is_in_doubt());
         self.presence.note_poll(now);
         self.presence.vouch(now)
+    }
+
+    /// The socket may have been full from then on, so that the polls since have shown nothing.
+    pub fn note_neglect(&mut self, since: Time) {
+        if !self.presence.has_hung_up() {
+            self.presence = Presence::new(since);
+            self.presence.note_full();
+        }
     }
 
     pub fn has_given_up(&self, now: Time) -> bool {

@@ -94,8 +94,20 @@ pub trait ClientPort {
     fn wants_look(&self, client: ClientId) -> bool;
 
     /// What the driver has just seen of the socket. It must tell of each hang-up unasked, before the node is
-    /// polled with any input that came after it, although some of that client's own may be unread.
+    /// polled with any input that came after it, although some of that client's own may be unread. If it
+    /// cannot, it must [say so](Self::set_hang_ups_told_until).
     fn observe(&mut self, client: ClientId, now: Time, sighting: Sighting);
+
+    /// Gives the hang-up that is told next a time between the client's last data and its close. Without
+    /// that, hang-ups count in the order in which they are told.
+    fn date_hang_up(&mut self, client: ClientId, at: Time);
+
+    /// Connections that came after this time wait to be accepted, and may have hung up. It is
+    /// [`Time::NEVER`] at first, and whenever none waits.
+    fn set_hang_ups_told_until(&mut self, until: Time);
+
+    /// The bytes that were just received may have filled the socket since then, and kept a close out.
+    fn note_neglect(&mut self, client: ClientId, since: Time);
 
     /// The client sends nothing more. It may have gone, or may still read its replies.
     fn end_input(&mut self, client: ClientId);

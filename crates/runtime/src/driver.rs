@@ -301,7 +301,7 @@ impl<M: Machine> Driver<M> {
         self.network
             .receive(Lane::Bulk, now, &mut self.scratch, &mut self.inputs);
         self.hand_over();
-        let has_events = self.receive_from_clients(now)?;
+        let has_events = self.receive_from_clients(looked, now)?;
 
         let mut due = self.poll_machine()?;
         if !self.inputs.is_empty() {
@@ -325,9 +325,9 @@ impl<M: Machine> Driver<M> {
     /// What is read may have come after a close that came after this turn's events, and no clock shows
     /// every pause between the two. So it looks for events again (rule: no-late-writes), and returns
     /// whether there were any.
-    fn receive_from_clients(&mut self, now: Time) -> io::Result<bool> {
+    fn receive_from_clients(&mut self, looked: Time, now: Time) -> io::Result<bool> {
         let has_read = self.clients.as_mut().is_some_and(|(clients, port)| {
-            clients.receive(now, &mut self.scratch, port(&mut self.machine))
+            clients.receive((looked, now), &mut self.scratch, port(&mut self.machine))
         });
         let has_events = has_read && self.collect_events(Duration::ZERO)?;
         if let Some((clients, port)) = self.clients.as_mut().filter(|_| has_events) {

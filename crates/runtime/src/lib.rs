@@ -5,6 +5,7 @@
 //! spare has a second driver, on its [`ReplicationThread`], for its backup half and its peers.
 
 pub mod admin;
+mod arrivals;
 mod clients;
 pub mod clock;
 mod cores;
@@ -31,6 +32,7 @@ mod trash;
 pub mod watcher;
 mod worker;
 
+pub use arrivals::{Arrival, Calendar, note_arrivals, read_with_arrival};
 pub use cores::{Cores, Spinning};
 pub use disk::DataDir;
 pub use driver::{Driver, ReplicationThread};

@@ -6,6 +6,7 @@ use mio::{Interest, Registry, Token};
 use scatterback_protocol::{Addr, Time};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 
 /// A thousand nodes may call at once. The kernel lowers this to `net.core.somaxconn`.
@@ -22,6 +23,13 @@ pub struct Listener {
     socket: TcpListener,
     /// When there may be a connection to accept.
     due: Time,
+    accepted: u64,
+}
+
+impl AsRawFd for Listener {
+    fn as_raw_fd(&self) -> RawFd {
+        self.socket.as_raw_fd()
+    }
 }
 
 impl Listener {
@@ -41,6 +49,7 @@ impl Listener {
         Ok(Listener {
             socket,
             due: Time::NEVER,
+            accepted: 0,
         })
     }
 
@@ -59,6 +68,17 @@ impl Listener {
         self.due
     }
 
+    /// How many connections it has ever accepted.
+    pub fn accepted(&self) -> u64 {
+        self.accepted
+    }
+
+    /// The same, with those that are waiting. They are accepted in the order in which they came.
+    pub fn arrived(&self) -> u64 {
+        // For a listener, the kernel gives the length of its queue in that field.
+        self.accepted + crate::sys::tcp_info(self.as_raw_fd()).packets_under_way
+    }
+
     pub fn accept(&mut self, now: Time) -> Vec<TcpStream> {
         let mut streams = Vec::new();
         while self.due <= now && streams.len() < ACCEPTS_PER_TURN_MAX {
@@ -73,6 +93,7 @@ impl Listener {
                 }
             }
         }
+        self.accepted += streams.len() as u64;
         streams
     }
 }

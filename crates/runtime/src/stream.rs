@@ -1,9 +1,11 @@
 //! A socket that is plain or TLS, and behaves the same either way.
 
+use crate::arrivals::{Arrival, read_with_arrival};
 use crate::send_thread::Socket;
 use bytes::Bytes;
 use rustls::Connection;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::os::fd::AsRawFd;
 
 /// What a step of a handshake counts as in a turn: about as many bytes as could be read in its
 /// time.
@@ -87,6 +89,20 @@ impl Stream {
             .map_or(0, |tls| std::mem::take(&mut tls.work))
     }
 
+    /// Reads, and sets `last` to the arrival of the last byte that it took from the socket.
+    #[inline]
+    pub fn read_with_arrival(
+        &mut self,
+        buffer: &mut [u8],
+        last: &mut Arrival,
+    ) -> io::Result<usize> {
+        let mut socket = WithArrival(&self.socket, last);
+        match &mut self.tls {
+            None => socket.read(buffer),
+            Some(tls) => tls.read(&mut socket, buffer),
+        }
+    }
+
     /// See [`Socket::write_shared`].
     #[inline]
     pub fn write(&mut self, slices: &[IoSlice], owners: &[Bytes]) -> io::Result<usize> {
@@ -104,6 +120,28 @@ impl Read for Stream {
             None => self.socket.read(buffer),
             Some(tls) => tls.read(&mut &*self.socket, buffer),
         }
+    }
+}
+
+struct WithArrival<'a>(&'a mio::net::TcpStream, &'a mut Arrival);
+
+impl Read for WithArrival<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        read_with_arrival(self.0.as_raw_fd(), buffer, self.1)
+    }
+}
+
+impl Write for WithArrival<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        self.0.write_vectored(slices)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -1,12 +1,11 @@
 //! Expected failures. Each sets the scene of a known issue, and ends by asserting the right behaviour.
 
 use crate::holding::restore;
-use crate::late::{close_at_once, expiring_stamp, forward, rig, write_behind_much_work};
+use crate::late::{expiring_stamp, forward, rig};
 use crate::maps::{restart, step_of};
 use crate::rig::Rig;
 use scatterback_log::{Config, Log, SlotState};
 use scatterback_protocol::late::{Presence, Sighting, Stamp, Verdict};
-use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::{AssignmentId, SlotRange};
 use std::collections::BTreeSet;
 
@@ -82,48 +81,6 @@ fn known_bug_a_write_that_was_late_twice_runs_just_after_its_client_has_given_up
     forward(&mut rig, 1, Stamp { until, ..stamp }, "SET k old");
     let value = rig.ask("GET k");
     assert_eq!(value, "$3 new", "the write that was given up has run last");
-}
-
-/// Client 1 reads all its replies, and so gets to its end. Returns the value that `k` then has.
-fn value_after_the_rest(rig: &mut Rig) -> String {
-    for _ in 0..100 {
-        rig.discard_output(1);
-        rig.wait_ms(1);
-        rig.save();
-    }
-    assert!(rig.is_closed(1));
-    assert_eq!(rig.read(0), "+OK");
-    rig.ask("GET k")
-}
-
-#[test]
-#[should_panic(expected = "the later write has gone first")]
-fn known_bug_a_later_write_passes_a_departed_client_with_many_unread_replies() {
-    let value_behind = |megabytes: usize| {
-        let mut rig = rig();
-        rig.ask("SETRANGE large 1000000 v");
-        let requests = "GET large\r\n".repeat(megabytes) + "SET k old\r\n";
-        close_at_once(&mut rig, 1, &requests);
-        rig.clients.end_input(ClientId(1));
-        rig.send(0, "SET k new");
-        rig.save();
-        value_after_the_rest(&mut rig)
-    };
-    assert_eq!(value_behind(7), "$3 new");
-    assert_eq!(value_behind(10), "$3 new", "the later write has gone first");
-}
-
-#[test]
-#[should_panic(expected = "the later write has gone first")]
-fn known_bug_a_later_write_passes_a_departed_clients_script_without_keys() {
-    let value_with = |keys: &str| {
-        let mut rig = rig();
-        let script = format!("EVAL \"redis.call('set', 'k', 'old')\" {keys}\r\n");
-        write_behind_much_work(&mut rig, script.as_bytes(), true);
-        value_after_the_rest(&mut rig)
-    };
-    assert_eq!(value_with("1 k"), "$3 new");
-    assert_eq!(value_with("0"), "$3 new", "the later write has gone first");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //! (rule: no-late-writes).
 
 use crate::rig::{Rig, START_MS, encode};
-use scatterback_commands::{Access, Writes};
+use scatterback_commands::{Access, Config, Writes};
 use scatterback_protocol::Time;
 use scatterback_protocol::late::{NodeClock, READ_ON_BYTES, Sighting, Socket, Stamp};
 use scatterback_protocol::machine::{ClientId, ClientPort};
@@ -42,18 +42,28 @@ pub fn rig() -> Rig {
 }
 
 /// The kernel has the close, and the driver has read these requests but not yet the end of the input.
-pub fn close_at_once(rig: &mut Rig, client: usize, requests: &str) {
+fn close_at_once(rig: &mut Rig, client: usize, requests: &str) {
     rig.clients.receive(ClientId(client), requests.as_bytes());
     rig.hang_up(client, 0, true);
 }
 
-/// Client 1 has given up, and has had so many unsent replies that the others have stopped waiting for it.
-fn give_up_and_fall_behind(rig: &mut Rig, still_reads: bool) {
-    rig.ask("SETRANGE large 1000000 v");
+/// Client 1 has filled its socket with `older` at the end, and hangs up after a wait. Its close is stuck until
+/// `newer` has run.
+fn hang_up_unseen(rig: &mut Rig, older: &str, newer: &str, still_reads: bool) {
+    let full = Sighting {
+        socket: Socket::Full,
+        has_unacknowledged: true,
+        ..Sighting::default()
+    };
+    rig.sockets.insert(1, full);
+    rig.clients.observe(ClientId(1), rig.clock.now, full);
     rig.wait_ms(100);
-    rig.hang_up(1, 100, still_reads);
-    rig.send(1, &["GET large"; 9].join(";"));
+    assert!(!rig.ask(newer).is_empty());
+    rig.hang_up(1, 0, still_reads);
+    rig.send(1, "PING");
     rig.discard_output(1);
+    rig.send(1, older);
+    rig.clients.end_input(ClientId(1));
 }
 
 /// Client 1 sends these commands as a proxy would, the last of them in `ONCE`.
@@ -151,16 +161,12 @@ fn a_client_that_has_given_up_undoes_no_later_change_and_its_other_writes_run() 
     for (newer, older) in CHANGES {
         let mut rig = rig();
         rig.ask("SET k first;HSET h f first");
-        give_up_and_fall_behind(&mut rig, false);
-        assert!(!rig.ask(newer).is_empty());
-        rig.send(1, older);
+        hang_up_unseen(&mut rig, older, newer, false);
         rig.wait_ms(100);
         assert_eq!(rig.save(), 0, "{newer}, {older}");
 
         let mut rig = self::rig();
-        give_up_and_fall_behind(&mut rig, false);
-        rig.ask(newer);
-        rig.send(1, "INCR {k}n;INCR {k}n");
+        hang_up_unseen(&mut rig, "INCR {k}n;INCR {k}n", newer, false);
         rig.save();
         assert_eq!(rig.read(1), ":1 :2");
     }
@@ -170,9 +176,7 @@ fn a_client_that_has_given_up_undoes_no_later_change_and_its_other_writes_run() 
 fn nor_a_write_that_has_changed_nothing() {
     for (older, newer) in UNDOINGS {
         let mut rig = rig();
-        give_up_and_fall_behind(&mut rig, false);
-        assert!(!rig.ask(newer).is_empty());
-        rig.send(1, older);
+        hang_up_unseen(&mut rig, older, newer, false);
         assert_eq!(rig.ask("EXISTS k"), ":0", "{older}, then {newer}");
     }
 }
@@ -194,10 +198,7 @@ fn a_client_that_gave_up_on_its_only_request_is_told_so() {
 #[test]
 fn a_slow_loader_that_acknowledges_its_replies_loses_no_write_to_a_key_that_others_change() {
     let mut rig = rig();
-    give_up_and_fall_behind(&mut rig, true);
-    assert_eq!(rig.ask("INCR n"), ":1");
-    rig.wait_ms(1000);
-    rig.send(1, "INCR n");
+    hang_up_unseen(&mut rig, "INCR n", "INCR n", true);
     rig.wait_ms(1);
     rig.save();
     assert_eq!(rig.ask("GET n"), "$1 2");
@@ -358,10 +359,10 @@ fn no_write_runs_late_behind_large_replies_that_waited_to_be_saved() {
     rig.wait_ms(100);
     rig.hang_up(1, 100, false);
     rig.clients.end_input(ClientId(1));
-    assert_eq!(rig.ask("SET k new"), "+OK");
+    assert_eq!(rig.ask("SET other v;SET k new"), "+OK");
     rig.discard_output(1);
     rig.wait_ms(100);
-    assert_eq!(rig.ask("GET k"), "$3 new");
+    assert_eq!(rig.ask("GET k"), "+OK $3 new");
 }
 
 #[test]
@@ -403,6 +404,7 @@ fn nor_for_one_that_cannot_go_on() {
         let mut rig = rig();
         rig.ask(&large);
         close_at_once(&mut rig, 1, &requests);
+        rig.clients.end_input(ClientId(1));
         assert_eq!(rig.ask("INCR n"), ":1");
     }
 }
@@ -475,7 +477,7 @@ fn a_client_that_has_closed_at_once_with_much_left_to_run_replaces_no_later_writ
 
 /// Client 1 hangs up at once, with far more to do before its last write than all writes wait for. Returns
 /// how many turns the writes of `other` and of `k` took.
-pub fn write_behind_much_work(rig: &mut Rig, last: &[u8], still_reads: bool) -> [usize; 2] {
+fn write_behind_much_work(rig: &mut Rig, last: &[u8], still_reads: bool) -> [usize; 2] {
     rig.ask("SETRANGE large 1000000 v");
     let input = [
         &b"GET large\r\n".repeat(200),
@@ -525,7 +527,7 @@ fn meanwhile_only_the_slots_that_it_is_going_to_write_wait() {
 }
 
 #[test]
-fn a_script_that_names_no_key_is_then_late_unless_its_client_still_reads() {
+fn a_script_that_names_no_key_keeps_its_place_although_its_client_reads_no_more() {
     let mut rig = rig();
     write_behind_much_work(
         &mut rig,
@@ -565,4 +567,125 @@ fn nor_because_its_value_was_long_on_its_way() {
     rig.hang_up(1, 0, true);
     rig.clients.end_input(ClientId(1));
     assert_eq!(rig.ask("APPEND k v"), ":200001");
+}
+
+/// Client 1 reads all its replies, and so gets to its end. Returns the value that `k` then has.
+fn value_after_the_rest(rig: &mut Rig) -> String {
+    for _ in 0..100 {
+        rig.discard_output(1);
+        rig.wait_ms(1);
+        rig.save();
+    }
+    assert!(rig.is_closed(1));
+    assert_eq!(rig.read(0), "+OK");
+    rig.ask("GET k")
+}
+
+#[test]
+fn no_later_write_passes_a_departed_client_with_many_unread_replies() {
+    let value_behind = |megabytes: usize| {
+        let mut rig = rig();
+        rig.ask("SETRANGE large 1000000 v");
+        let requests = "GET large\r\n".repeat(megabytes) + "SET k old\r\n";
+        close_at_once(&mut rig, 1, &requests);
+        rig.clients.end_input(ClientId(1));
+        rig.send(0, "SET k new");
+        rig.save();
+        value_after_the_rest(&mut rig)
+    };
+    assert_eq!(value_behind(7), "$3 new");
+    assert_eq!(value_behind(10), "$3 new", "the later write has gone first");
+}
+
+#[test]
+fn no_later_write_passes_a_departed_clients_script_without_keys() {
+    let value_with = |keys: &str| {
+        let mut rig = rig();
+        let script = format!("EVAL \"redis.call('set', 'k', 'old')\" {keys}\r\n");
+        write_behind_much_work(&mut rig, script.as_bytes(), true);
+        value_after_the_rest(&mut rig)
+    };
+    assert_eq!(value_with("1 k"), "$3 new");
+    assert_eq!(value_with("0"), "$3 new", "the later write has gone first");
+}
+
+#[test]
+fn nor_one_that_cannot_be_scouted_for_lack_of_memory() {
+    let mut rig = Rig::with(Config {
+        buffer_bytes_max: 32 << 20,
+        ..Config::default()
+    });
+    rig.ask("SETRANGE large 1000000 v");
+    rig.send(3, &["GET large"; 9].join(";"));
+    let [other, _] = write_behind_much_work(&mut rig, b"SET k old\r\n", true);
+    assert_eq!(value_after_the_rest(&mut rig), "$3 new");
+    assert!(other > 200, "the client was scouted after all");
+}
+
+#[test]
+fn a_departed_client_that_takes_no_replies_loses_those_and_no_write_once_another_waits() {
+    let mut rig = rig();
+    rig.ask("SETRANGE large 1000000 v");
+    let requests = "GET large\r\n".repeat(30) + "CLIENT LIST\r\nAPPEND k old\r\n";
+    close_at_once(&mut rig, 1, &requests);
+    rig.clients.end_input(ClientId(1));
+    rig.wait_ms(60_000);
+    assert_eq!(rig.ask("SET other v;EXISTS k"), "+OK :0");
+
+    // As long as it reads, it keeps its replies.
+    rig.discard_output(1);
+    assert_eq!(rig.ask("APPEND k new"), "");
+    rig.wait_ms(700);
+    rig.discard_output(1);
+    rig.wait_ms(700);
+    assert_eq!(rig.save(), 0);
+    rig.wait_ms(500);
+    assert_eq!(rig.ask("GET k"), ":6 $6 oldnew");
+    assert_eq!(rig.clients.output(ClientId(1)).len(), 9 * 1_000_013);
+    rig.discard_output(1);
+    assert!(rig.is_closed(1));
+}
+
+#[test]
+fn writes_wait_for_the_connections_that_came_before_them_and_closes_count_by_their_dates() {
+    let mut rig = rig();
+    let [early, late] = [100, 200].map(|ms| Time(0) + Duration::from_millis(ms));
+    rig.clients.set_hang_ups_told_until(Time(0));
+    assert_eq!(rig.ask("EXISTS k;APPEND k c"), ":0");
+    for (client, date, request) in [(1, late, "APPEND k b\r\n"), (2, early, "APPEND k a\r\n")] {
+        rig.clients.date_hang_up(ClientId(client), date);
+        close_at_once(&mut rig, client, request);
+        rig.clients.end_input(ClientId(client));
+        rig.wait_ms(1);
+    }
+    let until = rig.clock.now;
+    rig.wait_ms(1);
+    rig.send(3, "APPEND k d");
+    assert_eq!(rig.save(), 0);
+    for (until, value) in [(until, ":3 $3 abc"), (Time::NEVER, "$4 abcd")] {
+        rig.clients.set_hang_ups_told_until(until);
+        assert!(rig.clients.has_news());
+        rig.serve();
+        rig.save();
+        assert_eq!(rig.ask("GET k"), value);
+    }
+}
+
+#[test]
+fn only_a_script_that_can_reach_the_server_holds_up_all_writes() {
+    for (script, can) in [
+        ("for i = 1, 9 do end return 'reload'", false),
+        ("server.call('del', 'k')", true),
+        ("_G['re' .. 'dis'].call('del', 'k')", true),
+        ("loadstring('return re' .. 'dis')().call('del', 'k')", true),
+    ] {
+        let digest = rig().ask(&format!("SCRIPT LOAD \"{script}\""));
+        for last in [["EVAL", script, "0"], ["EVALSHA", &digest[4..], "0"]] {
+            let mut rig = rig();
+            rig.ask(&format!("SCRIPT LOAD \"{script}\""));
+            let [other, _] = write_behind_much_work(&mut rig, &encode(&last), true);
+            assert_eq!(other > 200, can, "{last:?}");
+            assert_eq!(rig.ask("GET k"), "+OK $3 new");
+        }
+    }
 }

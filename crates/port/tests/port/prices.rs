@@ -2,7 +2,6 @@
 
 use crate::expensive::processor_time;
 use crate::rig::{Rig, encode};
-use crate::torn::rig_with_ties;
 use scatterback_commands::Access;
 use scatterback_protocol::Seq;
 use scatterback_protocol::machine::{ClientId, ClientPort};
@@ -356,7 +355,7 @@ fn a_costly_request_that_is_held_does_not_hide_the_requests_behind_it() {
 fn listing_the_partners_of_a_transaction_shortens_the_turn() {
     let pairs = String::from_iter((0..28).map(|it| format!(" {{t}}{it} 1")));
     let request = request(&format!("MSET{pairs}"), &[], 0);
-    let [without, with] =
-        [Rig::new(), rig_with_ties()].map(|mut rig| run_in_one_turn(&mut rig, &request, 5000));
+    let [without, with] = [Rig::at_first_level(), Rig::new()]
+        .map(|mut rig| run_in_one_turn(&mut rig, &request, 5000));
     assert!(with * 2 < without, "{with} against {without}");
 }

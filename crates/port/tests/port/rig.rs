@@ -54,8 +54,18 @@ impl Rig {
         })
     }
 
+    /// It writes the entries that old disks still hold.
+    pub fn at_first_level() -> Rig {
+        let mut rig = Rig::new();
+        rig.host.map.as_mut().unwrap().feature_level = Default::default();
+        rig
+    }
+
     pub fn with(config: Config) -> Rig {
         let mut map = ClusterMap::default();
+        map.apply(MapChange::FeatureLevel(
+            FeatureLevels::OF_THIS_BUILD.highest,
+        ));
         map.apply(MapChange::Member(member(1)));
         map.apply(assignment(1, 0, 16_383));
         let (log, map, myself) = (

@@ -3,7 +3,6 @@
 use crate::rig::{Rig, START_MS, catching, encode};
 use scatterback_commands::{Access, Config, PasswordHash, Role, User, Writes};
 use scatterback_probes::Mutant;
-use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::Seq;
 
 /// The words before and after the script are separated by spaces.
@@ -225,7 +224,6 @@ fn a_script_without_declared_keys_runs_once_whatever_its_first_key_depends_on() 
         ("math.random(1e9)", 1),
     ] {
         let mut rig = Rig::new();
-        rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::SAFEGUARDS;
         let script = format!("return redis.call('INCR', 'k' .. {varying})");
         let mut replies = Vec::new();
         for _ in 0..2 {

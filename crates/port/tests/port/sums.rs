@@ -1,7 +1,7 @@
 //! The sum in a large collection's header, against the one that the check works out from its pages.
 
 use crate::rig::{Rig, encode};
-use crate::torn::{is_found_sound, rig_with_ties};
+use crate::torn::is_found_sound;
 use fastrand::Rng;
 use scatterback_log::Kind;
 use scatterback_protocol::Slot;
@@ -70,7 +70,7 @@ fn every_command_that_changes_a_collection_keeps_its_sum_right() {
         let changes = Vec::from_iter(changes.split(';').chain(OF_ANY_TYPE.split(';')));
         let mut untried = BTreeSet::from_iter(&changes);
         for seed in 0..seeds {
-            let (mut rig, mut rng) = (rig_with_ties(), Rng::with_seed(seed));
+            let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(seed));
             // The first check begins an era, which no tie may span.
             assert!(is_found_sound(&mut rig));
             for step in 0..500 {

@@ -62,8 +62,8 @@ impl Owners {
             names_used: 0,
             sweeps: 0,
         };
-        if seed.is_multiple_of(2) {
-            it.rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::SAFEGUARDS;
+        if !seed.is_multiple_of(2) {
+            it.rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::default();
         }
         it.change_owner();
         (0..steps).for_each(|_| it.step());

@@ -99,7 +99,11 @@ fn check_for(wanted: Harm, rig: &mut Rig) -> Vec<String> {
 fn a_collection_that_survives_a_loss_behaves_like_a_fresh_copy_of_it() {
     let (mut removed_count, mut kept_count) = (0, 0);
     for seed in 0..250 {
-        let (mut rig, mut rng, of) = (Rig::new(), Rng::with_seed(seed), seed as usize % 5);
+        let (mut rig, mut rng, of) = (
+            Rig::at_first_level(),
+            Rng::with_seed(seed),
+            seed as usize % 5,
+        );
         let key = KEYS[of];
         let records: Vec<_> = (0..400)
             .map(|step| write(&mut rig, &change(of, step, &mut rng).replace('@', key)))
@@ -129,7 +133,7 @@ fn a_collection_that_survives_a_loss_behaves_like_a_fresh_copy_of_it() {
 #[test]
 fn the_check_removes_no_collection_that_has_lost_nothing() {
     for seed in 0..10 {
-        let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(seed));
+        let (mut rig, mut rng) = (Rig::at_first_level(), Rng::with_seed(seed));
         for step in 0..150 * (seed as usize + 1) {
             for (of, key) in KEYS.into_iter().enumerate() {
                 rig.ask(&change(of, step, &mut rng).replace('@', key));
@@ -184,7 +188,7 @@ fn odd_change(step: usize, rng: &mut Rng) -> String {
 #[test]
 fn the_check_removes_no_collection_of_an_odd_shape() {
     for seed in 0..6 {
-        let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(seed));
+        let (mut rig, mut rng) = (Rig::at_first_level(), Rng::with_seed(seed));
         for step in 0..1000 {
             for command in odd_change(step, &mut rng).split(';') {
                 rig.send_bytes(0, &encode(&Vec::from_iter(command.split(' '))));
@@ -207,7 +211,7 @@ fn large_hash(key: &str) -> String {
 #[test]
 fn of_two_keys_that_share_their_pages_after_a_lost_rename_the_newer_keeps_them() {
     for (old, new) in [("{t}a", "{t}b"), ("{t}b", "{t}a")] {
-        let mut rig = Rig::new();
+        let mut rig = Rig::at_first_level();
         rig.ask(&large_hash(old));
         let lost = write(&mut rig, &format!("RENAME {old} {new}"));
         rig.ask(&format!("HSET {new} field-0 9"));
@@ -223,7 +227,7 @@ fn of_two_keys_that_share_their_pages_after_a_lost_rename_the_newer_keeps_them()
 #[test]
 fn the_newer_of_two_keys_keeps_their_pages_also_if_they_have_a_sum() {
     for (old, new) in [("{t}a", "{t}b"), ("{t}b", "{t}a")] {
-        let mut rig = rig_with_ties();
+        let mut rig = Rig::new();
         rig.ask(&large_hash(old));
         let lost = write(&mut rig, &format!("RENAME {old} {new}"));
         rig.ask(&format!("HSET {new} field-0 9"));
@@ -235,7 +239,7 @@ fn the_newer_of_two_keys_keeps_their_pages_also_if_they_have_a_sum() {
 
 #[test]
 fn the_sweeper_spares_a_collection_whose_rename_was_lost_and_whose_old_key_is_reused() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::at_first_level();
     rig.ask(&large_hash("{t}old"));
     let lost = write(&mut rig, "RENAME {t}old {t}new");
     rig.ask("HSET {t}new field-0 9;SET {t}old 1");
@@ -261,16 +265,10 @@ fn a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_o
         [copy(b"{t}x"), copy(b"{t}y")]
     };
     let (together, apart) = ("MSET {t}x 1 {t}y 2", "SET {t}x 1;SET {t}y 2");
-    let plain = copies(Rig::new(), apart);
-    assert_eq!(copies(Rig::new(), together), plain);
-    assert_eq!(copies(rig_with_ties(), apart), plain);
-    assert_ne!(copies(rig_with_ties(), together), plain);
-}
-
-pub fn rig_with_ties() -> Rig {
-    let mut rig = Rig::new();
-    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::SAFEGUARDS;
-    rig
+    let plain = copies(Rig::at_first_level(), apart);
+    assert_eq!(copies(Rig::at_first_level(), together), plain);
+    assert_eq!(copies(Rig::new(), apart), plain);
+    assert_ne!(copies(Rig::new(), together), plain);
 }
 
 /// Recovers from copies of the entries that are in use, as a move or the cleaner leaves them,
@@ -294,7 +292,7 @@ fn lose_copies(rig: &mut Rig, mut is_lost: impl FnMut(&[u8]) -> bool) -> Vec<Str
 fn whatever_entries_are_lost_a_transaction_is_served_whole_or_not_at_all() {
     let (mut withheld_count, mut served_count) = (0, 0);
     for seed in 0..300 {
-        let (mut rig, mut rng) = (rig_with_ties(), Rng::with_seed(seed));
+        let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(seed));
         let (count, padding) = (
             rng.usize(3..60),
             "k".repeat([0, 0, 30, 300][rng.usize(..4)]),
@@ -335,7 +333,7 @@ fn whatever_entries_are_lost_a_transaction_is_served_whole_or_not_at_all() {
 
 #[test]
 fn only_the_keys_whose_partners_are_lost_are_withheld() {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     for pair in 0..5 {
         rig.ask(&format!("MSET x{{t}}{pair} 1 y{{t}}{pair} 1"));
     }
@@ -350,7 +348,7 @@ fn only_the_keys_whose_partners_are_lost_are_withheld() {
 
 #[test]
 fn a_key_is_served_if_a_tombstone_shows_that_its_partner_was_deleted_later() {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     rig.ask("MSET {t}x 1 {t}y 1;DEL {t}x");
     rig.recover();
     assert_eq!(check_for(Harm::Withheld, &mut rig), [""; 0]);
@@ -358,7 +356,7 @@ fn a_key_is_served_if_a_tombstone_shows_that_its_partner_was_deleted_later() {
 
 #[test]
 fn a_key_is_withheld_if_its_partner_is_removed_as_a_torn_collection() {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     rig.ask("MULTI;HSET {t}hash first 1;SET {t}y 1;EXEC");
     rig.ask(&large_hash("{t}hash"));
     assert_eq!(
@@ -370,7 +368,7 @@ fn a_key_is_withheld_if_its_partner_is_removed_as_a_torn_collection() {
 #[test]
 fn a_key_is_withheld_if_the_page_that_was_written_with_it_is_older() {
     // It has no sum, since it became large below that level.
-    let mut rig = Rig::new();
+    let mut rig = Rig::at_first_level();
     rig.ask(&large_hash("{t}hash"));
     rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::SAFEGUARDS;
     let record = write(&mut rig, "MULTI;HSET {t}hash field-0 9;SET {t}y 1;EXEC");
@@ -389,7 +387,7 @@ fn a_key_is_withheld_if_the_page_that_was_written_with_it_is_older() {
 #[test]
 fn the_sum_of_a_collections_items_stays_right_whatever_changes_it() {
     for seed in 0..4 {
-        let (mut rig, mut rng) = (rig_with_ties(), Rng::with_seed(seed));
+        let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(seed));
         for step in 0..600 {
             let of = step % 5;
             rig.ask(&change(of, step, &mut rng).replace('@', KEYS[of]));
@@ -428,7 +426,7 @@ fn lose_first_page(rig: &mut Rig, record: Range<usize>) {
 
 #[test]
 fn a_withheld_key_can_only_be_replaced_deleted_or_released() {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     rig.ask("MSET {t}x 1 {t}0 1 {t}1 1 {t}2 1 {t}3 1;PEXPIRE {t}3 500");
     assert_eq!(lose_copies(&mut rig, |key| key == b"{t}x").len(), 4);
     for command in [
@@ -458,7 +456,7 @@ fn a_withheld_key_can_only_be_replaced_deleted_or_released() {
 
 #[test]
 fn a_key_that_is_written_alone_has_no_ties() {
-    let [without, with] = [Rig::new(), rig_with_ties()].map(|mut rig| {
+    let [without, with] = [Rig::at_first_level(), Rig::new()].map(|mut rig| {
         rig.ask("SET {t}x 1;INCR {t}x;MULTI;GET {t}x;SET {t}y 1;INCR {t}y;EXEC;RPUSH {t}list 1");
         rig.ask(&large_hash("{t}hash"));
         rig.host.log.scan(Slot::of(b"t"), 0, usize::MAX, |it| {
@@ -471,7 +469,7 @@ fn a_key_that_is_written_alone_has_no_ties() {
 
 #[test]
 fn ties_do_not_make_a_transaction_too_large() {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     let keys = [
         "{t}0", "{t}1", "{t}2", "{t}3", "{t}4", "{t}5", "{t}6", "{t}7",
     ];
@@ -488,20 +486,20 @@ fn ties_do_not_make_a_transaction_too_large() {
 
 #[test]
 fn a_write_to_several_pages_of_one_collection_is_not_left_half_applied() {
-    lose_a_page_of_a_write(rig_with_ties());
+    lose_a_page_of_a_write(Rig::new());
 }
 
 /// The collection has no sum, and gets none when the level is raised.
 #[test]
 fn nor_is_a_write_to_a_collection_from_below_feature_level_4() {
-    lose_a_page_of_a_write(Rig::new());
+    lose_a_page_of_a_write(Rig::at_first_level());
 }
 
 /// Each write changes two pages, and neither their sizes nor the header need show it.
 #[test]
 fn whatever_entries_are_lost_a_collection_without_a_sum_is_withheld() {
     for seed in 0..100 {
-        let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(seed));
+        let (mut rig, mut rng) = (Rig::at_first_level(), Rng::with_seed(seed));
         let whole = write(&mut rig, &large_hash("{t}hash"));
         // The level is raised before or between the writes.
         for it in 100..104 {
@@ -522,7 +520,7 @@ fn whatever_entries_are_lost_a_collection_without_a_sum_is_withheld() {
 
 #[test]
 fn a_collection_without_a_sum_is_withheld_by_one_loss_at_level_4_and_then_has_a_sum() {
-    let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(1));
+    let (mut rig, mut rng) = (Rig::at_first_level(), Rng::with_seed(1));
     let mut change_all = |rig: &mut Rig, steps: Range<usize>| {
         for step in steps {
             for (of, key) in KEYS.into_iter().enumerate() {
@@ -562,7 +560,7 @@ fn a_collection_without_a_sum_is_withheld_by_one_loss_at_level_4_and_then_has_a_
 #[test]
 fn a_collection_of_an_odd_shape_gets_a_sum_that_later_writes_keep_right() {
     for seed in 0..6 {
-        let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(seed));
+        let (mut rig, mut rng) = (Rig::at_first_level(), Rng::with_seed(seed));
         for step in 0..1000 {
             if step == 500 {
                 rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::SAFEGUARDS;
@@ -610,7 +608,7 @@ fn lose_a_page_of_a_write(mut rig: Rig) {
 fn whatever_entries_are_lost_a_large_collection_agrees_with_the_keys_that_were_written_with_it() {
     let (mut withheld_count, mut served_count) = (0, 0);
     for seed in 0..200 {
-        let (mut rig, mut rng) = (rig_with_ties(), Rng::with_seed(seed));
+        let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(seed));
         let whole = write(&mut rig, &large_hash("{t}hash"));
         let fields = rng.choose_multiple(100..500, 12);
         for it in &fields {
@@ -639,7 +637,7 @@ fn whatever_entries_are_lost_a_large_collection_agrees_with_the_keys_that_were_w
 /// Each page keeps its items, its count and its size.
 #[test]
 fn a_transaction_that_only_reorders_a_large_list_is_not_left_half_applied() {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     let items = String::from_iter((1000..2000).map(|it| format!(" {it}")));
     rig.ask(&format!("RPUSH {{t}}list{items}"));
     let swaps = "LSET @ 0 1001;LSET @ 1 1000;LSET @ 500 1501;LSET @ 501 1500";
@@ -652,7 +650,7 @@ fn a_transaction_that_only_reorders_a_large_list_is_not_left_half_applied() {
 
 #[test]
 fn the_pages_of_a_collection_with_a_sum_do_not_fill_its_partners_lists() {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     rig.ask(&large_hash("{t}hash"));
     for it in 0..100 {
         let field = it * 5;
@@ -665,7 +663,7 @@ fn the_pages_of_a_collection_with_a_sum_do_not_fill_its_partners_lists() {
 
 #[test]
 fn a_collection_that_was_released_is_not_withheld_again_for_the_same_loss() {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     rig.ask(&large_hash("{t}hash"));
     let record = write(&mut rig, "HSET {t}hash field-100 new");
     lose_first_page(&mut rig, record);
@@ -676,7 +674,7 @@ fn a_collection_that_was_released_is_not_withheld_again_for_the_same_loss() {
 
 #[test]
 fn a_receipt_is_no_partner() {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     let now = rig.clock.wall_ms;
     assert_eq!(rig.ask(&format!("ONCE client 1 0 {now} INCR {{t}}x")), ":1");
     assert_eq!(rig.count(Kind::Receipts), 1);
@@ -689,12 +687,12 @@ fn a_receipt_is_no_partner() {
 /// leaves is a log that never had the transaction, and whose key is rightly served.
 #[test]
 fn a_loss_can_leave_no_trace_of_a_transaction_that_deleted_a_key() {
-    let mut torn = rig_with_ties();
+    let mut torn = Rig::new();
     let uncleaned = write(&mut torn, "SET {t}gold 0");
     torn.ask("SET {t}voucher 1;MULTI;DEL {t}voucher;INCR {t}gold;EXEC");
     // The cleaner has copied the new gold out of the rest, and that copy is lost.
     torn.saved.truncate(uncleaned.end);
-    let mut sound = rig_with_ties();
+    let mut sound = Rig::new();
     sound.ask("SET {t}gold 0");
     assert_eq!(torn.saved, sound.saved);
     sound.recover();
@@ -704,7 +702,7 @@ fn a_loss_can_leave_no_trace_of_a_transaction_that_deleted_a_key() {
 
 #[test]
 fn a_key_is_withheld_again_if_a_second_loss_takes_its_mark() {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     rig.ask("MSET {t}x 10 {t}y 10");
     // The mark is not among what is saved afterwards, as if its segment were lost.
     assert_eq!(lose_copies(&mut rig, |key| key == b"{t}y"), ["{t}x"]);
@@ -720,7 +718,7 @@ fn a_key_is_withheld_again_if_a_second_loss_takes_its_mark() {
 
 /// Loses all that the commands wrote but the voucher's tombstone, and returns both keys' values.
 fn lose_all_but_a_tombstone(before: &str, commands: &str) -> String {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     rig.ask(before);
     let record = write(&mut rig, commands);
     let tombstone = rig.host.log.export_key(Slot::of(b"t"), b"{t}voucher");
@@ -739,7 +737,7 @@ fn a_tombstone_that_outlasts_its_transaction_has_the_keys_withheld_that_went_bac
     ] {
         let values = lose_all_but_a_tombstone("SET {t}gold 0;SET {t}voucher 1", commands);
         assert!(values.starts_with("-TORN"), "{commands}: {values}");
-        let mut rig = rig_with_ties();
+        let mut rig = Rig::new();
         rig.ask(&format!("SET {{t}}gold 0;SET {{t}}voucher 1;{commands}"));
         assert_eq!(lose_copies(&mut rig, |_| false), [""; 0], "{commands}");
     }
@@ -748,7 +746,7 @@ fn a_tombstone_that_outlasts_its_transaction_has_the_keys_withheld_that_went_bac
 /// While a log takes over any slot, it counts all its tombstones as staying. These would be four times their keys.
 #[test]
 fn the_lists_of_tombstones_take_no_room_that_a_takeover_needs() {
-    let (mut rig, mut rng) = (rig_with_ties(), Rng::with_seed(1));
+    let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(1));
     let keys = Vec::from_iter((0..4000).map(|_| format!("{{t}}{:012x}", rng.u64(..1 << 48))));
     for key in &keys {
         assert_eq!(rig.ask(&format!("SET {key} 1")), "+OK");
@@ -771,7 +769,7 @@ fn the_lists_of_tombstones_take_no_room_that_a_takeover_needs() {
 #[test]
 fn a_loss_of_the_key_that_a_transaction_made_looks_like_its_later_deletion() {
     let surviving = |later: &str| {
-        let mut rig = rig_with_ties();
+        let mut rig = Rig::new();
         rig.ask("SET {t}voucher 1;MULTI;DEL {t}voucher;INCR {t}gold;EXEC");
         rig.ask(later);
         let tombstone = rig.host.log.export_key(Slot::of(b"t"), b"{t}voucher");
@@ -791,7 +789,7 @@ fn a_loss_of_the_key_that_a_transaction_made_looks_like_its_later_deletion() {
 
 /// `{t}x` is replaced, so the first loss withholds nothing. The second brings its older entry back.
 fn lose_a_partner_and_then_a_replacement(era: u64) {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     rig.host.log.skip_past(Seq::first_of_era(era));
     rig.ask("MSET {t}x 10 {t}y 10");
     let older = rig.host.log.export_key(Slot::of(b"t"), b"{t}x").unwrap();
@@ -825,7 +823,7 @@ fn so_it_is_after_512_losses_when_no_era_is_left() {
 
 #[test]
 fn only_a_loss_within_the_last_era_withholds_a_sound_transaction() {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     rig.host.log.skip_past(Seq::first_of_era(511));
     rig.ask("MSET {t}a 1 {t}b 1");
     assert_eq!(lose_copies(&mut rig, |_| false), [""; 0]);
@@ -842,7 +840,7 @@ fn only_a_loss_within_the_last_era_withholds_a_sound_transaction() {
 
 #[test]
 fn a_second_loss_spares_transactions_that_are_untouched_or_made_since_the_first() {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     rig.ask("MSET {t}a 1 {t}b 1;MSET {t}x 1 {t}y 1");
     assert_eq!(lose_copies(&mut rig, |_| false), [""; 0]);
     rig.ask("MULTI;INCR {t}x;INCR {t}y;EXEC;INCR {t}x");
@@ -856,7 +854,7 @@ fn batch(commands: &str) -> String {
 
 #[test]
 fn writes_that_only_travel_together_are_not_tied() {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     let sets = Vec::from_iter((0..100).map(|it| format!("SET {{t}}{it} 1")));
     rig.ask(&batch(&sets.join(";")));
     rig.ask(&batch(&format!("INCR {{t}}0;{}", large_hash("{t}hash"))));
@@ -868,7 +866,7 @@ fn writes_that_only_travel_together_are_not_tied() {
 
 #[test]
 fn a_batch_keeps_old_ties_and_ties_the_keys_of_each_command() {
-    let mut rig = rig_with_ties();
+    let mut rig = Rig::new();
     rig.ask("MSET x{t}0 1 y{t}0 1;SET y{t}2 1");
     rig.ask(&batch("INCR y{t}0;SET {t}plain 1"));
     rig.ask(&batch("SET y{t}1 0;MSET x{t}1 1 y{t}1 1;INCR y{t}1"));

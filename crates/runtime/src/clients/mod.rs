@@ -1,20 +1,22 @@
 //! Moves bytes between clients' sockets and a node's [`ClientPort`].
 
+use crate::arrivals::{Arrival, Calendar, note_arrivals};
 use crate::clock;
 use crate::driver::Source;
 use crate::listener::{Listener, TURNS_FOR_BACKLOG};
 use crate::readiness::Readiness;
 use crate::send_thread::SendThread;
 use crate::stream::Stream;
-use crate::sys::{has_hung_up, sight};
+use crate::sys::{has_hung_up, sight, unread_bytes};
 use crate::tls::Acceptor;
 use mio::event::Event;
 use mio::net::TcpStream;
 use scatterback_protocol::Time;
+use scatterback_protocol::late::{self, FULL_BYTES, GRACE};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use slab::Slab;
 use std::collections::VecDeque;
-use std::io::{ErrorKind, IoSlice, Read, Write};
+use std::io::{ErrorKind, IoSlice, Write};
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
 
@@ -41,10 +43,20 @@ pub struct Clients {
     send_thread: Rc<SendThread>,
     sockets: Slab<Socket>,
     sockets_max: usize,
-    to_read: VecDeque<usize>,
+    /// Each with a time since which its input may have been waiting.
+    to_read: VecDeque<(usize, Time)>,
     to_write: VecDeque<usize>,
     /// The sockets whose hang-ups the port has yet to be told of.
     hung_up: Vec<usize>,
+    calendar: Calendar,
+    /// While connections wait to be accepted: how many had ever arrived by each of some times.
+    crowds: VecDeque<(u64, Time)>,
+    /// The connections that had arrived by then are accepted.
+    accepted_until: Time,
+    /// The input that had arrived by then has had its events.
+    noticed_until: Time,
+    /// The same, a turn earlier.
+    noticed_before: Time,
     /// So many turns have left connections waiting, and have not been made up for.
     crowded_turns: usize,
 }
@@ -53,6 +65,8 @@ struct Socket {
     stream: Stream,
     readiness: Readiness,
     broken: bool,
+    /// That of the last data that was read, until its hang-up has been dated.
+    arrival: Option<Arrival>,
     /// Whether its key is in the queue of that name already.
     in_to_read: bool,
     in_to_write: bool,
@@ -60,6 +74,7 @@ struct Socket {
 
 impl Clients {
     pub fn new(listener: Listener, send_thread: Rc<SendThread>, files_max: usize) -> Clients {
+        note_arrivals(listener.as_raw_fd());
         Clients {
             listener,
             tls: None,
@@ -69,6 +84,11 @@ impl Clients {
             to_read: VecDeque::new(),
             to_write: VecDeque::new(),
             hung_up: Vec::new(),
+            calendar: Calendar::default(),
+            crowds: VecDeque::new(),
+            accepted_until: Time(0),
+            noticed_until: Time(0),
+            noticed_before: Time(0),
             crowded_turns: 0,
         }
     }
@@ -89,16 +109,38 @@ impl Clients {
         self.plan_read(key);
     }
 
-    /// Tells the port of the hang-ups that the events have shown, also on new connections.
+    /// Tells the port of the hang-ups that the events have shown, also on new connections. A turn accepts
+    /// only so many, and later writes then wait for the rest (rule: no-late-writes).
     pub fn find_hang_ups(&mut self, now: Time, port: &mut dyn ClientPort) {
         for stream in self.listener.accept(now) {
             self.admit(stream, port);
         }
-        self.tell_hang_ups(port);
+        for key in std::mem::take(&mut self.hung_up) {
+            self.look(key, port);
+        }
+        // A listener that has failed counts as empty, or writes would wait for as long as that lasts.
+        if self.listener.due() > now {
+            self.accepted_until = self.noticed_until;
+            self.crowds.clear();
+            return port.set_hang_ups_told_until(Time::NEVER);
+        }
+        let accepted = self.listener.accepted();
+        while let Some((_, at)) = self.crowds.pop_front_if(|it| it.0 <= accepted) {
+            self.accepted_until = at;
+        }
+        let at = clock::now();
+        self.crowds.push_back((self.listener.arrived(), at));
+        port.set_hang_ups_told_until(self.accepted_until);
     }
 
-    /// Returns whether it has read anything.
-    pub fn receive(&mut self, now: Time, scratch: &mut [u8], port: &mut dyn ClientPort) -> bool {
+    /// The driver last looked for events after `looked`. Returns whether it has read anything.
+    pub fn receive(
+        &mut self,
+        (looked, now): (Time, Time),
+        scratch: &mut [u8],
+        port: &mut dyn ClientPort,
+    ) -> bool {
+        self.noticed_before = std::mem::replace(&mut self.noticed_until, looked);
         self.find_hang_ups(now, port);
         // A flood has short lulls, so each turn without a crowd makes up for only one with.
         self.crowded_turns = match self.listener.due() <= now {
@@ -111,26 +153,33 @@ impl Clients {
             _ => READS_PER_CROWDED_TURN_MAX,
         };
         for _ in 0..self.to_read.len().min(reads_max) {
-            let Some(key) = self.to_read.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else {
+            let Some(next) = self.to_read.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else {
                 break;
             };
-            bytes += self.read(key, &mut scratch[..READ_BYTES_MAX], port);
+            bytes += self.read(next, &mut scratch[..READ_BYTES_MAX], port);
         }
         bytes > 0
     }
 
-    /// The port runs these clients' requests in the order in which it is told of them. After a pause, the
-    /// kernel's dates say more of that than the order of the events.
-    fn tell_hang_ups(&mut self, port: &mut dyn ClientPort) {
-        if self.hung_up.is_empty() {
+    fn look(&mut self, key: usize, port: &mut dyn ClientPort) {
+        let Some(socket) = self.sockets.get(key) else {
             return;
-        }
-        let look = |key| Some((key, sight(self.sockets.get(key)?.stream.socket.as_raw_fd())));
-        let mut sightings: Vec<_> = self.hung_up.drain(..).filter_map(look).collect();
-        sightings.sort_by_key(|(_, it)| std::cmp::Reverse(it.since_data));
+        };
+        let sighting = sight(socket.stream.socket.as_raw_fd());
         let now = clock::now();
-        for (key, sighting) in sightings {
-            port.observe(ClientId(key), now, sighting);
+        if matches!(sighting.socket, late::Socket::HungUp | late::Socket::Reset) {
+            self.date_hang_up(key, port);
+        }
+        port.observe(ClientId(key), now, sighting);
+    }
+
+    fn date_hang_up(&mut self, key: usize, port: &mut dyn ClientPort) {
+        let socket = &mut self.sockets[key];
+        if let Some(last) = socket.arrival.take() {
+            match (self.calendar).date_close(socket.stream.socket.as_raw_fd(), last) {
+                Ok(at) => port.date_hang_up(ClientId(key), at),
+                Err(_) => socket.broken = true,
+            }
         }
     }
 
@@ -186,6 +235,12 @@ impl Clients {
         let Ok(addr) = stream.peer_addr() else {
             return;
         };
+        // Its first event comes only with the next turn, after others' later requests have run.
+        let ending = has_hung_up(stream.as_raw_fd());
+        let has_input = unread_bytes(stream.as_raw_fd()) > 0;
+        if ending && !has_input {
+            return;
+        }
         let Ok(session) = self.tls.as_ref().map(Acceptor::accept).transpose() else {
             return;
         };
@@ -194,11 +249,9 @@ impl Clients {
             .send_thread
             .register(stream, Source::Client(key).into())
         {
-            // Its first event comes only with the next turn, after others' later requests have run.
-            let ending = has_hung_up(stream.as_raw_fd());
             self.hung_up.extend(ending.then_some(key));
             let readiness = Readiness {
-                readable: ending,
+                readable: has_input,
                 ending,
                 full: false,
             };
@@ -206,17 +259,24 @@ impl Clients {
                 stream: Stream::new(stream, session.map(Into::into)),
                 readiness,
                 broken: false,
-                in_to_read: false,
+                arrival: Some(Arrival::default()),
+                in_to_read: has_input,
                 in_to_write: false,
             });
             port.open(ClientId(key));
             port.set_address(ClientId(key), addr);
-            self.plan_read(key);
+            self.to_read
+                .extend(has_input.then_some((key, self.accepted_until)));
         }
     }
 
     /// Makes one read, and returns how many bytes that counts as in this turn.
-    fn read(&mut self, key: usize, buffer: &mut [u8], port: &mut dyn ClientPort) -> usize {
+    fn read(
+        &mut self,
+        (key, since): (usize, Time),
+        buffer: &mut [u8],
+        port: &mut dyn ClientPort,
+    ) -> usize {
         let Some(socket) = self.sockets.get_mut(key) else {
             return 0;
         };
@@ -224,7 +284,9 @@ impl Clients {
         if !socket.broken && !port.wants_input(ClientId(key)) {
             return 0;
         }
-        let result = socket.stream.read(buffer);
+        let mut unwanted = Arrival::default();
+        let last = socket.arrival.as_mut().unwrap_or(&mut unwanted);
+        let result = socket.stream.read_with_arrival(buffer, last);
         let tls_work = socket.stream.take_tls_work();
         match result {
             Ok(length @ 1..) if !socket.broken => {
@@ -232,11 +294,16 @@ impl Clients {
                     .readiness
                     .after_read(length == buffer.len() || socket.stream.stopped_early());
                 port.receive(ClientId(key), &buffer[..length]);
+                // The port knows of the wait for this turn, but not of one behind other sockets.
+                if length >= FULL_BYTES && since + GRACE < self.noticed_before {
+                    port.note_neglect(ClientId(key), since);
+                }
                 self.plan_read(key);
                 return length + tls_work;
             }
             Ok(0) if !socket.broken => {
                 socket.readiness.readable = false;
+                self.date_hang_up(key, port);
                 port.end_input(ClientId(key));
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -248,14 +315,13 @@ impl Clients {
     }
 
     fn write(&mut self, key: usize, port: &mut dyn ClientPort) -> usize {
+        if port.wants_look(ClientId(key)) {
+            self.look(key, port);
+        }
         let Some(socket) = self.sockets.get_mut(key) else {
             return 0;
         };
         socket.in_to_write = false;
-        if port.wants_look(ClientId(key)) {
-            let sighting = sight(socket.stream.socket.as_raw_fd());
-            port.observe(ClientId(key), clock::now(), sighting);
-        }
         let output = port.output(ClientId(key));
         let output = &output[..output.len().min(WRITE_BYTES_MAX)];
         if output.is_empty() || socket.readiness.full {
@@ -294,7 +360,7 @@ impl Clients {
             && socket.readiness.readable
             && !std::mem::replace(&mut socket.in_to_read, true)
         {
-            self.to_read.push_back(key);
+            self.to_read.push_back((key, self.noticed_until));
         }
     }
 

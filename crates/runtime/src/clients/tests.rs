@@ -1,33 +1,58 @@
 use super::*;
 use crate::sys::tcp_info;
+use What::{Close, Input};
 use mio::{Events, Poll};
 use scatterback_protocol::Addr;
-use scatterback_protocol::late::{self, Sighting};
+use scatterback_protocol::late::Sighting;
 use std::collections::BTreeMap;
 use std::net::{Shutdown, TcpStream as Caller};
 use std::time::Duration;
 
-/// What the port has been told, in its order.
+/// What the port has been told. Clients go by their port numbers.
 #[derive(Default)]
 struct Record {
-    /// Each client's port number.
     numbers: BTreeMap<ClientId, u16>,
-    told: Vec<(u16, &'static str)>,
+    /// When each client's first input was received.
+    inputs: BTreeMap<u16, Time>,
+    dates: BTreeMap<u16, Time>,
+    /// The date of each hang-up that has been told.
+    closes: BTreeMap<u16, Time>,
+    neglects: BTreeMap<u16, Time>,
+    told_until: Time,
 }
 
-const CLOSE: &str = "close";
-const INPUT: &str = "input";
+/// Stands for the writes that a client has left behind, or for one of a client that stays.
+#[derive(Clone, Copy)]
+enum What {
+    Close,
+    Input,
+}
 
 impl ClientPort for Record {
     fn set_address(&mut self, client: ClientId, addr: Addr) {
         self.numbers.insert(client, addr.port());
     }
     fn receive(&mut self, client: ClientId, _: &[u8]) {
-        self.told.push((self.numbers[&client], INPUT));
+        self.inputs
+            .entry(self.numbers[&client])
+            .or_insert(clock::now());
+    }
+    fn date_hang_up(&mut self, client: ClientId, at: Time) {
+        self.dates.insert(self.numbers[&client], at);
     }
     fn observe(&mut self, client: ClientId, _: Time, sighting: Sighting) {
         assert_eq!(sighting.socket, late::Socket::HungUp);
-        self.told.push((self.numbers[&client], CLOSE));
+        self.end_input(client);
+    }
+    fn end_input(&mut self, client: ClientId) {
+        let number = self.numbers[&client];
+        self.closes.insert(number, self.dates[&number]);
+    }
+    fn set_hang_ups_told_until(&mut self, until: Time) {
+        self.told_until = until;
+    }
+    fn note_neglect(&mut self, client: ClientId, since: Time) {
+        self.neglects.entry(self.numbers[&client]).or_insert(since);
     }
     fn wants_look(&self, _: ClientId) -> bool {
         false
@@ -48,7 +73,6 @@ impl ClientPort for Record {
         false
     }
     fn open(&mut self, _: ClientId) {}
-    fn end_input(&mut self, _: ClientId) {}
     fn close(&mut self, _: ClientId) {}
 }
 
@@ -65,15 +89,26 @@ impl Rig {
         let (any, token) = (([127, 0, 0, 1], 0).into(), Source::ClientListener.into());
         let listener = Listener::bind(any, poll.registry(), token).unwrap();
         let send_thread = SendThread::new(poll.registry().try_clone().unwrap());
-        Rig {
+        let mut rig = Rig {
             clients: Clients::new(listener, send_thread, files_max),
             poll,
             port: Record::default(),
-        }
+        };
+        // The kernel begins to note arrivals a little after it is first asked to.
+        let mut first = rig.accepted();
+        rig.turn_until(|rig| {
+            send(&mut first, false);
+            rig.clients.sockets[0].arrival != Some(Arrival::default())
+        });
+        rig
     }
 
+    /// The new connection is in the listener's queue when this returns.
     fn connect(&self) -> Caller {
-        Caller::connect(self.clients.listener.addr()).unwrap()
+        let (listener, before) = (&self.clients.listener, self.clients.listener.arrived());
+        let caller = Caller::connect(listener.addr()).unwrap();
+        wait_until(|| listener.arrived() > before);
+        caller
     }
 
     fn crowd(&self, count: usize) -> Vec<Caller> {
@@ -87,7 +122,12 @@ impl Rig {
     }
 
     fn turn(&mut self) {
-        let mut events = Events::with_capacity(2048);
+        let looked = self.poll();
+        self.receive(looked);
+    }
+
+    fn poll(&mut self) -> Time {
+        let (looked, mut events) = (clock::now(), Events::with_capacity(2048));
         self.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
         for event in &events {
             match event.token().into() {
@@ -95,8 +135,16 @@ impl Rig {
                 _ => self.clients.listener.notice(),
             }
         }
-        let scratch = &mut vec![0; READ_BYTES_MAX];
-        (self.clients).receive(clock::now(), scratch, &mut self.port);
+        looked
+    }
+
+    /// As the driver does, it polls again after its reads.
+    fn receive(&mut self, looked: Time) {
+        let (now, scratch) = (clock::now(), &mut vec![0; READ_BYTES_MAX]);
+        if (self.clients).receive((looked, now), scratch, &mut self.port) {
+            self.poll();
+            self.clients.find_hang_ups(now, &mut self.port);
+        }
     }
 
     fn turn_until(&mut self, mut is_done: impl FnMut(&mut Rig) -> bool) {
@@ -106,10 +154,26 @@ impl Rig {
         });
     }
 
-    fn place_of(&self, (caller, what): (&Caller, &str)) -> Option<usize> {
-        let number = caller.local_addr().unwrap().port();
-        self.port.told.iter().position(|&it| it == (number, what))
+    /// Its place in the port's line, once it may run.
+    fn place_of(&self, (caller, what): (&Caller, What)) -> Option<Time> {
+        let times = match what {
+            Close => &self.port.closes,
+            Input => &self.port.inputs,
+        };
+        (times.get(&number_of(caller)).copied()).filter(|&it| it <= self.port.told_until)
     }
+
+    /// Takes turns until the second may run.
+    fn runs_before(&mut self, first: (&Caller, What), second: (&Caller, What)) -> bool {
+        if self.place_of(second).is_none() {
+            self.turn_until(|rig| rig.place_of(second).is_some());
+        }
+        self.place_of(first).is_some() && self.place_of(first) < self.place_of(second)
+    }
+}
+
+fn number_of(caller: &Caller) -> u16 {
+    caller.local_addr().unwrap().port()
 }
 
 fn wait_until(mut is_done: impl FnMut() -> bool) {
@@ -129,34 +193,110 @@ fn send(caller: &mut Caller, hangs_up: bool) {
     wait_until(|| tcp_info(caller.as_raw_fd()).packets_under_way == 0);
 }
 
+/// Only `new` has an event at the poll. After it come the crowd, and then `old` if it is new.
 #[test]
-fn closes_are_told_in_one_turn_and_in_their_order_whichever_connection_was_accepted_first() {
-    for is_old_accepted in [false, true] {
+fn a_close_between_the_poll_and_a_read_counts_before_what_came_after_it() {
+    for (is_old_accepted, crowd) in [(true, 0), (false, 0), (false, 400)] {
         let mut rig = Rig::new();
-        let mut new = rig.accepted();
-        let mut old = if is_old_accepted {
-            rig.accepted()
-        } else {
-            rig.connect()
-        };
-        // This makes `new` the first socket with an event.
+        let (mut new, old) = (rig.accepted(), is_old_accepted.then(|| rig.accepted()));
         send(&mut new, false);
+        let looked = rig.poll();
+        let _crowd = rig.crowd(crowd);
+        let mut old = old.unwrap_or_else(|| rig.connect());
         send(&mut old, true);
-        std::thread::sleep(late::GRACE * 2);
-        send(&mut new, true);
-        rig.turn();
-        let places = [(&old, CLOSE), (&new, CLOSE)].map(|it| rig.place_of(it));
-        assert_eq!(places, [Some(0), Some(1)]);
+        send(&mut new, false);
+        rig.receive(looked);
+        assert!(rig.runs_before((&old, Close), (&new, Input)));
     }
 }
 
 #[test]
-fn a_write_does_not_wait_until_the_crowd_of_connections_ahead_of_it_is_accepted() {
+fn so_does_one_behind_a_crowd_of_new_connections() {
+    for is_after_a_flood in [false, true] {
+        let mut rig = Rig::new();
+        let (mut new, _crowd, mut old) = (rig.accepted(), rig.crowd(400), rig.connect());
+        rig.clients.crowded_turns = usize::from(is_after_a_flood) * TURNS_FOR_BACKLOG;
+        send(&mut old, true);
+        send(&mut new, false);
+        assert!(rig.runs_before((&old, Close), (&new, Input)));
+    }
+}
+
+/// Behind the crowd, a connection is accepted some turns after the other has been read to its end.
+#[test]
+fn closes_count_in_their_order_whichever_connection_was_accepted_first() {
+    for (is_accepted, crowd) in [(true, 0), (true, 400), (false, 0), (false, 400)] {
+        for is_reversed in [false, true] {
+            let mut rig = Rig::new();
+            let first = match is_accepted {
+                true => rig.accepted(),
+                false => rig.connect(),
+            };
+            let _crowd = rig.crowd(crowd);
+            let mut callers = [first, rig.connect()];
+            callers.rotate_left(usize::from(is_reversed));
+            callers.iter_mut().for_each(|it| send(it, true));
+            let is_in_order = rig.runs_before((&callers[0], Close), (&callers[1], Close));
+            assert!(is_in_order, "{is_accepted} {crowd} {is_reversed}");
+        }
+    }
+}
+
+/// Neither waits for an acknowledgement, which the kernel may put off for longer than a tick.
+#[test]
+fn two_closes_within_one_tick_are_told_in_one_turn_and_in_their_order() {
+    for is_old_accepted in [false, true] {
+        let mut rig = Rig::new();
+        let mut new = rig.accepted();
+        let old = is_old_accepted.then(|| rig.accepted());
+        let mut old = old.unwrap_or_else(|| rig.connect());
+        // This makes `new` the first socket with an event.
+        send(&mut new, false);
+        send(&mut old, false);
+        old.shutdown(Shutdown::Write).unwrap();
+        send(&mut new, true);
+        wait_until(|| tcp_info(old.as_raw_fd()).packets_under_way == 0);
+        rig.turn();
+        let [old, new] = [&old, &new].map(|it| rig.place_of((it, Close)).unwrap());
+        assert!(old < new);
+    }
+}
+
+#[test]
+fn a_flood_delays_no_read_and_a_write_only_for_the_connections_that_came_before_it() {
     let mut rig = Rig::new();
-    let (mut caller, _crowd) = (rig.accepted(), rig.crowd(300));
+    let (mut caller, mut crowd) = (rig.accepted(), rig.crowd(300));
     send(&mut caller, false);
     rig.turn();
-    assert!(rig.place_of((&caller, INPUT)).is_some());
+    assert!(rig.port.inputs.contains_key(&number_of(&caller)));
+    crowd.extend(rig.crowd(300));
+    rig.turn();
+    assert!(rig.clients.listener.arrived() > rig.clients.listener.accepted());
+    assert!(rig.place_of((&caller, Input)).is_some());
+}
+
+/// The newer write runs some turns before the full socket is read, and must count as later all the same.
+#[test]
+fn a_full_socket_behind_more_than_a_turn_reads_or_accepts_is_as_old_as_the_pause() {
+    for (is_accepted, crowd) in [(true, 300), (false, 450)] {
+        let mut rig = Rig::new();
+        let mut callers = rig.crowd(crowd + 1);
+        while is_accepted
+            && (rig.clients.sockets.len() < crowd + 2 || rig.clients.crowded_turns > 0)
+        {
+            rig.turn();
+        }
+        rig.poll();
+        callers.iter_mut().for_each(|it| send(it, false));
+        let filled_at = clock::now();
+        callers[crowd].write_all(&[0; FULL_BYTES]).unwrap();
+        send(&mut callers[crowd], false);
+        std::thread::sleep(GRACE);
+        let number = number_of(&callers[crowd]);
+        rig.turn_until(|rig| rig.port.inputs.contains_key(&number));
+        let since = rig.port.neglects.get(&number);
+        assert!(since.is_some_and(|&it| it < filled_at), "{is_accepted}");
+    }
 }
 
 #[test]

@@ -15,7 +15,6 @@ mod grammar;
 mod states;
 
 use crate::rig::{Rig, encode};
-use crate::torn::rig_with_ties;
 use fastrand::Rng;
 use grammar::{HARD_TO_PARSE, HARD_TO_PRINT, KEYS, LONG, Template, Usage};
 use rustix::time::{ClockId, clock_gettime};
@@ -209,7 +208,7 @@ fn neither_ties_nor_sums_hold_the_thread_for_long() {
             let (before, after) = (format!("{before}\r\n"), format!("{after}\r\n"));
             let bytes = [before.as_bytes(), requests, after.as_bytes()].concat();
             let once = |_| {
-                let (mut rig, mut cost) = (rig_with_ties(), Cost::default());
+                let (mut rig, mut cost) = (Rig::new(), Cost::default());
                 rig.send_bytes(1, data);
                 rig.save();
                 send(&mut rig, 0, &bytes, &mut cost);

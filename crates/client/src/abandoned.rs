@@ -1,0 +1,121 @@
+//! The writes that their callers have given up, and that may yet run (rule: no-late-writes).
+//!
+//! Connections are shared, so no close tells a node of that. Instead, the next write to the slot first
+//! *settles* them, after which they have either run or never will.
+
+use crate::map::Map;
+use crate::request::Request;
+use crate::{Error, Slot};
+use futures_util::future::try_join_all;
+use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard};
+use tokio::time::timeout_at;
+
+/// The slot, which is None if only a node can know it, and a number.
+type Id = (Option<Slot>, u64);
+/// Whoever holds the lock is settling it. It is None once that is done.
+type Write = Arc<tokio::sync::Mutex<Option<Request<'static>>>>;
+
+#[derive(Default)]
+pub struct Abandoned {
+    writes: Mutex<BTreeMap<Id, Write>>,
+    /// How many those are, so that other writes need not take the lock.
+    count: AtomicUsize,
+    next_number: AtomicU64,
+}
+
+/// A request that joins the abandoned ones if it is dropped while it may yet run.
+pub struct Tracked<'a> {
+    request: Request<'a>,
+    /// Its slot, for as long as it is a write that may need settling.
+    slot: Option<Option<Slot>>,
+    abandoned: &'a Abandoned,
+}
+
+impl Abandoned {
+    /// Returns once no write that was given up before can run after this request.
+    pub async fn admit<'a>(&'a self, request: Request<'a>, map: &Map) -> Result<Tracked<'a>, Error> {
+        if self.count.load(SeqCst) > 0 && request.command.may_have_effect() {
+            // It is rare, and would double the size of every request's future.
+            Box::pin(self.settle_before(&request, map)).await?;
+        }
+        Ok(Tracked {
+            slot: request.attempts.ticket.as_ref().map(|_| request.slot()),
+            request,
+            abandoned: self,
+        })
+    }
+
+    async fn settle_before(&self, later: &Request<'_>, map: &Map) -> Result<(), Error> {
+        let earlier: Vec<_> = {
+            let (writes, copy) = (self.lock(), |(id, it): (&Id, &Write)| (*id, it.clone()));
+            let in_slot = |slot| writes.range((slot, 0)..=(slot, u64::MAX));
+            match later.slot() {
+                None => writes.iter().map(copy).collect(),
+                slot => in_slot(None).chain(in_slot(slot)).map(copy).collect(),
+            }
+        };
+        let (deadline, retries) = (later.attempts.deadline, later.retries);
+        let outwait_unavailable = later.attempts.outwait_unavailable;
+        let settle = |(id, write): (Id, Write)| async move {
+            let mut write = (timeout_at(deadline, write.lock()).await)
+                .map_err(|_| Error::NoEffect("an earlier write is still in doubt".into()))?;
+            if let Some(request) = &mut *write {
+                (request.attempts.deadline, request.retries) = (deadline, retries);
+                request.attempts.outwait_unavailable = outwait_unavailable;
+                request.settle(map).await.map_err(Error::NoEffect)?;
+                self.lock().remove(&id);
+                self.count.fetch_sub(1, SeqCst);
+            }
+            *write = None;
+            Ok(())
+        };
+        try_join_all(earlier.into_iter().map(settle)).await.map(drop)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<Id, Write>> {
+        self.writes.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Tracked<'_> {
+    /// Passes on the request's result. Any but [`Error::Unknown`] says that no attempt is left to run.
+    pub fn end<T>(mut self, result: Result<T, Error>) -> Result<T, Error> {
+        self.slot.take_if(|_| !matches!(result, Err(Error::Unknown(_))));
+        result
+    }
+}
+
+impl Drop for Tracked<'_> {
+    fn drop(&mut self) {
+        if let Some(slot) = self.slot
+            && let Some(settlement) = self.request.take_settlement(slot)
+        {
+            let id = (slot, self.abandoned.next_number.fetch_add(1, SeqCst));
+            self.abandoned.count.fetch_add(1, SeqCst);
+            (self.abandoned.lock()).insert(id, Arc::new(Some(settlement).into()));
+        }
+    }
+}
+
+impl<'a> Deref for Tracked<'a> {
+    type Target = Request<'a>;
+
+    fn deref(&self) -> &Request<'a> {
+        &self.request
+    }
+}
+
+impl DerefMut for Tracked<'_> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.request
+    }
+}
+
+impl std::fmt::Debug for Abandoned {
+    fn fmt(&self, to: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.count.fmt(to)
+    }
+}

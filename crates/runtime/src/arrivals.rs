@@ -1,0 +1,145 @@
+//! When a client's last data reached this machine, which gives its close a place among the others
+//! (rule: no-late-writes).
+//!
+//! The kernel does not tell when a connection was closed, and epoll knows nothing of those that wait to be
+//! accepted. But a client's newer write comes after its close, so the dates of the last data will do.
+
+use crate::clock;
+use crate::sys::tcp_info;
+use scatterback_protocol::Time;
+use scatterback_protocol::late::{GRACE, earlier};
+use std::io;
+use std::os::fd::RawFd;
+use std::time::UNIX_EPOCH;
+
+/// Two readings of the clocks that differ by less than this show no step.
+const PRECISION_NS: u64 = 20_000;
+
+/// A time by this machine's wall clock, in nanoseconds. It is zero if the kernel has told none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Arrival(u64);
+
+/// Puts the kernel's dates on the monotonic clock, also across a step of the wall clock.
+pub struct Calendar {
+    /// By how much the wall clock is ahead, and was before its last step.
+    leads: [u64; 2],
+}
+
+impl Default for Calendar {
+    fn default() -> Calendar {
+        Calendar {
+            leads: [lead_of_wall_clock(); 2],
+        }
+    }
+}
+
+impl Calendar {
+    /// A time between a socket's last data and its close. `last` is the arrival of what was last read.
+    /// Like a read, this takes the error of a socket that has failed.
+    pub fn date_close(&mut self, socket: RawFd, mut last: Arrival) -> io::Result<Time> {
+        match receive(socket, None, &mut last) {
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+            _ => self.follow(lead_of_wall_clock()),
+        }
+        let (before, info, now) = (clock::now(), tcp_info(socket), clock::now());
+        let by_ticks = (
+            earlier(before, info.since_data),
+            earlier(now, info.since_packet.min(info.since_data)),
+        );
+        Ok(self.translate(last, by_ticks).min(now))
+    }
+
+    /// All dates between two steps get the same lead, or its jitter could reverse them.
+    fn follow(&mut self, lead: u64) {
+        if lead.abs_diff(self.leads[0]) > PRECISION_NS {
+            self.leads = [lead, self.leads[0]];
+        }
+    }
+
+    /// The kernel's ticks are coarse but never step, so they tell on which side of a step a date lies.
+    fn translate(&self, Arrival(wall_ns): Arrival, (first, last): (Time, Time)) -> Time {
+        let error = |it: &Time| (first - *it).max(*it - last);
+        let candidates = self.leads.map(|lead| Time(wall_ns.wrapping_sub(lead)));
+        let best = candidates.into_iter().min_by_key(error);
+        best.filter(|it| error(it) <= GRACE).unwrap_or(first)
+    }
+}
+
+/// The thread can be interrupted between the readings, so the quickest of a few tries counts.
+fn lead_of_wall_clock() -> u64 {
+    let read = |_| {
+        let (before, wall) = (clock::now(), UNIX_EPOCH.elapsed().unwrap_or_default());
+        let lead = (wall.as_nanos() as u64).wrapping_sub(before.0);
+        (clock::now() - before, lead)
+    };
+    (0..3).map(read).min().unwrap_or_default().1
+}
+
+/// Has the kernel note when the data of a listener's connections arrives, also before they are accepted.
+#[expect(unsafe_code)]
+pub fn note_arrivals(listener: RawFd) {
+    let (on, name): (libc::c_int, _) = (1, libc::SO_TIMESTAMPNS);
+    let (value, length) = ((&raw const on).cast(), size_of_val(&on) as libc::socklen_t);
+    // SAFETY: `value` points to `length` bytes that outlive the call.
+    unsafe { libc::setsockopt(listener, libc::SOL_SOCKET, name, value, length) };
+}
+
+/// Reads from a TCP socket, and sets `last` to the arrival of the last byte. See [`note_arrivals`].
+pub fn read_with_arrival(
+    socket: RawFd,
+    buffer: &mut [u8],
+    last: &mut Arrival,
+) -> io::Result<usize> {
+    receive(socket, Some(buffer), last)
+}
+
+/// Without a buffer, it goes through all that is unread, and neither copies nor takes it.
+#[expect(unsafe_code)]
+fn receive(socket: RawFd, buffer: Option<&mut [u8]>, last: &mut Arrival) -> io::Result<usize> {
+    #[repr(C)]
+    struct Control(libc::cmsghdr, libc::timespec);
+    let (iov_base, iov_len, flags) = match buffer {
+        Some(buffer) => (buffer.as_mut_ptr().cast(), buffer.len(), 0),
+        None => (
+            std::ptr::null_mut(),
+            1 << 30,
+            libc::MSG_PEEK | libc::MSG_TRUNC,
+        ),
+    };
+    let mut part = libc::iovec { iov_base, iov_len };
+    // SAFETY: all zeros is valid for both structures. The call writes only to them and to the buffer,
+    // which outlive it and whose sizes it is told.
+    let (length, Control(header, time)) = unsafe {
+        let (mut message, mut control): (libc::msghdr, Control) = std::mem::zeroed();
+        (message.msg_iov, message.msg_iovlen) = (&raw mut part, 1);
+        message.msg_control = (&raw mut control).cast();
+        message.msg_controllen = size_of::<Control>() as _;
+        (libc::recvmsg(socket, &raw mut message, flags), control)
+    };
+    if (header.cmsg_level, header.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) {
+        *last = Arrival(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64);
+    }
+    usize::try_from(length).map_err(|_| io::Error::last_os_error())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Both closes fall into one tick.
+    #[test]
+    fn a_step_of_the_wall_clock_does_not_reverse_two_closes() {
+        let (lead, tick) = (1_u64 << 60, Time(5_000_000_000));
+        for step_ms in [-1_000_000, -15, 15, 1_000_000] {
+            let mut calendar = Calendar { leads: [lead; 2] };
+            let stepped = lead.wrapping_add_signed(step_ms * 1_000_000);
+            calendar.follow(stepped);
+            calendar.follow(stepped + 50);
+            for (at, lead) in [(tick.0 + 1000, lead), (tick.0 + 2000, stepped)] {
+                let date = calendar.translate(Arrival(at + lead), (tick, tick));
+                assert_eq!(date, Time(at));
+            }
+            assert_eq!(calendar.translate(Arrival(0), (tick, tick)), tick);
+        }
+    }
+}
