@@ -60,18 +60,19 @@ fn a_running_cluster_below_the_lowest_level_is_told_to_raise_it() {
 
 #[test]
 fn this_build_does_not_join_a_cluster_of_release_0_1_0() {
-    let mut upgrade = Upgrade::start(&program_of("0.1.0"), None);
-    for name in [&upgrade.standby(), "node-0"] {
-        upgrade.expect_to_stop(name, Build::New, UPGRADE_STEP);
-        upgrade.start_as(name, Build::Old);
-        upgrade.fixture.wait_until_ready();
+    // This build cannot ask such a cluster for its status, so only the keys show that it serves.
+    let (mut fixture, old) = lay_out(&program_of("0.1.0"), None);
+    fixture.write_data();
+    for name in ["coordinator-2", "node-0"] {
+        let mut argv = old.iter().find(|it| it.name == name).unwrap().argv.clone();
+        argv[0] = PROGRAM.into();
+        assert!(fixture.cluster.terminate(name).unwrap().success());
+        fixture.cluster.restart_with(name, argv).unwrap();
+        await_stop(&mut fixture, name, UPGRADE_STEP);
     }
 
     // The snapshot is taken with the Rust client.
-    let (node, home) = (
-        upgrade.fixture.cluster.client_addrs()[0],
-        &upgrade.fixture.home,
-    );
+    let (node, home) = (fixture.cluster.client_addrs()[1], &fixture.home);
     for words in [
         format!("snapshot --to {}/snapshot", home.dir.path().display()),
         format!("proxy --listen 127.0.0.1:{}", home.ports.first - 1),
@@ -85,8 +86,7 @@ fn this_build_does_not_join_a_cluster_of_release_0_1_0() {
             "{errors}"
         );
     }
-    upgrade.fixture.check_data();
-    upgrade.traffic.check();
+    fixture.check_data();
 }
 
 #[test]
@@ -98,13 +98,36 @@ fn a_node_of_release_0_1_0_is_never_admitted() {
         .iter_mut()
         .find(|it| it.name == "node-0")
         .unwrap();
-    let folder = node.data_dir.clone();
+    let (folder, log_path) = (node.data_dir.clone(), node.log_path());
     node.argv[0] = program_of("0.1.0");
     let log = upgrade.log_of("node-0");
-    upgrade.expect_to_stop("node-0", Build::Old, UPGRADE_STEP);
-    fs::remove_dir_all(folder).unwrap();
-    upgrade.start_as("node-0", Build::Old);
-    upgrade.await_stop("node-0", UPGRADE_STEP);
+    for is_empty in [false, true] {
+        assert!(
+            upgrade
+                .fixture
+                .cluster
+                .terminate("node-0")
+                .unwrap()
+                .success()
+        );
+        if is_empty {
+            fs::remove_dir_all(&folder).unwrap();
+        }
+        fs::write(&log_path, "").unwrap();
+        upgrade.start_as("node-0", Build::Old);
+        eventually("it is refused", || {
+            let text = fs::read_to_string(&log_path).unwrap();
+            text.contains(&format!("refusing a peer: it supports {LEVELS}"))
+                .then_some(())
+                .ok_or(text)
+        });
+    }
+    let mut logs = upgrade
+        .old
+        .iter()
+        .map(|it| fs::read_to_string(it.log_path()).unwrap());
+    assert!(logs.any(|it| it.contains(UPGRADE_STEP)));
+    upgrade.fixture.cluster.kill(&["node-0"]).unwrap();
     assert_eq!(upgrade.log_of("node-0"), log);
 
     // A node of the oldest peer's release is admitted, even with an empty disk.
@@ -273,30 +296,9 @@ impl Upgrade {
         Upgrade::with_proxies(program, cap, &[])
     }
 
-    /// The old program lays out the cluster, since it may not know the flags that this one uses.
     fn with_proxies(program: &str, cap: Option<FeatureLevel>, proxies: &[&str]) -> Upgrade {
-        let home = Home::new();
-        let flags = "local up --detach --nodes 6 --segment-size 64KiB --failure-timeout 1s";
-        let mut command = Command::new(program);
-        command
-            .args(flags.split(' '))
-            .arg("--dir")
-            .arg(home.dir.path());
-        command.arg(format!("--base-port={}", home.ports.first));
-        output_of(command.args(cap.map(|level| format!("{CAP}={level}"))));
-
-        // The processes are started again as our own children.
-        let mut cluster = Cluster::attach(home.dir.path()).unwrap();
-        let old = cluster.processes().to_vec();
-        local::stop_in(home.dir.path()).unwrap();
-        old.iter().for_each(|it| cluster.restart(&it.name).unwrap());
-        cluster.wait_until_ready(|_| Ok(())).unwrap();
-        let settings = cluster.settings().clone();
-        let fixture = Fixture {
-            cluster,
-            settings,
-            home,
-        };
+        let (mut fixture, old) = lay_out(program, cap);
+        fixture.cluster.wait_until_ready(|_| Ok(())).unwrap();
         fixture.write_data();
         let (mut addrs, port) = (fixture.cluster.client_addrs(), fixture.home.ports.first - 1);
         let start = |(host, program): (u8, &&str)| {
@@ -402,15 +404,39 @@ impl Upgrade {
     fn expect_to_stop(&mut self, name: &str, build: Build, reason: &str) {
         assert!(self.fixture.cluster.terminate(name).unwrap().success());
         self.start_as(name, build);
-        self.await_stop(name, reason);
+        await_stop(&mut self.fixture, name, reason);
     }
+}
 
-    fn await_stop(&mut self, name: &str, reason: &str) {
-        let death = eventually("it stops", || {
-            self.fixture.cluster.unasked_death().ok_or(name)
-        });
-        assert!(death.starts_with(name) && death.contains(reason), "{death}");
-    }
+/// The old program lays out the cluster, since it may not know the flags that this one uses.
+fn lay_out(program: &str, cap: Option<FeatureLevel>) -> (Fixture, Vec<Process>) {
+    let home = Home::new();
+    let flags = "local up --detach --nodes 6 --segment-size 64KiB --failure-timeout 1s";
+    let mut command = Command::new(program);
+    command
+        .args(flags.split(' '))
+        .arg("--dir")
+        .arg(home.dir.path());
+    command.arg(format!("--base-port={}", home.ports.first));
+    output_of(command.args(cap.map(|level| format!("{CAP}={level}"))));
+
+    // The processes are started again as our own children.
+    let mut cluster = Cluster::attach(home.dir.path()).unwrap();
+    let old = cluster.processes().to_vec();
+    local::stop_in(home.dir.path()).unwrap();
+    old.iter().for_each(|it| cluster.restart(&it.name).unwrap());
+    let settings = cluster.settings().clone();
+    let fixture = Fixture {
+        cluster,
+        settings,
+        home,
+    };
+    (fixture, old)
+}
+
+fn await_stop(fixture: &mut Fixture, name: &str, reason: &str) {
+    let death = eventually("it stops", || fixture.cluster.unasked_death().ok_or(name));
+    assert!(death.starts_with(name) && death.contains(reason), "{death}");
 }
 
 /// In an archive, each line is a command, a tab, and the reply that the release gave.
