@@ -72,6 +72,10 @@ impl Home {
         &self.seeds
     }
 
+    pub(crate) fn is_scatterback(&self) -> bool {
+        matches!(self.known().cluster, Some(Identity::Named(_)))
+    }
+
     /// Why a node was last taken for one of another cluster.
     pub fn last_refusal(&self) -> Option<String> {
         self.known().last_refusal.clone()

@@ -50,9 +50,11 @@ mod client;
 mod command;
 mod connect;
 mod home;
+mod informants;
 mod link;
 mod map;
 mod once;
+mod pushed_map;
 mod reply;
 mod request;
 mod retry;
@@ -70,11 +72,17 @@ pub mod routing {
     pub use crate::access::is_denial;
     pub use crate::connect::{Stream, dial, survey_seeds};
     pub use crate::home::Home;
+    pub use crate::informants::{Follower, Informants, OVERDUE, SILENCE_MAX, next_map};
     pub use crate::once::{Senders, Ticket};
     pub use crate::retry::{
         Departures, Losses, Redirection, Retries, Retry, error_of, is_lasting, pause,
     };
     pub use crate::stamps::{Stamps, boot_id};
+
+    /// The map, as a node pushes it.
+    pub mod map {
+        pub use crate::pushed_map::{Map, Node, after};
+    }
 }
 
 /// Why a request has no result.

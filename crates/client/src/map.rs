@@ -1,11 +1,17 @@
 //! Who owns each slot, as far as this client knows, and the task that keeps that fresh.
+//!
+//! Scatterback pushes its map to the [`Informants`]. Redis and Valkey have to be polled.
 
+use crate::connect::{Stream, dial};
 use crate::home::Home;
+use crate::informants::{Follower, Informants};
 use crate::link::{Dialer, Frames, Link, Outcome};
+use crate::pushed_map::{self, Node};
 use crate::retry::{Departures, address};
 use crate::{Command, Options, Reply, Slot};
 use scatterback_protocol::slot::SLOT_COUNT;
 use std::collections::{BTreeSet, HashMap};
+use std::io;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -32,6 +38,7 @@ const SPARES_MAX: usize = 32;
 pub struct Map {
     pub dialer: Arc<Dialer>,
     owners: watch::Sender<Owners>,
+    pushed: watch::Sender<Arc<pushed_map::Map>>,
     /// How many requests are in trouble.
     worries: watch::Sender<usize>,
     links: Mutex<HashMap<SocketAddr, Links>>,
@@ -85,6 +92,7 @@ impl Map {
                 by_slot: vec![seeds[0]; SLOT_COUNT],
                 nodes: Vec::new(),
             }),
+            pushed: watch::Sender::new(Arc::new(pushed_map::Map::empty())),
             worries: watch::Sender::new(0),
             links: Mutex::default(),
         }
@@ -99,7 +107,12 @@ impl Map {
         self.owners.borrow().nodes.clone()
     }
 
+    /// A node whose map is behind may name one that has died, and no later map would put that right.
     pub fn redirect(&self, slot: Slot, to: SocketAddr) {
+        let pushed = self.pushed.borrow();
+        if !pushed.nodes().is_empty() && pushed.node_at(to).is_none() {
+            return;
+        }
         self.owners.send_if_modified(|owners| {
             std::mem::replace(&mut owners.by_slot[slot.index()], to) != to
         });
@@ -175,14 +188,21 @@ impl Map {
         }
     }
 
-    /// Reads the map whenever a request is in trouble, for ever.
+    /// Returns only if the client is refused at its start.
     pub async fn keep_fresh(self: Arc<Map>) {
+        self.poll().await;
+        let why = Informants::default().follow(&*self).await;
+        self.dialer.denial.send_replace(Some(why.to_string()));
+    }
+
+    /// Reads the map whenever a request is in trouble, until the cluster turns out to push it.
+    async fn poll(&self) {
         let mut worries = self.worries.subscribe();
         let mut turn = fastrand::usize(..1 << 20);
         // Overdue polls go on, or a cluster whose nodes are all slow would never show its map.
         let mut polls = JoinSet::new();
         let mut newest_used = Instant::now();
-        loop {
+        while !self.dialer.home.is_scatterback() {
             // Even a worry that is over counts: one redirection means that other slots have moved
             // too.
             if *worries.borrow() == 0 {
@@ -204,7 +224,7 @@ impl Map {
                 let usable = owners.is_some();
                 if let Some(owners) = owners.filter(|_| started >= newest_used) {
                     newest_used = started;
-                    self.adopt(owners);
+                    self.set_owners(owners);
                 }
                 if started == asked {
                     break usable;
@@ -217,7 +237,7 @@ impl Map {
 
     /// A node that has left gets new connections if it returns. If it was cut off, TCP would keep
     /// the old ones dumb for up to as long again as the cut lasted.
-    fn adopt(&self, owners: Owners) {
+    fn set_owners(&self, owners: Owners) {
         for left in self
             .nodes()
             .iter()
@@ -251,6 +271,47 @@ impl Map {
     }
 }
 
+impl Follower for Map {
+    fn home(&self) -> &Home {
+        &self.dialer.home
+    }
+
+    async fn connect(&self, Node { addr, .. }: Node) -> io::Result<Box<dyn Stream>> {
+        let Dialer {
+            options,
+            home,
+            failure,
+            ..
+        } = &*self.dialer;
+        let (tls, login) = (options.tls.as_ref(), options.login.as_ref());
+        let stream = dial(addr, home, tls, login, options.timeout).await;
+        stream.inspect_err(|why| drop(failure.send_replace(Some(format!("{addr}: {why}")))))
+    }
+
+    fn map(&self) -> Arc<pushed_map::Map> {
+        self.pushed.borrow().clone()
+    }
+
+    fn adopt(&self, map: Arc<pushed_map::Map>) {
+        self.pushed.send_replace(map.clone());
+        if let Some(owners) = Owners::of(&map) {
+            self.set_owners(owners);
+        }
+    }
+
+    async fn outlive(&self, node: Node) {
+        let _ = self
+            .pushed
+            .subscribe()
+            .wait_for(|map| map.has_lost(node))
+            .await;
+    }
+
+    async fn await_trouble(&self) {
+        let _ = self.worries.subscribe().wait_for(|&count| count > 0).await;
+    }
+}
+
 impl Drop for Worry<'_> {
     /// The end of a worry is no reason to read the map, so it wakes nobody.
     fn drop(&mut self) {
@@ -262,6 +323,19 @@ impl Drop for Worry<'_> {
 }
 
 impl Owners {
+    /// A slot without an owner goes to any master, who will say what is wrong with it.
+    fn of(map: &pushed_map::Map) -> Option<Owners> {
+        let owner = |slot| Some(map.owner(slot)?.addr);
+        let masters = map.ranges().into_iter().filter_map(|it| owner(it.first));
+        let nodes = Vec::from_iter(BTreeSet::from_iter(masters));
+        let any = *fastrand::choice(&nodes)?;
+        let by_slot = (0..SLOT_COUNT).map(|it| owner(Slot::at(it)).unwrap_or(any));
+        Some(Owners {
+            by_slot: by_slot.collect(),
+            nodes,
+        })
+    }
+
     /// A slot that the reply leaves out goes to its author, who will say what is wrong with it.
     fn parse(outcome: Outcome, author: SocketAddr) -> Option<Owners> {
         let Outcome::Answered(Reply::Array(ranges)) = outcome else {

@@ -1,16 +1,13 @@
 //! The life of one request: sent, redirected, refused or lost, and sent again when that is safe.
 
+use crate::informants::OVERDUE;
 use crate::link::{Frames, Outcome};
 use crate::map::{Lane, Map, Worry};
 use crate::once::Ticket;
 use crate::retry::{Losses, Redirection, Retries, error_of};
 use crate::{Command, Error, Reply};
 use std::net::SocketAddr;
-use std::time::Duration;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
-
-/// A request that has waited this long starts to look for a new owner.
-const OVERDUE: Duration = Duration::from_millis(20);
 
 pub struct Request<'a> {
     /// What is sent ahead of the command, to no effect of its own.

@@ -2,14 +2,16 @@
 
 use crate::clients::Clients;
 use crate::hang_ups::HangUps;
-use crate::link::{Dial, Link, SILENCE_MAX};
+use crate::link::{Dial, Link};
 use crate::machine::{Order, Routes};
 use crate::map::{Map, Node};
 use crate::stats::Counters;
 use crate::{Access, Config};
 use foldhash::HashMap;
 use scatterback_client::Login;
-use scatterback_client::routing::{Departures, Home, Senders, Ticket, survey_seeds};
+use scatterback_client::routing::{
+    Departures, Follower, Home, OVERDUE, SILENCE_MAX, Senders, Stream, Ticket, survey_seeds,
+};
 use scatterback_protocol::Time;
 use scatterback_resp::slot::Slot;
 use scatterback_runtime::Live;
@@ -20,7 +22,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// For each node and caller. More clients than this may watch or block at once, but then some open
 /// a connection each.
@@ -47,8 +49,8 @@ pub struct Cluster {
     senders: Arc<Senders>,
     /// A ticket of `senders` is good for one slot only, since each slot has its own numbers.
     roaming_senders: Arc<Senders>,
-    map: RefCell<Rc<Map>>,
-    maps: watch::Sender<Rc<Map>>,
+    map: RefCell<Arc<Map>>,
+    maps: watch::Sender<Arc<Map>>,
     last_loss: Rc<Cell<i64>>,
     /// When a node last left our map, and the last such time whose map every node is known to have.
     pub last_loss_at: Cell<Option<Instant>>,
@@ -138,9 +140,47 @@ impl Routes for Cluster {
     }
 }
 
+impl Follower for Cluster {
+    fn home(&self) -> &Home {
+        &self.home
+    }
+
+    async fn connect(&self, node: Node) -> std::io::Result<Box<dyn Stream>> {
+        self.own_dial(node).connect().await
+    }
+
+    fn map(&self) -> Arc<Map> {
+        self.map()
+    }
+
+    fn adopt(&self, map: Arc<Map>) {
+        self.adopt(map)
+    }
+
+    async fn outlive(&self, node: Node) {
+        self.await_map(|map| map.has_lost(node)).await
+    }
+
+    /// Requests have no timers of their own, so the links are looked at.
+    async fn await_trouble(&self) {
+        loop {
+            let links = self
+                .shared
+                .borrow()
+                .values()
+                .filter(|it| it.is_stalled())
+                .count();
+            if links > 0 {
+                return;
+            }
+            sleep(OVERDUE).await;
+        }
+    }
+}
+
 impl Cluster {
     pub fn new(config: &Config, clients: Rc<Clients>) -> std::io::Result<Cluster> {
-        let map = Rc::new(Map::empty());
+        let map = Arc::new(Map::empty());
         Ok(Cluster {
             timeout: config.timeout,
             home: Rc::new(Home::new(&config.seeds)),
@@ -167,7 +207,7 @@ impl Cluster {
         })
     }
 
-    pub fn map(&self) -> Rc<Map> {
+    pub fn map(&self) -> Arc<Map> {
         self.map.borrow().clone()
     }
 
@@ -190,7 +230,7 @@ impl Cluster {
         (self.id as u64).wrapping_add(number)
     }
 
-    pub fn adopt(&self, map: Rc<Map>) {
+    pub fn adopt(&self, map: Arc<Map>) {
         let old = self.map.replace(map.clone());
         if old.digest == map.digest {
             return;
@@ -303,10 +343,14 @@ impl Cluster {
 
     /// A new link under the proxy's own login. No client's request may go on it.
     pub fn open_own(&self, node: Node) -> Link {
-        Link::open(Dial {
+        Link::open(self.own_dial(node))
+    }
+
+    fn own_dial(&self, node: Node) -> Dial {
+        Dial {
             login: self.access.get().login.clone(),
             ..self.dial(node, Caller::default())
-        })
+        }
     }
 
     pub fn dial(&self, node: Node, caller: Caller) -> Dial {

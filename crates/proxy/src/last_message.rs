@@ -6,11 +6,11 @@
 //! and closes its subscribers. A script that may hide a `PUBLISH` waits no longer than that.
 
 use crate::cluster::Cluster;
-use crate::informants::next_map;
 use crate::map::{Map, Node};
 use futures_util::future::join_all;
 use scatterback_client::Error;
-use std::rc::Rc;
+use scatterback_client::routing::{Follower, next_map};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -25,11 +25,10 @@ pub async fn await_all_told(
 ) -> Result<(), Error> {
     let has_seen_death = || cluster.last_loss_at.get() >= Some(arrived);
     if let Some(node) = answerer.filter(|_| !has_seen_death()) {
-        let link = cluster.open_own(node);
-        let map = next_map(&link, Map::empty().digest).await;
-        let map = map.map_err(|_| Error::NoEffect(format!("{} shows no map", node.addr)))?;
-        if let Some(map) = map.filter(|it| it.version > cluster.map().version) {
-            cluster.adopt(Rc::new(map));
+        let map = map_from(cluster, node, 0).await;
+        let map = map.ok_or_else(|| Error::NoEffect(format!("{} shows no map", node.addr)))?;
+        if map.version > cluster.map().version {
+            cluster.adopt(Arc::new(map));
         }
     }
     if !has_seen_death() {
@@ -47,20 +46,25 @@ pub async fn await_all_told(
 }
 
 async fn await_told(cluster: &Cluster, node: Node, version: i64) {
+    while !cluster.map().has_lost(node) && map_from(cluster, node, version).await.is_none() {
+        sleep(PAUSE).await;
+    }
+}
+
+/// The node's map, once it has reached this version. None if the node fails first.
+async fn map_from(cluster: &Cluster, node: Node, version: i64) -> Option<Map> {
     let ask = async {
+        let mut stream = cluster.connect(node).await.ok()?;
         loop {
-            let link = cluster.open_own(node);
-            while let Ok(map) = next_map(&link, Map::empty().digest).await {
-                if map.is_some_and(|it| it.version >= version) {
-                    return;
-                }
-                sleep(PAUSE).await;
+            let map = next_map(&mut stream, Map::empty().digest).await.ok()??;
+            if map.version >= version {
+                return Some(map);
             }
             sleep(PAUSE).await;
         }
     };
     tokio::select! {
-        () = ask => {}
-        () = cluster.await_map(|map| map.has_lost(node)) => {}
+        map = ask => map,
+        () = cluster.outlive(node) => None,
     }
 }

@@ -17,7 +17,6 @@
 //! | `last_message` | keeping a dead node's last message from coming after later ones |
 //! | `fence`, `any_node` | requests that `ONCE` cannot guard, and those that need no particular node |
 //! | `cluster`, `link` | connections to nodes |
-//! | `map`, `informants` | who owns each slot, and how that is learned |
 
 mod any_node;
 mod clients;
@@ -26,13 +25,11 @@ mod commands;
 mod fence;
 mod foresight;
 mod hang_ups;
-mod informants;
 mod input;
 mod last_message;
 mod link;
 mod listener;
 pub mod machine;
-mod map;
 mod output;
 mod pipeline;
 mod replies;
@@ -52,7 +49,7 @@ use commands::queues::Lines;
 use commands::scripts::Scripts;
 use commands::transit;
 use futures_util::future::join_all;
-use informants::Informants;
+use scatterback_client::routing::{Informants, map};
 use scatterback_client::{Login, Tls};
 use scatterback_runtime::Live;
 use scatterback_runtime::tls::Acceptor;
@@ -114,7 +111,7 @@ impl Proxy {
         let clients = Clients::new(config.buffer_bytes_max, config.clients_max);
         let cluster = Rc::new(Cluster::new(&config, clients.clone())?);
         Ok(Rc::new(Proxy {
-            informants: Informants::new(cluster.clone(), config.seeds.clone()),
+            informants: Informants::default(),
             clients,
             hub: Hub::new(cluster.clone()),
             lines: Lines::default(),
@@ -151,10 +148,17 @@ impl Proxy {
             }
             self.drain().await;
         };
+        let follow = async {
+            self.cluster
+                .survey_seeds()
+                .await
+                .map_err(io::Error::other)?;
+            Err(self.informants.follow(&*self.cluster).await)
+        };
         tokio::select! {
             () = serve => Ok(()),
             () = self.cluster.hang_ups.follow() => Ok(()),
-            why = self.informants.follow() => Err(io::Error::other(why)),
+            failure = follow => failure,
         }
     }
 

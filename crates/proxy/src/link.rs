@@ -13,15 +13,13 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
-/// A link that owes replies and says nothing for this long is closed, and its requests go on a new
-/// one. Failover does not wait for that: a link closes as soon as its node leaves the map.
-pub const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// A reply is slow if it comes this long after the one before it, with so many more still owed.
 const SLOW_REPLY: Duration = Duration::from_millis(2);
 const SLOW_REPLY_OWED_MIN: usize = 8;
@@ -42,9 +40,11 @@ pub struct Dial {
     pub tls: Option<Tls>,
     pub login: Option<Login>,
     pub resp3: bool,
-    pub maps: watch::Receiver<Rc<Map>>,
+    pub maps: watch::Receiver<Arc<Map>>,
     /// The version of the last map that a node had left.
     pub last_loss: Rc<Cell<i64>>,
+    /// A link that owes replies and says nothing for this long is closed, and its requests go on a new
+    /// one. Failover does not wait for that: a link closes as soon as its node leaves the map.
     pub silence_max: Duration,
     /// They are told how much the link has yet to send.
     pub clients: Rc<Clients>,
@@ -63,8 +63,10 @@ struct Shared {
     dropped: Notify,
     was_connected: Cell<bool>,
     closed: Latch,
-    /// Whether anything has arrived, or nothing has been owed, since the last look.
-    is_lively: Cell<bool>,
+    /// Rises whenever something arrives, or a request finds nothing owed.
+    progress: Cell<u64>,
+    /// What [`Link::is_stalled`] last saw of that.
+    progress_seen: Cell<u64>,
     /// How much longer than usual the node may be silent.
     grace: Cell<Duration>,
     has_joined: Cell<Option<bool>>,
@@ -115,6 +117,12 @@ impl Link {
 
     pub async fn closed(&self) {
         self.0.closed.wait().await
+    }
+
+    /// Whether it has owed a reply ever since the last call, and nothing has arrived.
+    pub fn is_stalled(&self) -> bool {
+        let progress = self.0.progress.get();
+        self.0.progress_seen.replace(progress) == progress && !self.0.owed.borrow().is_empty()
     }
 
     pub fn was_connected(&self) -> bool {
@@ -182,7 +190,7 @@ impl machine::Link for Link {
             self.0.has_unsent.notify_one();
         }
         if owed.is_empty() {
-            self.0.is_lively.set(true);
+            self.0.progress.update(|it| it + 1);
         }
         let others = self.0.backlog_bytes.get() - unsent.len();
         owed.push_back(Owed {
@@ -314,7 +322,7 @@ impl Shared {
             let is_queued = self.owed.borrow().len() > SLOW_REPLY_OWED_MIN;
             let began = is_queued.then(Instant::now);
             read_more(&mut reader, &mut buffer).await?;
-            self.is_lively.set(true);
+            self.progress.update(|it| it + 1);
             let is_slow = began.is_some_and(|began| began.elapsed() >= SLOW_REPLY);
             self.is_reply_slow.set(is_slow);
             let mut rest = &buffer[..];
@@ -344,10 +352,11 @@ impl Shared {
     }
 
     async fn await_silence(&self, silence_max: Duration) {
-        let (step, mut silence) = (silence_max / 4, Duration::ZERO);
+        let (step, mut silence, mut seen) = (silence_max / 4, Duration::ZERO, 0);
         while silence < silence_max + self.grace.get() {
             sleep(step).await;
-            let is_lively = self.is_lively.take() || self.owed.borrow().is_empty();
+            let is_lively = std::mem::replace(&mut seen, self.progress.get()) != seen
+                || self.owed.borrow().is_empty();
             silence = if is_lively {
                 Duration::ZERO
             } else {

@@ -11,12 +11,16 @@ const LAST_DELIVERY_DEFAULT: Duration = Duration::from_millis(864);
 /// One incarnation of a node. A node that is declared dead and comes back is another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Node {
+    /// Where clients reach it.
     pub addr: SocketAddr,
     /// The id of its log. None for an address that was given on the command line.
     pub log: Option<u64>,
 }
 
+/// One answer to `CLUSTER NEXTMAP`.
+#[derive(Debug)]
 pub struct Map {
+    /// It rises with each change, unless the store loses its latest state.
     pub version: i64,
     /// The same for all maps with the same nodes and owners.
     pub digest: i64,
@@ -68,14 +72,17 @@ impl Map {
         })
     }
 
+    /// All that are alive.
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
     }
 
+    /// The live node with this address.
     pub fn node_at(&self, addr: SocketAddr) -> Option<Node> {
         self.nodes.iter().copied().find(|node| node.addr == addr)
     }
 
+    /// Whether this incarnation is over.
     pub fn has_lost(&self, node: Node) -> bool {
         node.log.is_some() && !self.nodes.contains(&node)
     }
@@ -115,6 +122,7 @@ impl Map {
     }
 }
 
+/// None after the last slot.
 pub fn after(slot: Slot) -> Option<Slot> {
     Slot::try_from(u16::from(slot) + 1).ok()
 }
