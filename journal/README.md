@@ -79,6 +79,7 @@ master's keys waited until its whole log had been replayed.
 
 - [client-port.md](client-port.md): how commands keep the rules without knowing them
 - [exactly-once.md](exactly-once.md): how a server may forget the replies that it has saved
+- [news-of-a-death.md](news-of-a-death.md): how proxies, the Rust client and stock clients hear of a new owner
 - [stock-clients.md](stock-clients.md): what stock Redis clients need to ride out a failure
 - [late-writes.md](late-writes.md): one rule for the writes of a client that has given up, and what no server can do
 - [refused-pipelines.md](refused-pipelines.md): why a node holds a pipeline, and refuses its rest with the first

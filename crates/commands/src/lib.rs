@@ -24,7 +24,7 @@
 //! | `table`, `families` | the commands |
 //! | `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
 //! | `walks` | keeping moves from cutting scans and flushes short |
-//! | `next_map` | pushing the map to proxies |
+//! | `next_map`, `failovers` | pushing the map to proxies, and news of a death to stock clients |
 //! | `script_cache`, `stats` | compiled scripts, and the counters of `INFO` |
 //! | `watches`, `users` | what `WATCH` and `AUTH` check |
 //! | `arguments`, `decimal`, `score` | Redis's numbers |
@@ -34,6 +34,7 @@ pub mod blocking;
 pub mod commit;
 mod decimal;
 mod departed;
+mod failovers;
 pub mod families;
 mod host;
 pub mod lookahead;

@@ -2,6 +2,7 @@
 
 use crate::arguments::{Args, Keyword};
 use crate::blocking::{self, Attempt};
+use crate::failovers;
 use crate::families::{auth, channels, transactions};
 use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
@@ -151,7 +152,7 @@ impl<'a> Request<'a> {
                 self.tally.found_slot = Some(slot);
                 self.dispatch(command)
             }
-            outcome => outcome,
+            outcome => outcome.map(|()| failovers::announce(self)),
         }
     }
 

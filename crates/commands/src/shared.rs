@@ -2,6 +2,7 @@
 
 use crate::blocking::Waiters;
 use crate::departed::Departed;
+use crate::failovers::Failovers;
 use crate::families::cluster::MapReplies;
 use crate::families::slowlog::Slowlog;
 use crate::new_keys::NewKeys;
@@ -61,6 +62,7 @@ pub struct Shared {
     pub(crate) map_replies: MapReplies,
     pub(crate) encoded_map: EncodedMap,
     pub scripts: ScriptCache,
+    pub(crate) failovers: Failovers,
     pub(crate) ledger: Ledger,
     pub(crate) written: Written,
     pub(crate) new_keys: NewKeys,

@@ -32,6 +32,12 @@ impl Reply {
         self.bytes.drain(self.start..self.start + length);
     }
 
+    /// Puts a whole push ahead of the current reply.
+    pub fn prepend(&mut self, push: &[u8]) {
+        self.bytes
+            .splice(self.start..self.start, push.iter().copied());
+    }
+
     /// Whether a part of the current reply was left out for lack of room.
     pub fn overflowed(&self) -> bool {
         self.overflowed

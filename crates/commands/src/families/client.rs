@@ -87,6 +87,12 @@ pub fn client(request: &mut Request) -> Outcome {
             (session.freshness).stamp([boot_id, now, until], request.host, request.clock.now)?;
             reply.ok();
         }
+        // It is too long for a keyword.
+        (_, &[switch, ..]) if request.args[1].eq_ignore_ascii_case(b"maint_notifications") => {
+            let is_on = is_on(switch)?;
+            reply.ok();
+            crate::failovers::subscribe(request, is_on);
+        }
         ("no-hold", [switch]) => {
             session.no_hold = is_on(switch)?;
             reply.ok();

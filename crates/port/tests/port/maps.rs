@@ -145,6 +145,38 @@ fn the_next_map_is_sent_when_an_owner_changes_and_nil_while_none_does() {
 }
 
 #[test]
+fn a_client_that_asks_is_told_once_of_a_failover_and_never_of_a_move() {
+    let mut rig = Rig::new();
+    change(&mut rig, [2, 3].map(|node| MapChange::Member(member(node))));
+    rig.ask("HELLO 3");
+    assert_eq!(
+        rig.ask("CLIENT MAINT_NOTIFICATIONS ON moving-endpoint-type none"),
+        "+OK"
+    );
+    change(&mut rig, [assignment(2, 0, 9)]);
+    assert_eq!(rig.ask("PING"), "+PONG");
+
+    change(
+        &mut rig,
+        [MapChange::Member(Member {
+            up: false,
+            ..member(2)
+        })],
+    );
+    assert_eq!(rig.ask("PING"), "+PONG");
+    change(&mut rig, [assignment(3, 0, 9)]);
+    rig.send(1, "PING");
+    let [own, old, new] = [1, 2, 3].map(|it| member(it).profile.client_addr);
+    let reply = rig.ask("PING;PING");
+    let words = Vec::from_iter(reply.split(' ').filter(|it| !it.starts_with(['$', ':'])));
+    assert_eq!(
+        words.join(" "),
+        format!(">3 SMIGRATED *2 *3 {old} {new} 0-9 *3 {own} {new} 0-9 +PONG +PONG")
+    );
+    assert_eq!(rig.read(1), "+PONG");
+}
+
+#[test]
 fn a_count_of_some_slots_is_refused_unless_they_are_here() {
     let mut rig = Rig::new();
     // The keys are in the slots 15495 and 3300.

@@ -1,0 +1,93 @@
+//! Tells stock clients that a master has been replaced.
+//!
+//! A client that sends to a silent master gets no `-MOVED`, and keeps its old map until its own timeout.
+//! One that has sent `CLIENT MAINT_NOTIFICATIONS ON` therefore gets a push ahead of its next reply from
+//! any living node, and reads the map again:
+//!
+//! ```text
+//! [SMIGRATED, id, [[old address, new address, first slot-last slot], ...]]
+//! ```
+
+use crate::reply::Reply;
+use crate::request::Request;
+use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::{Addr, LogId, Slot};
+
+/// The last failover that this node has noticed.
+#[derive(Default)]
+pub struct Failovers {
+    map_version: Option<u64>,
+    /// The last slot of each range, with its owner in the last map in which all had one.
+    owners: Vec<(Slot, LogId, Addr)>,
+    /// That of the newest assignment which it made. All nodes give the same, so a client acts once.
+    id: u64,
+    push: Vec<u8>,
+}
+
+/// From now on, the connection is told of each failover, or of none.
+pub fn subscribe(request: &mut Request, is_on: bool) {
+    request.session.last_failover = is_on.then(|| refresh(request));
+}
+
+/// Puts any news ahead of the reply that has just been written.
+pub fn announce(request: &mut Request) {
+    if let Some(told) = request.session.last_failover
+        && request.reply.resp3
+        && refresh(request) != told
+    {
+        let failovers = &request.shared.failovers;
+        request.session.last_failover = Some(failovers.id);
+        request.reply.prepend(&failovers.push);
+    }
+}
+
+fn refresh(request: &mut Request) -> u64 {
+    let failovers = &mut request.shared.failovers;
+    if let Some(map) = request.host.map()
+        && failovers.map_version.replace(map.version) != Some(map.version)
+        && let Some(myself) = request.host.myself()
+    {
+        failovers.compare_with(map, myself);
+    }
+    failovers.id
+}
+
+impl Failovers {
+    fn compare_with(&mut self, map: &ClusterMap, myself: &Member) {
+        let (mut owners, mut moves, mut id) = (Vec::new(), Vec::new(), self.id);
+        for assignment in map.assignments() {
+            let (slots, Some(owner)) = (assignment.slots, map.owner(assignment)) else {
+                return;
+            };
+            let addr = owner.profile.client_addr;
+            owners.push((slots.last, owner.log, addr));
+            let place = self.owners.partition_point(|it| it.0 < slots.first);
+            // A living owner redirects its clients itself.
+            if let Some(&(_, log, old)) = self.owners.get(place)
+                && old != addr
+                && map.master_of(log).is_none()
+            {
+                moves.push((old, addr, slots));
+                id = id.max(assignment.id.0.into());
+            }
+        }
+        let Some(&(_, heir, slots)) = moves.first() else {
+            self.owners = owners;
+            return;
+        };
+        // go-redis heeds only a push that names its sender as an old owner.
+        moves.push((myself.profile.client_addr, heir, slots));
+        moves.dedup_by_key(|it| it.0);
+        let mut push = Reply::default();
+        push.resp3 = true;
+        push.push(3);
+        push.bulk("SMIGRATED");
+        push.integer(id);
+        push.array(moves.len());
+        for (old, new, slots) in moves {
+            let slots = format!("{}-{}", slots.first.index(), slots.last.index());
+            push.bulks(&[old.to_string(), new.to_string(), slots]);
+        }
+        (self.owners, self.id, self.push) = (owners, id, push.bytes);
+    }
+}
