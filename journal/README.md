@@ -46,6 +46,7 @@ master's keys waited until its whole log had been replayed.
 - [late-backups.md](late-backups.md): replacing a backup that is 5 ms late, against waiting for any three of four
 - [old-disks.md](old-disks.md): finding out disks that have gone back in time
 - [racks.md](racks.md): surviving the loss of a whole rack
+- [many-deaths.md](many-deaths.md): from a verdict to the manifests, for one death, a zone, and a thousand nodes
 - [without-a-coordinator.md](without-a-coordinator.md): why one crash need not stop every master while the coordinators
   are down
 - [partial-partitions.md](partial-partitions.md): nodes that reach the coordinator, but not each other

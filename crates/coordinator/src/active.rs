@@ -17,7 +17,7 @@ use crate::view::View;
 use scatterback_probes::Mutant;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
 use scatterback_protocol::exit::ExitHash;
-use scatterback_protocol::map::Profile;
+use scatterback_protocol::map::{MapChange, Profile};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
 use scatterback_protocol::{Addr, Build, Time, Timing};
@@ -223,22 +223,34 @@ impl Active {
         self.newcomers.forget_cleared();
         let has_work_left = (self.recoveries).poll(is_tick, &mut self.store, &self.detector, turn);
         self.membership.record_late_exits(&mut self.store, turn);
-        let (assigner, store, inputs) = self.assigning();
-        assigner.assign_orphans(is_tick, store, inputs, turn);
-        self.write(turn);
-        if has_work_left { turn.now } else { Time::NEVER }
+        let view = View::new(&self.store, &self.detector);
+        let round = self.recoveries.round_deadline(view, turn);
+        if round.is_none() {
+            let (assigner, store, inputs) = self.assigning();
+            assigner.assign_orphans(is_tick, store, inputs, turn);
+        }
+        // A further death may be what the round is waiting for.
+        let is_death = |it: &Change| matches!(it, Change::Map(MapChange::Member(it)) if !it.up);
+        if round.is_none() || self.store.next_write().iter().any(is_death) {
+            self.write(turn);
+        }
+        match has_work_left {
+            true => turn.now,
+            false => round.unwrap_or(Time::NEVER),
+        }
     }
 
     /// Acts on what the store has just recorded (rule: store-before-acting).
     pub fn committed(&mut self, turn: &mut Turn) {
         self.knew_store_at = turn.now;
+        self.recoveries.note_commit(turn.now - self.store_idle_at);
         let before = &self.store.committed().map;
         let since = if before.is_formed() {
             before.version
         } else {
             0
         };
-        let mut map_changes = Vec::new();
+        let (mut map_changes, sent) = (Vec::new(), turn.out.messages.len());
         for change in self.store.commit() {
             let state = self.store.committed();
             match change {
@@ -258,6 +270,22 @@ impl Active {
             let map = &self.store.committed().map;
             (self.publisher).publish(map, since, &map_changes, turn.out);
             self.follow_map(turn);
+            self.tell_heirs_first(&map_changes, sent, turn);
+        }
+    }
+
+    /// Sending to a thousand nodes takes tens of milliseconds, and clients wait only for the new
+    /// owners. So their maps and manifests go before the other messages from `sent` on.
+    fn tell_heirs_first(&mut self, changes: &[MapChange], sent: usize, turn: &mut Turn) {
+        let map = &self.store.committed().map;
+        let heirs = changes.iter().filter_map(|change| match change {
+            MapChange::Assignment(it) if !it.sources.is_empty() => map.owner(it),
+            _ => None,
+        });
+        let heirs = BTreeSet::from_iter(heirs.map(|it| it.profile.peer_addr));
+        if !heirs.is_empty() {
+            (self.recoveries).poll(false, &mut self.store, &self.detector, turn);
+            turn.out.messages[sent..].sort_by_cached_key(|(to, _)| !heirs.contains(to));
         }
     }
 

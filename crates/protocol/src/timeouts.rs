@@ -231,6 +231,10 @@ impl Timing {
 
     // Membership and balance.
     timeouts! {
+        /// How long the recoveries that begin together wait for each other, to share a write.
+        round = 1 / 5;
+        /// The most that grows to on a slow store.
+        round_max = 1;
         /// In an outage, how long after the last node returned the others are still waited for.
         outage = 96;
         /// When no node knows the time, how long machines whose clocks could settle it are waited for.

@@ -44,6 +44,10 @@ listed_enum! {
         EndWithoutHighestNumber,
         /// A dead node's slots wait until that node is back.
         AwaitTheDead,
+        /// Each dead log's end and heirs are recorded as soon as they are known.
+        RecoverOneByOne,
+        /// Slots go to nodes that have not answered the seal.
+        HeirsUnheard,
         /// A key that expired without a write is left to its next owner's own clock
         /// (rule: only-saved-is-shown).
         IgnoreExpiryWatermark,

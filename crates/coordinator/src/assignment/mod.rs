@@ -36,7 +36,7 @@ use scatterback_protocol::{AssignmentId, LogId, NodeId, Time};
 use sizes::{Estimator, Forecast};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// With more dead logs than this, their orphans are looked at only once a tick.
+/// In an outage with more dead logs than this, their orphans are looked at only once a tick.
 const ORPHANED_LOGS_PER_TURN_MAX: usize = 16;
 /// An owner complains of all its assignments, but gets the memory back of those that it hands on,
 /// and may then finish the others. So only this many of them go in one tick.
@@ -131,7 +131,8 @@ impl Assigner {
         if self.orphaned.is_empty() {
             return;
         }
-        if self.orphaned.len() > ORPHANED_LOGS_PER_TURN_MAX && !is_tick {
+        let are_many = self.orphaned.len() > ORPHANED_LOGS_PER_TURN_MAX;
+        if are_many && !is_tick && self.outage.holds_slots_back(turn) {
             return;
         }
         let dead_logs = self.orphaned.keys().copied();
@@ -260,8 +261,8 @@ fn eligible_nodes(
     eligible.into_iter().map(|member| member.id).collect()
 }
 
-/// The rest of a dead node's rack may be just as dead, and not be missed yet. So it gets none of
-/// the slots, provided that the other racks have room for them.
+/// The rest of a dead node's rack may be just as dead, and not be missed yet. So may the few nodes
+/// that have not answered the seal. They get none of the slots, provided that the others have room.
 fn divide_orphans(
     dead: &Member,
     orphans: Vec<Assignment>,
@@ -275,8 +276,17 @@ fn divide_orphans(
         !profile.shares_rack_with(&dead.profile)
     };
     let outside: Vec<Candidate> = candidates.iter().filter(is_outside).copied().collect();
-    if !dead.up && !outside.is_empty() && outside.len() < candidates.len() {
-        let division = Division::new(orphans.clone(), outside, estimator);
+    let outside = match dead.up || outside.is_empty() {
+        true => candidates.clone(),
+        false => outside,
+    };
+    let has_answered = |it: &Candidate| !inputs.recoveries.awaits_seal(orphans[0].log, it.node);
+    let answered = Vec::from_iter(outside.iter().copied().filter(has_answered));
+    // If most are silent they are only slow, and the first few must not get everything.
+    let are_most = answered.len() * 2 > outside.len() && !Mutant::HeirsUnheard.is_on();
+    let choices = are_most.then_some(answered).into_iter().chain([outside]);
+    for preferred in choices.filter(|it| it.len() < candidates.len()) {
+        let division = Division::new(orphans.clone(), preferred, estimator);
         if division.fit() == Fit::All {
             return division;
         }

@@ -24,7 +24,7 @@ use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
 use scatterback_protocol::{
-    Addr, AssignmentId, LogId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
+    Addr, AssignmentId, LogId, NodeId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
 };
 use std::time::Duration;
 
@@ -119,6 +119,19 @@ impl Recovery {
 
     pub fn awaits(&self, inventory: &Inventory) -> bool {
         self.replica_map.awaits(inventory)
+    }
+
+    pub fn is_sealed_by(&self, node: NodeId) -> bool {
+        self.replica_map.has_answered(node)
+    }
+
+    /// Whether its end is found, and it is known who lives to inherit its slots.
+    pub fn is_ready(&self, view: View) -> bool {
+        let seeks_end = matches!(
+            self.phase,
+            Phase::Proving | Phase::ReadingDigest | Phase::CopyingEnd
+        );
+        !seeks_end && self.replica_map.has_nearly_all_answers(view)
     }
 
     pub fn is_walking(&self) -> bool {

@@ -8,6 +8,9 @@ use scatterback_protocol::segment::{Inventory, Replica, SegmentInfo};
 use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Among many nodes some are always late. They are not awaited once so many have answered for each.
+const ANSWERS_PER_STRAGGLER: usize = 7;
+
 pub struct ReplicaMap {
     log: LogId,
     answers: BTreeMap<NodeId, Answer>,
@@ -89,6 +92,18 @@ impl ReplicaMap {
 
     pub fn unanswered_count(&self) -> usize {
         self.unanswered.len()
+    }
+
+    /// Nodes that are in doubt are not expected to answer.
+    pub fn has_nearly_all_answers(&self, view: View) -> bool {
+        let silent = self
+            .unanswered
+            .keys()
+            .filter_map(|&it| view.state.live_log(it));
+        let mut expected = silent.filter(|it| !view.detector.is_in_doubt(it.node));
+        expected
+            .nth(self.answers.len() / ANSWERS_PER_STRAGGLER)
+            .is_none()
     }
 
     /// Whether this would be its backup's first answer to the seal.

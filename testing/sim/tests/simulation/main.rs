@@ -7,6 +7,7 @@ mod clocks;
 mod coordinators_away;
 mod drains;
 mod ends;
+mod events;
 mod exits;
 mod failback;
 mod failed_disks;

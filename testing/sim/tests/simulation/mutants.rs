@@ -3,8 +3,8 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
 use crate::{
-    clocks, ends, exits, handovers, hidden_pauses, late, limits, losses, messages, old_stores,
-    on_demand, racks, room, second_ends, stranded, torn,
+    clocks, ends, events, exits, handovers, hidden_pauses, late, limits, losses, messages,
+    old_stores, on_demand, racks, room, second_ends, stranded, torn,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -38,6 +38,13 @@ fn script(mutant: Mutant) -> Option<Script> {
             return Some((
                 hidden_pauses::roomy,
                 hidden_pauses::backups_restart_during_a_hidden_pause,
+            ));
+        }
+        RecoverOneByOne => return Some((events::three_zones, events::zone_loses_power)),
+        HeirsUnheard => {
+            return Some((
+                events::watched,
+                events::master_crashes_as_another_machine_falls_silent,
             ));
         }
         RefusalProvesExit => return Some((exits::watched, exits::firewall_refuses_for_a_master)),
