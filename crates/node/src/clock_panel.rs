@@ -232,13 +232,21 @@ impl ClockPanel {
         } else {
             self.others.min(PANEL_SEATS)
         };
-        let (mut rng, mut before) = (
-            fastrand::Rng::with_seed(me.log.0),
-            std::mem::take(&mut self.seats),
-        );
+        let mut before = std::mem::take(&mut self.seats);
+        // A lot belongs to a member and not to a place in the list. Otherwise one death would change
+        // half of all nodes' seats, and each new seat costs a connection.
+        let own_lot = fastrand::Rng::with_seed(me.log.0).u64(..);
+        let lot = |it: &&&Member| {
+            fastrand::Rng::with_seed(own_lot ^ it.log.0.rotate_left(32))
+                .fork()
+                .u64(..)
+        };
         for seat in 0..count {
-            let member =
-                others[rng.usize(seat * self.others / count..(seat + 1) * self.others / count)];
+            let stretch = &others[seat * self.others / count..(seat + 1) * self.others / count];
+            let member = stretch
+                .iter()
+                .min_by_key(lot)
+                .expect("no more seats than nodes");
             let seat = before.remove(&member.log).unwrap_or(Seat {
                 addr: member.profile.peer_addr,
                 vote: None,
@@ -360,6 +368,24 @@ mod tests {
         let questions = cluster.run(1, &[0]);
         assert!(cluster.all_keep(0) && questions < 80, "{questions}");
         assert_eq!(cluster.run(4, &[0]), 5 * PANEL_SEATS);
+    }
+
+    #[test]
+    fn a_death_changes_few_seats() {
+        let mut cluster = Cluster::new(|_| 0);
+        cluster.run(2, &[0]);
+        let seats = |cluster: &Cluster| {
+            let panels = cluster.panels.iter().enumerate();
+            let seats = panels.flat_map(|(node, it)| it.seats.keys().map(move |&log| (node, log)));
+            std::collections::BTreeSet::from_iter(seats)
+        };
+        let (before, mut dead) = (seats(&cluster), member(0));
+        dead.up = false;
+        cluster.map.apply(MapChange::Member(dead));
+        cluster.map.version += 1;
+        cluster.run(1, &[0]);
+        let new = seats(&cluster).difference(&before).count();
+        assert!((1..before.len() / 20).contains(&new), "{new} new seats");
     }
 
     /// Many a panel has a wrong majority, in each round anew.

@@ -187,7 +187,10 @@ impl ClusterMap {
     /// Whether its owner is dead, and every living master's log is one of its sources.
     pub fn is_heirless(&self, assignment: &Assignment) -> bool {
         let is_source = |log| assignment.sources.iter().any(|source| source.log == log);
-        self.owner(assignment).is_none() && self.up().all(|member| is_source(member.log))
+        // Each node asks this of every assignment in every new map, and few have sources.
+        !assignment.sources.is_empty()
+            && self.owner(assignment).is_none()
+            && self.up().all(|member| is_source(member.log))
     }
 
     /// The node, if it is still in the incarnation in which it has this log.
