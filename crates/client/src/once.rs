@@ -234,7 +234,7 @@ impl Ticket {
         let acked = if self.is_settling { b"SETTLE" } else { acked };
         let mut time = SmallVec::<[u8; 40]>::from_slice(sent_ms);
         if let Some(stamp) = &self.stamp {
-            time.extend_from_slice(&stamp.encode());
+            stamp.encode(|bytes| time.extend_from_slice(bytes));
         }
         command.encode_after(&[b"ONCE", name, seq, acked, &time], wire);
     }

@@ -17,7 +17,7 @@ use crate::stats::Stats;
 use crate::table::{Command, Run};
 use crate::users::Role;
 use crate::view::{Effects, FRESH_BYTE_WORK, REQUEST_WORK_MAX, STEP_WORK, View};
-use crate::written::{self, Written};
+use crate::written::{Overwrites, Written};
 use bumpalo::Bump;
 use scatterback_log::{AppendError, Kind, Write};
 use scatterback_probes::{Mark, Mutant};
@@ -63,9 +63,7 @@ impl Default for Standing<'_> {
     fn default() -> Self {
         let stamp = late::Stamp {
             until: Time::NEVER,
-            sent: Time(0),
-            writer: 0,
-            finishes: false,
+            ..late::Stamp::default()
         };
         Standing {
             stamp,
@@ -486,20 +484,24 @@ impl<'a> Request<'a> {
             return Ok(());
         }
         self.await_turn(Some(slot))?;
-        let stamp = self.standing.stamp;
-        if stamp.until > self.clock.now || stamp.finishes || !self.shared.written.has_named() {
+        let (stamp, now) = (self.standing.stamp, self.clock.now);
+        let written = &mut self.shared.written;
+        let sent_by = || late::earlier(self.session.began.unwrap_or(now), stamp.waited);
+        if written.is_kept(stamp.writer, sent_by, now) {
+            return Err(Stop::Held(slot, Cause::Kept));
+        }
+        if stamp.until > now || stamp.finishes || !written.has_named() {
             return Ok(());
         }
-        let is_inherited = stamp.until < self.host.inherited_until();
-        let is_late = is_inherited && !Mutant::IgnoreEarlierOwner.is_on()
-            || self.shared.written.conflicts(stamp) && !Mutant::RunLateWrites.is_on();
-        match is_late {
-            true if self.standing.is_forwarded => Err(Stop::Refused(
-                late(self.shared.written.reading(self.clock.now)).into(),
-            )),
-            true => Err(Stop::Held(slot, Cause::Late)),
-            false => Ok(()),
+        if written.conflicts(stamp) && !Mutant::RunLateWrites.is_on() {
+            written.keep_for_repeat(stamp, now);
+        } else if stamp.until >= self.host.inherited_until() || Mutant::IgnoreEarlierOwner.is_on() {
+            return Ok(());
         }
+        Err(match self.standing.is_forwarded {
+            true => Stop::Refused(late(written.reading(now)).into()),
+            false => Stop::Held(slot, Cause::Late),
+        })
     }
 
     /// The same for a flush that is to begin, which writes every key.
@@ -580,60 +582,39 @@ impl<'a> Call<'a, '_> {
         self.keys.charge(STEP_WORK)?;
         self.args = args;
         let is_write = command.writes && self.role != Role::ReadOnly;
-        let stride = is_write
-            .then(|| written::overwrites(command, args))
-            .flatten();
-        if let Some(stride) = stride.filter(|_| self.stamp.finishes && !self.is_scripted) {
-            self.skip_overwritten(stride)?;
-            match (self.args, stride) {
-                ([_], 1) => self.reply.integer(0),
-                ([_], _) => self.reply.ok(),
-                _ => return self.run_named(run, command, Some(true)),
-            }
+        let before = self.reply.written().len();
+        let mut overwrites = is_write.then(|| Overwrites::of(command, args)).flatten();
+        if is_write && self.stamp.finishes && !self.is_scripted && !self.spare_newer(command)? {
             return Ok(());
         }
-        self.run_named(run, command, is_write.then_some(stride.is_some()))
-    }
-
-    /// `overwrites` is None for a command that only reads.
-    #[inline]
-    fn run_named(
-        &mut self,
-        run: fn(&mut Call) -> Outcome,
-        command: &Command,
-        mut overwrites: Option<bool>,
-    ) -> Outcome {
-        let (before, args) = (self.reply.written().len(), self.args);
+        let args = self.args;
         match run(self) {
             Err(Stop::Error(text)) => {
                 self.reply.rewind(before);
                 self.reply.error(&text);
-                overwrites = overwrites.and(Some(false));
+                overwrites = None;
             }
             outcome => outcome?,
         }
-        if let Some(overwrites) = overwrites {
-            let written = &mut *self.written;
-            (command.keys_in(args)).for_each(|key| written.name(key, overwrites));
+        if is_write {
+            self.written.name_all(command, args, overwrites);
         }
         let replied = self.reply.written().len() - before;
         self.keys.charge(replied * FRESH_BYTE_WORK)
     }
 
-    /// Drops the keys that others have overwritten since the stamp, each with its `stride` of arguments.
-    /// It is as if they had been written just before that.
+    /// Drops the arguments that would undo others' overwrites. If nothing is left to run, it gives the reply.
     #[cold]
-    fn skip_overwritten(&mut self, stride: usize) -> Outcome {
-        let (written, stamp) = (&mut *self.written, self.stamp);
-        let kept =
-            (self.args[1..].chunks(stride)).filter(|it| !written.is_overwritten(it[0], stamp));
-        let args: Vec<_> = self.args[..1]
-            .iter()
-            .chain(kept.flatten())
-            .copied()
-            .collect();
-        self.args = self.keys.keep_all(&args)?;
-        Ok(())
+    fn spare_newer(&mut self, command: &Command) -> Outcome<bool> {
+        let left = self.written.spare(command, self.args, self.stamp);
+        let is_plain = Overwrites::of(command, self.args).is_some();
+        match (&left, command.name().as_str()) {
+            (Some(args), _) => self.args = self.keys.keep_all(args)?,
+            (None, "set" | "setex" | "psetex" | "mset" | "hmset") if is_plain => self.reply.ok(),
+            (None, _) if is_plain => self.reply.integer(0),
+            (None, _) => self.reply.error(&late(self.stamp.sent)),
+        }
+        Ok(left.is_some())
     }
 }
 

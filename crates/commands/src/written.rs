@@ -4,6 +4,9 @@
 //! A key counts as written if a write command has named it, even one that changed nothing, such as a
 //! `DEL` of an absent key. So the log cannot serve for this. A prompt write only adds to a ring, which is
 //! indexed when a stamp has expired.
+//!
+//! On a hot key, every repeat of a late write would be late again. So its keys are then kept for it, and
+//! the writes that are sent later wait. Earlier ones need not, since its client was still there after them.
 
 use crate::arguments::{Args, Keyword};
 use crate::table::Command;
@@ -12,36 +15,53 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::late::{GRACE, Stamp};
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
 
-/// So many take 3 MB, and a few milliseconds to index.
+/// So many take 4 MB, and a few milliseconds to index.
 const ENTRIES_MAX: usize = 1 << 17;
 /// This bit of a key's hash says that all of its value was replaced.
 const OVERWRITTEN: u64 = 1;
 /// Whatever a sender claims, a reading of the clock still fits a reply.
 const LOST_NS_MAX: u64 = 1 << 60;
 
+#[derive(Default)]
 pub struct Written {
-    /// The keys that the running request has named.
-    named: Vec<u64>,
-    ring: VecDeque<Entry>,
-    /// How many entries have left the ring.
-    dropped: usize,
+    keys: Ring,
+    /// The fields and members that were overwritten. However many they are, they make no write late.
+    members: Ring,
     /// Any key may have been written before this.
+    flushed_until: Time,
+    /// For each key, the late writes for whose repeats it is kept, the oldest first.
+    kept: foldhash::HashMap<u64, VecDeque<Keeper>>,
+    swept_at: Time,
+    /// The running request had been sent by then, and has passed a keeper for that reason.
+    sent_by: Option<Time>,
+    /// Since then, no request within `ONCE` has failed to run on the connections that share each of these. To
+    /// share one costs only a round trip.
+    unrefused_since: [Time; 32],
+    /// For how long senders have shown this node's clock to have stood still.
+    lost_ns: u64,
+}
+
+struct Ring {
+    /// What the running request has named.
+    named: Vec<u64>,
+    entries: VecDeque<Entry>,
+    /// How many entries have left it, all of them from before `known_since`.
+    dropped: usize,
     known_since: Time,
     index: foldhash::HashMap<u64, Writers>,
     /// The entries that the index covers, counted from the first that there ever was.
     indexed: Range<usize>,
-    /// For how long senders have shown this node's clock to have stood still.
-    lost_ns: u64,
 }
 
 #[derive(Clone, Copy)]
 struct Entry {
     key: u64,
     writer: u64,
-    at: Time,
+    ran_at: Time,
+    sent_by: Time,
 }
 
 /// The last write of a key, and the time of the last by anyone else.
@@ -50,39 +70,53 @@ struct Writers {
     other: Option<Time>,
 }
 
-/// How many arguments each key has, if this command replaces its keys whatever they hold.
-pub fn overwrites(command: &Command, args: Args) -> Option<usize> {
-    let is_expiry = |word| matches!(Keyword::new(word).as_str(), "ex" | "px" | "exat" | "pxat");
-    match command.usage.as_bytes() {
-        [b'S', b'E', b'T', b' ', ..] => {
-            (args.len() == 3 || args.len() == 5 && is_expiry(args[3])).then(|| args.len() - 1)
-        }
-        _ => match command.name().as_str() {
-            "setex" | "psetex" => Some(3),
-            "mset" => (args.len() % 2 == 1).then_some(2),
-            "del" | "unlink" => Some(1),
-            _ => None,
-        },
+struct Keeper {
+    writer: u64,
+    during: Range<Time>,
+}
+
+/// The arguments of a command that replaces keys, or members of one key, whatever they hold.
+#[derive(Clone, Copy)]
+pub struct Overwrites {
+    pub of_members: bool,
+    /// Each key or member has so many arguments, and this one of them is its name.
+    stride: usize,
+    name: usize,
+}
+
+impl Overwrites {
+    pub fn of(command: &Command, args: Args) -> Option<Overwrites> {
+        let is_expiry = |word| matches!(Keyword::new(word).as_str(), "ex" | "px" | "exat" | "pxat");
+        let is_option = |word| {
+            matches!(
+                Keyword::new(word).as_str(),
+                "nx" | "xx" | "gt" | "lt" | "ch" | "incr"
+            )
+        };
+        let (of_members, stride, name) = match command.usage.as_bytes() {
+            [b'S', b'E', b'T', b' ', ..] => (args.len() == 3
+                || args.len() == 5 && is_expiry(args[3]))
+            .then(|| (false, args.len() - 1, 0))?,
+            _ => match (command.name().as_str(), args.len() % 2) {
+                ("setex" | "psetex", _) => (false, 3, 0),
+                ("mset", 1) => (false, 2, 0),
+                ("del" | "unlink", _) => (false, 1, 0),
+                ("hset" | "hmset", 0) => (true, 2, 0),
+                ("zadd", 0) if !is_option(args[2]) => (true, 2, 1),
+                ("hdel" | "sadd" | "srem" | "zrem", _) => (true, 1, 0),
+                _ => return None,
+            },
+        };
+        Some(Overwrites {
+            of_members,
+            stride,
+            name,
+        })
     }
 }
 
-fn hash(key: &[u8]) -> u64 {
-    FixedState::default().hash_one(key) & !OVERWRITTEN
-}
-
-impl Default for Written {
-    fn default() -> Written {
-        Written {
-            named: Vec::new(),
-            // Its pages are taken from the system only as they are used.
-            ring: VecDeque::with_capacity(ENTRIES_MAX),
-            dropped: 0,
-            known_since: Time(0),
-            index: Default::default(),
-            indexed: 0..0,
-            lost_ns: 0,
-        }
-    }
+fn hash(name: impl Hash) -> u64 {
+    FixedState::default().hash_one(name) & !OVERWRITTEN
 }
 
 impl Written {
@@ -103,64 +137,192 @@ impl Written {
         if stamp.until != Time::NEVER {
             stamp.until = Time(stamp.until.0.saturating_sub(self.lost_ns));
         }
+        stamp.follows = (stamp.follows).map(|it| Time(it.0.saturating_sub(self.lost_ns)));
         stamp
+    }
+
+    pub fn note_refusal(&mut self, session: u64, now: Time) {
+        self.unrefused_since[session as usize % self.unrefused_since.len()] = Time(now.0 + 1);
+    }
+
+    /// Whether a write that this one follows on its connection may have been refused.
+    #[inline]
+    pub fn is_out_of_turn(&self, session: u64, stamp: Stamp) -> bool {
+        let since = self.unrefused_since[session as usize % self.unrefused_since.len()];
+        stamp.follows.is_some_and(|it| it < since)
     }
 
     #[inline]
     pub fn begin_request(&mut self) {
-        self.named.clear();
+        self.keys.named.clear();
+        self.members.named.clear();
+        self.sent_by = None;
     }
 
     #[inline]
     pub fn name(&mut self, key: &[u8], is_overwritten: bool) {
-        self.named.push(hash(key) | u64::from(is_overwritten));
+        self.keys.named.push(hash(key) | u64::from(is_overwritten));
+    }
+
+    /// For a write command that has run.
+    #[inline]
+    pub fn name_all(&mut self, command: &Command, args: Args, overwrites: Option<Overwrites>) {
+        let of_keys = overwrites.is_some_and(|it| !it.of_members);
+        (command.keys_in(args)).for_each(|key| self.name(key, of_keys));
+        if let Some(it) = overwrites.filter(|it| it.of_members) {
+            let (key, members) = (hash(args[1]), args[2 + it.name..].iter().step_by(it.stride));
+            (self.members.named).extend(members.map(|member| hash((key, member))));
+        }
     }
 
     /// Whether the running request is a write.
     #[inline]
     pub fn has_named(&self) -> bool {
-        !self.named.is_empty()
+        !self.keys.named.is_empty()
     }
 
     /// The running request has taken effect.
     #[inline]
-    pub fn end_request(&mut self, writer: u64, at: Time) {
-        for &key in &self.named {
-            if self.ring.len() == ENTRIES_MAX
-                && let Some(oldest) = self.ring.pop_front()
-            {
-                self.dropped += 1;
-                if !Mutant::ForgetOldWrites.is_on() {
-                    self.known_since = self.known_since.max(Time(oldest.at.0 + 1));
-                }
-            }
-            self.ring.push_back(Entry { key, writer, at });
+    pub fn end_request(&mut self, writer: u64, now: Time) {
+        for ring in [&mut self.keys, &mut self.members] {
+            ring.add_named(writer, now, self.sent_by.unwrap_or(now));
+        }
+        if !self.kept.is_empty() {
+            self.release(writer, now);
         }
     }
 
     pub fn note_flush(&mut self, now: Time) {
-        self.known_since = Time(now.0 + 1);
+        self.flushed_until = Time(now.0 + 1);
+    }
+
+    fn has_forgotten(&self, time: Time) -> bool {
+        time < self.flushed_until.max(self.keys.known_since)
     }
 
     /// Whether anyone may have written any key since that time.
     pub fn has_any_since(&self, time: Time) -> bool {
-        time < self.known_since || self.ring.back().is_some_and(|it| it.at >= time)
+        self.has_forgotten(time) || self.keys.entries.back().is_some_and(|it| it.ran_at >= time)
     }
 
     /// Whether another writer may have written a key of the running request since its stamp.
     pub fn conflicts(&mut self, stamp: Stamp) -> bool {
-        if stamp.until < self.known_since {
+        if self.has_forgotten(stamp.until) {
             return true;
         }
-        self.index_since(stamp.until);
+        self.keys.index_since(stamp.until);
         let both = |key: &u64| [key & !OVERWRITTEN, key | OVERWRITTEN];
-        (self.named.iter().flat_map(both)).any(|key| self.has_other_writer(key, stamp))
+        (self.keys.named.iter().flat_map(both)).any(|key| self.keys.has_other_writer(key, stamp))
     }
 
-    /// Whether another writer is known to have replaced all of this key since the stamp.
-    pub fn is_overwritten(&mut self, key: &[u8], stamp: Stamp) -> bool {
-        self.index_since(stamp.until);
-        self.has_other_writer(hash(key) | OVERWRITTEN, stamp)
+    /// The running request is late. If it is a repeat that became so on its way, its keys are kept for the
+    /// next. That lasts longer the longer it has waited, so a slow sender gets its turn too.
+    pub fn keep_for_repeat(&mut self, stamp: Stamp, now: Time) {
+        self.release(stamp.writer, now);
+        if stamp.until < stamp.sent || stamp.waited.is_zero() {
+            return;
+        }
+        let end = now + GRACE + (stamp.waited / 8).min(GRACE * 50);
+        for key in &self.keys.named {
+            let (writer, during) = (stamp.writer, now..end);
+            (self.kept.entry(key & !OVERWRITTEN).or_default()).push_back(Keeper { writer, during });
+        }
+    }
+
+    /// Whether the running request must wait for another's repeat. It had been `sent_by` that time.
+    #[inline]
+    pub fn is_kept(&mut self, writer: u64, sent_by: impl Fn() -> Time, now: Time) -> bool {
+        !self.kept.is_empty()
+            && self.keys.named.iter().any(|key| {
+                let keepers = self.kept.get(&(key & !OVERWRITTEN)).into_iter().flatten();
+                let mut others = keepers.filter(|it| it.writer != writer);
+                others.find(|it| now < it.during.end).is_some_and(|first| {
+                    self.sent_by = Some(sent_by());
+                    sent_by() >= first.during.start
+                })
+            })
+    }
+
+    /// Ends this writer's hold on the keys of the running request, and forgets the keys that nobody holds.
+    #[cold]
+    fn release(&mut self, writer: u64, now: Time) {
+        for key in &self.keys.named {
+            if let Some(keepers) = self.kept.get_mut(&(key & !OVERWRITTEN)) {
+                keepers.retain(|it| it.writer != writer && now < it.during.end);
+            }
+        }
+        if self.swept_at + GRACE <= now {
+            self.swept_at = now;
+            (self.kept).retain(|_, keepers| keepers.iter().any(|it| now < it.during.end));
+        }
+    }
+
+    /// What is left of a command without the keys and members that others are known to have overwritten since
+    /// the stamp. It is as if it had run just before them. None if nothing is left.
+    pub fn spare<'a>(
+        &mut self,
+        command: &Command,
+        args: Args<'a>,
+        stamp: Stamp,
+    ) -> Option<Vec<&'a [u8]>> {
+        self.keys.index_since(stamp.until);
+        self.members.index_since(stamp.until);
+        let is_lost = |key: &[u8]| self.keys.has_other_writer(hash(key) | OVERWRITTEN, stamp);
+        // A script may write other keys than it names.
+        let is_script = command.name().as_str().starts_with("eval");
+        let mut keys = command.keys_in(args).peekable();
+        if !is_script && keys.peek().is_some() && keys.all(is_lost) {
+            return None;
+        }
+        let Some(it) = Overwrites::of(command, args) else {
+            return Some(args.to_vec());
+        };
+        let (front, groups) = args.split_at(1 + usize::from(it.of_members));
+        let key = hash(args[1]);
+        let left = groups
+            .chunks(it.stride)
+            .filter(|group| match it.of_members {
+                true => !(self.members).has_other_writer(hash((key, group[it.name])), stamp),
+                false => !is_lost(group[0]),
+            });
+        let args = Vec::from_iter(front.iter().chain(left.flatten()).copied());
+        (args.len() > front.len()).then_some(args)
+    }
+}
+
+impl Default for Ring {
+    fn default() -> Ring {
+        Ring {
+            named: Vec::new(),
+            // Its pages are taken from the system only as they are used.
+            entries: VecDeque::with_capacity(ENTRIES_MAX),
+            dropped: 0,
+            known_since: Time(0),
+            index: Default::default(),
+            indexed: 0..0,
+        }
+    }
+}
+
+impl Ring {
+    #[inline]
+    fn add_named(&mut self, writer: u64, ran_at: Time, sent_by: Time) {
+        for &key in &self.named {
+            if self.entries.len() == ENTRIES_MAX
+                && let Some(oldest) = self.entries.pop_front()
+            {
+                self.dropped += 1;
+                if !Mutant::ForgetOldWrites.is_on() {
+                    self.known_since = Time(oldest.ran_at.0 + 1);
+                }
+            }
+            self.entries.push_back(Entry {
+                key,
+                writer,
+                ran_at,
+                sent_by,
+            });
+        }
     }
 
     fn has_other_writer(&self, key: u64, stamp: Stamp) -> bool {
@@ -171,15 +333,19 @@ impl Written {
     }
 
     fn index_since(&mut self, time: Time) {
-        let first = self.dropped + self.ring.partition_point(|it| it.at < time);
-        let end = self.dropped + self.ring.len();
+        let first = self.dropped + self.entries.partition_point(|it| it.ran_at < time);
+        let end = self.dropped + self.entries.len();
         if self.indexed.end < first || self.index.len() > 2 * ENTRIES_MAX {
             (self.index, self.indexed) = (Default::default(), first..first);
         }
         for position in (first..self.indexed.start).chain(self.indexed.end..end) {
-            let Entry { key, writer, at } = self.ring[position - self.dropped];
-            let (last, other) = ((writer, at), None);
-            (self.index.entry(key).or_insert(Writers { last, other })).add(writer, at);
+            let entry = self.entries[position - self.dropped];
+            let (last, other) = ((entry.writer, entry.sent_by), None);
+            (self
+                .index
+                .entry(entry.key)
+                .or_insert(Writers { last, other }))
+            .add(last.0, last.1);
         }
         self.indexed = self.indexed.start.min(first)..end;
     }
@@ -214,7 +380,7 @@ mod tests {
             until: Time(until),
             sent: Time(until),
             writer,
-            finishes: false,
+            ..Stamp::default()
         })
     }
 

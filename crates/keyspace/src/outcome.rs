@@ -47,6 +47,8 @@ pub enum Cause {
     Cleaner,
     /// Another has written one of its keys since its client was last known to want it.
     Late,
+    /// One of its keys is kept for the repeat of such a write.
+    Kept,
     /// The requests of a client that has hung up are to run first.
     Departed,
     /// Such a client takes long, and has yet to write this slot.

@@ -161,7 +161,11 @@ impl Connection {
                 outcome,
                 Err(Stop::Held(
                     _,
-                    Cause::Departed | Cause::Claimed | Cause::Late | Cause::Unconfirmed
+                    Cause::Departed
+                        | Cause::Claimed
+                        | Cause::Late
+                        | Cause::Kept
+                        | Cause::Unconfirmed
                 ))
             )
         {
@@ -549,7 +553,7 @@ impl Connection {
             until,
             sent: context.clock.now,
             writer: self.session.id,
-            finishes: false,
+            ..Stamp::default()
         }
     }
 

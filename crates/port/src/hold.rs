@@ -20,7 +20,10 @@ const POLL: Duration = Duration::from_millis(1);
 /// then. After `CLIENT NO-HOLD ON` a client would rather retry than wait for a slot, and one that has hung up cannot.
 pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Option<Time> {
     let deadline = match cause {
-        Cause::Backlog | Cause::Cleaner | Cause::Late | Cause::Departed => since + FOR_BACKLOG,
+        Cause::Kept if session.no_hold => now,
+        Cause::Backlog | Cause::Cleaner | Cause::Late | Cause::Kept | Cause::Departed => {
+            since + FOR_BACKLOG
+        }
         // Within a lease it is confirmed, or the slot is not served any more.
         Cause::Unconfirmed => Time::NEVER,
         Cause::Claimed if session.has_hung_up => since + FOR_BACKLOG,
@@ -28,7 +31,7 @@ pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Opti
         _ => since + HOLD_MAX,
     };
     (now < deadline).then(|| match cause {
-        Cause::Cleaner | Cause::Late | Cause::OldMap => now + POLL,
+        Cause::Cleaner | Cause::Late | Cause::Kept | Cause::OldMap => now + POLL,
         _ => deadline,
     })
 }

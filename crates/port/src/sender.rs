@@ -59,7 +59,7 @@ impl Sender {
     }
 
     pub fn has_given_up(&self, now: Time) -> bool {
-        self.presence.after_late(now, 0) == Verdict::GivenUp
+        self.presence.after_late(now) == Verdict::GivenUp
     }
 
     /// A loader's socket is looked at often enough that its stamps seldom expire.

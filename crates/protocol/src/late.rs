@@ -5,6 +5,9 @@
 //! someone else has written one of its keys since. The sender then looks at the client's connection, and
 //! tries again with a new time unless the client has given up. The sender is a proxy, or the node itself
 //! for a direct client.
+//!
+//! A client that has waited can give up at any moment, so a repeat is vouched for only until it is sent.
+//! If it is late even so, the master keeps its keys for the next repeat.
 
 use crate::Time;
 use std::time::Duration;
@@ -17,11 +20,11 @@ pub const FULL_BYTES: usize = 32 << 10;
 pub const READ_ON_BYTES: usize = 16 << 20;
 /// A master's refusal begins with this. The next word is a reading of its clock.
 pub const LATE: &str = "LATE";
-const DOUBLINGS_MAX: u32 = 10;
-const STAMP_BYTES: usize = 26;
+/// `CLIENT CLOCK` takes this as an argument at the nodes that know all of a [`Stamp`].
+pub const STAMP_VERSION: &str = "2";
 
 /// What a sender says of a write. It follows the digits of `ONCE`'s `sent-ms`, in the same word.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stamp {
     /// The client had not given up by this time, on the master's clock.
     pub until: Time,
@@ -29,19 +32,30 @@ pub struct Stamp {
     pub sent: Time,
     /// Stands for the client's connection, whose own writes make none of its others late.
     pub writer: u64,
-    /// The write is the rest of a transaction that has begun. It is never refused, but its plain
-    /// overwrites leave alone the keys that others have overwritten since.
+    /// The write is the rest of a transaction that has begun. It is never refused, but leaves alone the keys
+    /// and members that others have overwritten since.
     pub finishes: bool,
+    /// For a repeat: the sender has had the write for at least this long.
+    pub waited: Duration,
+    /// The write must run behind others that were sent on its connection from this time on. It is refused if
+    /// any of those may have been.
+    pub follows: Option<Time>,
 }
 
 impl Stamp {
-    pub fn encode(&self) -> [u8; STAMP_BYTES] {
-        let mut bytes = [b':'; STAMP_BYTES];
-        bytes[1] = self.finishes.into();
-        bytes[2..10].copy_from_slice(&self.until.0.to_le_bytes());
-        bytes[10..18].copy_from_slice(&self.sent.0.to_le_bytes());
-        bytes[18..].copy_from_slice(&self.writer.to_le_bytes());
-        bytes
+    /// The last two fields are left out if they are empty, and release 0.2 knows only that form.
+    #[inline]
+    pub fn encode(&self, mut append: impl FnMut(&[u8])) {
+        append(&[b':', self.finishes.into()]);
+        append(
+            [self.until.0, self.sent.0, self.writer]
+                .map(u64::to_le_bytes)
+                .as_flattened(),
+        );
+        if !self.waited.is_zero() || self.follows.is_some() {
+            let rest = [Time(0) + self.waited, self.follows.unwrap_or(Time::NEVER)];
+            append(rest.map(|it| it.0.to_le_bytes()).as_flattened());
+        }
     }
 
     /// Parts a word into what comes before its stamp, and the stamp. None if that is malformed.
@@ -52,14 +66,17 @@ impl Stamp {
         let (digits, [_, mode @ (0 | 1), numbers @ ..]) = word.split_at(start) else {
             return None;
         };
-        let (&[until, sent, writer], []) = numbers.as_chunks() else {
+        let (numbers @ ([_, _, _] | [_, _, _, _, _]), []) = numbers.as_chunks() else {
             return None;
         };
+        let number = |at: usize| numbers.get(at).copied().map(u64::from_le_bytes);
         let stamp = Stamp {
-            until: Time(u64::from_le_bytes(until)),
-            sent: Time(u64::from_le_bytes(sent)),
-            writer: u64::from_le_bytes(writer),
+            until: Time(number(0)?),
+            sent: Time(number(1)?),
+            writer: number(2)?,
             finishes: *mode == 1,
+            waited: Duration::from_nanos(number(3).unwrap_or(0)),
+            follows: number(4).map(Time).filter(|&it| it != Time::NEVER),
         };
         Some((digits, Some(stamp)))
     }
@@ -256,18 +273,10 @@ impl Presence {
             since = since.max(self.replied_at);
         }
         match () {
-            () if closed_at < since + GRACE => State::Patient,
+            // A tick that comes late makes the wait seem shorter.
+            () if closed_at + GRACE / 4 < since + GRACE => State::Patient,
             () if is_reset => State::Gone,
             () => State::Suspect(false),
-        }
-    }
-
-    /// Others have gone ahead of a client that closed at once. If it has had replies, or `will_get_one`,
-    /// it must now show that it still reads.
-    pub fn demand_acknowledgement(&mut self, will_get_one: bool) {
-        let has_reply = self.replied_at > self.seen_at;
-        if self.state == State::Patient && (has_reply || will_get_one) {
-            self.state = State::Suspect(has_reply);
         }
     }
 
@@ -289,20 +298,21 @@ impl Presence {
     pub fn vouch(&self, arrived: Time) -> Time {
         match self.state {
             State::Open => self.seen_at.max(arrived + GRACE),
-            State::Full | State::Emptied => self.seen_at + GRACE,
+            State::Full | State::Emptied => {
+                let wait_began = self.seen_at.min(arrived.max(self.replied_at));
+                self.seen_at.max(wait_began + GRACE)
+            }
             State::Suspect(_) | State::Gone => self.seen_at,
             State::Patient => Time::NEVER,
         }
     }
 
-    /// This follows a look. The write was found late so many `tries` before, and gets twice as long each
-    /// time, so that a hot key cannot starve it.
-    pub fn after_late(&self, now: Time, tries: u32) -> Verdict {
-        let until = self.seen_at + GRACE * (1 << tries.min(DOUBLINGS_MAX));
+    /// This follows a look.
+    pub fn after_late(&self, now: Time) -> Verdict {
         match self.state {
             State::Patient => Verdict::Again(Time::NEVER),
-            State::Open => Verdict::Again(until),
-            State::Full | State::Emptied if now < self.seen_at + GRACE => Verdict::Again(until),
+            State::Open => Verdict::Again(self.seen_at),
+            State::Full | State::Emptied if now < self.vouch(Time(0)) => Verdict::Again(now),
             State::Full | State::Emptied | State::Suspect(true) => Verdict::Undecided,
             State::Suspect(false) | State::Gone => Verdict::GivenUp,
         }
@@ -341,16 +351,22 @@ mod tests {
 
     #[test]
     fn a_stamp_survives_its_encoding_and_a_damaged_one_is_refused() {
-        let stamp = Stamp {
+        let short = Stamp {
             until: Time(u64::from(b':')),
             sent: Time(5),
             writer: 7,
             finishes: true,
+            ..Stamp::default()
         };
-        let word = [&b"123"[..], &stamp.encode()].concat();
-        assert_eq!(Stamp::split(&word), Some((&b"123"[..], Some(stamp))));
+        let (waited, follows) = (GRACE, Some(Time(0)));
+        for stamp in [short, Stamp { waited, ..short }, Stamp { follows, ..short }] {
+            let mut word = b"123".to_vec();
+            stamp.encode(|bytes| word.extend(bytes));
+            assert_eq!(Stamp::split(&word), Some((&b"123"[..], Some(stamp))));
+            assert_eq!(Stamp::split(&word[..29]), Some((&b"123"[..], Some(short))));
+            assert!((4..word.len()).all(|it| it == 29 || Stamp::split(&word[..it]).is_none()));
+        }
         assert_eq!(Stamp::split(b"123"), Some((&b"123"[..], None)));
-        assert!((4..word.len()).all(|length| Stamp::split(&word[..length]).is_none()));
     }
 
     #[test]
@@ -364,9 +380,11 @@ mod tests {
 
     #[test]
     fn only_a_client_that_has_waited_has_given_up_however_late_that_is_seen() {
-        assert_eq!(hung_up_after(19).vouch(at(1000)), Time::NEVER);
+        assert_eq!(hung_up_after(14).vouch(at(1000)), Time::NEVER);
+        // The kernel counts 16 ms for a wait of 20 if its last tick is late.
+        assert_eq!(hung_up_after(16).after_late(at(1000)), Verdict::GivenUp);
         assert_eq!(hung_up_after(20).vouch(at(1000)), at(110));
-        assert_eq!(hung_up_after(20).after_late(at(1000), 0), Verdict::GivenUp);
+        assert_eq!(hung_up_after(20).after_late(at(1000)), Verdict::GivenUp);
     }
 
     #[test]
@@ -377,9 +395,9 @@ mod tests {
         ] {
             let mut presence = hung_up_after(100);
             presence.note_reply(at(1001), false);
-            assert_eq!(presence.after_late(at(1001), 0), Verdict::Undecided);
+            assert_eq!(presence.after_late(at(1001)), Verdict::Undecided);
             presence.observe(at(1002), sighting(socket, 902, 0));
-            assert_eq!(presence.after_late(at(9000), 0), verdict);
+            assert_eq!(presence.after_late(at(9000)), verdict);
         }
     }
 
@@ -390,13 +408,22 @@ mod tests {
         presence.observe(at(500), sighting(Socket::Full, 0, 0));
         assert_eq!(presence.vouch(at(500)), at(20));
         presence.observe(at(501), sighting(Socket::Open, 0, 0));
-        assert_eq!(presence.after_late(at(501), 0), Verdict::Undecided);
+        assert_eq!(presence.after_late(at(501)), Verdict::Undecided);
         let mut closed = presence;
         closed.note_request(at(501));
         closed.observe(at(502), sighting(Socket::HungUp, 0, 0));
         assert_eq!(closed.vouch(at(502)), at(0));
         presence.observe(at(502), sighting(Socket::Open, 1, 1));
-        assert_eq!(presence.after_late(at(502), 2), Verdict::Again(at(582)));
+        assert_eq!(presence.after_late(at(502)), Verdict::Again(at(502)));
+    }
+
+    #[test]
+    fn a_client_that_fills_its_socket_after_a_wait_gets_no_new_grace_for_its_old_write() {
+        let mut presence = Presence::new(at(0));
+        presence.note_poll(at(500));
+        presence.observe(at(501), sighting(Socket::Full, 1, 1));
+        assert_eq!(presence.vouch(at(0)), at(500));
+        assert_eq!(presence.after_late(at(501)), Verdict::Undecided);
     }
 
     #[test]

@@ -383,7 +383,8 @@ fn play_node(
                 "$-1".into()
             }
             ("CLIENT NO-HOLD ON" | "HELLO 3" | "UNWATCH", _) => "+OK".into(),
-            ("CLIENT ORDERED ON" | "CLIENT CLOCK" | "CLIENT CLUSTER", _) => "+OK".into(),
+            ("CLIENT ORDERED ON" | "CLIENT CLUSTER", _) => "+OK".into(),
+            ("CLIENT CLOCK" | "CLIENT CLOCK 2", _) => "+OK".into(),
             (stamp, None) if stamp.starts_with("CLIENT STAMP ") => "+OK".into(),
             (read, _) if read.ends_with("-moving-") => "*0".into(),
             (fence, _) if fence.starts_with("CLIENT FENCE ") => "+OK".into(),

@@ -40,6 +40,8 @@ pub enum Flaw {
     DropWithoutLook,
     /// An expired stamp is refused whatever has been written.
     DeadlineAlone,
+    /// A repeat gets a grace of its own.
+    GraceForRepeat,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -52,8 +54,6 @@ pub struct State {
     has_stranger_written: bool,
     /// The sender's last look that found the client there.
     seen_at: u8,
-    /// The end of the grace that it gave after its last refusal.
-    retry_until: Option<u8>,
     /// How far its idea of the master's clock is ahead of that.
     lead: i8,
     write: Write,
@@ -176,17 +176,15 @@ impl Model for Late {
                 } else {
                     state.seen_at
                 };
-                let until = seen_at.max(state.retry_until.unwrap_or(GRACE));
+                let until = seen_at.max(GRACE);
                 next.write = Write::Stamped(until.saturating_add_signed(state.lead));
             }
             (Step::Arrive, Write::Stamped(until)) if self.is_late(state, until) => {
                 next.write = Write::Refused
             }
             (Step::Arrive, Write::Stamped(until)) => {
-                // The grace after a refusal is the price of not starving on a hot key.
-                let is_beyond_grace = |at| state.retry_until.is_none_or(|until| at >= until);
                 next.write = Write::Ran {
-                    is_late: state.rewritten_at.is_some_and(is_beyond_grace),
+                    is_late: state.rewritten_at.is_some(),
                     was_expired: until < now && state.has_given_up,
                 }
             }
@@ -195,7 +193,8 @@ impl Model for Late {
                 next.write = Write::Dropped
             }
             (Step::Judge, _) => {
-                (next.write, next.retry_until) = (Write::AtSender, Some(now + GRACE))
+                let grace = GRACE * u8::from(self.has(Flaw::GraceForRepeat));
+                (next.write, next.seen_at) = (Write::AtSender, now + grace)
             }
             (Step::Forget | Step::ChangeOwner, _) => {
                 let flaw = match step {

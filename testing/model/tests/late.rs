@@ -18,6 +18,7 @@ fn each_flaw_has_a_counterexample() {
         (Flaw::IgnoreEarlierOwner, NEWER_STAYS),
         (Flaw::OnlyChangesCount, NEWER_STAYS),
         (Flaw::OnlyLaterTicks, NEWER_STAYS),
+        (Flaw::GraceForRepeat, NEWER_STAYS),
         (Flaw::DropWithoutLook, NONE_DROPPED),
     ] {
         let search = Late { flaw: Some(flaw) }.checker().spawn_bfs().join();

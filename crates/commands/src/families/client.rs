@@ -10,6 +10,7 @@ use crate::request::Request;
 use crate::session::Session;
 use crate::table::Command;
 use crate::users::Role;
+use scatterback_protocol::late::STAMP_VERSION;
 use scatterback_protocol::{Addr, LogId, Time};
 use std::collections::BTreeSet;
 
@@ -65,7 +66,9 @@ pub fn client(request: &mut Request) -> Outcome {
     let (session, reply) = (&mut *request.session, &mut *request.reply);
     match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
         ("id", []) => reply.integer(session.id),
-        ("clock", []) => reply.integer(request.shared.written.reading(request.clock.now).0),
+        ("clock", version) if version.is_empty() || version == [STAMP_VERSION.as_bytes()] => {
+            reply.integer(request.shared.written.reading(request.clock.now).0)
+        }
         // Addresses are reused, so proxies and our client ask this first on each connection.
         ("cluster", []) => {
             let cluster = request.shared.pubsub.cluster.ok_or(NO_MAP)?;

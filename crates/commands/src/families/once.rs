@@ -14,8 +14,15 @@ pub const PREFIX_ARGS: usize = scatterback_resp::shape::ONCE_PREFIX_ARGS;
 pub const CLIENT_BYTES_MAX: usize = 64;
 const NOT_NUMBERS: Stop = refused("ERR seq, acked and sent-ms must be whole numbers");
 const NOT_WRAPPABLE: Stop = refused("ERR ONCE wraps only EXEC, or a command with keys");
+const OUT_OF_TURN: Stop = refused("TRYAGAIN a write that this one follows may have been refused");
 
 pub fn once(request: &mut Request) -> Outcome {
+    run(request).inspect_err(|_| {
+        (request.shared.written).note_refusal(request.session.id, request.clock.now)
+    })
+}
+
+fn run(request: &mut Request) -> Outcome {
     let args = &request.args[PREFIX_ARGS..];
     let command = Command::find(args).inspect_err(|_| transactions::spoil(request.session))?;
     if command.name().as_str() == "exec" {
@@ -50,6 +57,9 @@ fn parse_id<'a>(request: &mut Request<'a>) -> Outcome<RequestId<'a>> {
     if let Some(stamp) = stamp {
         let stamp = request.shared.written.adopt(stamp, request.clock.now);
         (request.standing.stamp, request.standing.is_forwarded) = (stamp, true);
+        if (request.shared.written).is_out_of_turn(request.session.id, stamp) {
+            return Err(OUT_OF_TURN);
+        }
     }
     let (seq, acked) = (number(request.args[2])?, request.args[3]);
     let is_settling = acked.eq_ignore_ascii_case(b"settle");

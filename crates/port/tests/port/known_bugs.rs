@@ -1,11 +1,9 @@
 //! Expected failures. Each sets the scene of a known issue, and ends by asserting the right behaviour.
 
 use crate::holding::restore;
-use crate::late::{expiring_stamp, forward, rig};
 use crate::maps::{restart, step_of};
 use crate::rig::Rig;
 use scatterback_log::{Config, Log, SlotState};
-use scatterback_protocol::late::{Presence, Sighting, Stamp, Verdict};
 use scatterback_protocol::{AssignmentId, SlotRange};
 use std::collections::BTreeSet;
 
@@ -37,50 +35,6 @@ fn missed_by_scan(next_log: u64) -> usize {
 fn known_bug_a_scan_misses_keys_if_the_next_log_has_the_same_mark() {
     assert_eq!(missed_by_scan(255), 0);
     assert_eq!(missed_by_scan(256), 0, "the scan has missed keys");
-}
-
-#[test]
-#[should_panic(expected = "the older field has replaced the newer")]
-fn known_bug_the_rest_of_a_split_transaction_replaces_a_newer_field() {
-    let mut rig = rig();
-    let (stamp, part) = (expiring_stamp(&mut rig), "MULTI;HSET h f old;EXEC");
-    assert_eq!(rig.ask("HSET h f new"), ":1");
-    assert!(forward(&mut rig, 1, stamp, part).contains("-LATE"));
-
-    // A part in another slot has run, so the proxy finishes this one for a client that has given up.
-    let finishes = true;
-    let reply = forward(&mut rig, 1, Stamp { finishes, ..stamp }, part);
-    assert!(reply.ends_with("*1 :0"), "{reply}");
-    let field = rig.ask("HGET h f");
-    assert_eq!(field, "$3 new", "the older field has replaced the newer");
-}
-
-/// The test plays the proxy, whose clock is the node's.
-#[test]
-#[should_panic(expected = "the write that was given up has run last")]
-fn known_bug_a_write_that_was_late_twice_runs_just_after_its_client_has_given_up() {
-    let mut rig = rig();
-    let mut presence = Presence::new(rig.clock.now);
-    let mut stamp = expiring_stamp(&mut rig);
-    for _ in 0..2 {
-        rig.wait_ms(1);
-        assert_eq!(rig.ask("SET k other"), "+OK");
-        assert!(forward(&mut rig, 1, stamp, "SET k old").starts_with("-LATE"));
-        (stamp.until, stamp.sent) = (rig.clock.now, rig.clock.now);
-    }
-    // Only the second repeat gets a grace, for which the client must still be there.
-    presence.observe(rig.clock.now, Sighting::default());
-    let Verdict::Again(until) = presence.after_late(rig.clock.now, 0) else {
-        panic!("the client is still there");
-    };
-
-    // While the repeat is on its way, the client gives up and writes again.
-    rig.wait_ms(5);
-    assert_eq!(rig.ask("SET k new"), "+OK");
-    rig.wait_ms(5);
-    forward(&mut rig, 1, Stamp { until, ..stamp }, "SET k old");
-    let value = rig.ask("GET k");
-    assert_eq!(value, "$3 new", "the write that was given up has run last");
 }
 
 #[test]

@@ -69,7 +69,8 @@ fn hang_up_unseen(rig: &mut Rig, older: &str, newer: &str, still_reads: bool) {
 /// Client 1 sends these commands as a proxy would, the last of them in `ONCE`.
 pub fn forward(rig: &mut Rig, seq: u64, stamp: Stamp, commands: &str) -> String {
     let (earlier, last) = commands.rsplit_once(';').unwrap_or(("", commands));
-    let sent_ms = [START_MS.to_string().as_bytes(), &stamp.encode()].concat();
+    let mut sent_ms = START_MS.to_string().into_bytes();
+    stamp.encode(|bytes| sent_ms.extend(bytes));
     let prefix = format!("ONCE proxy {seq} 0");
     let words = |text: &str| text.split(' ').map(Vec::from).collect::<Vec<_>>();
     rig.send(1, earlier);
@@ -92,7 +93,7 @@ pub fn expiring_stamp(rig: &mut Rig) -> Stamp {
         until,
         sent: until,
         writer: 77,
-        finishes: false,
+        ..Stamp::default()
     }
 }
 

@@ -18,6 +18,7 @@ mod messages;
 mod operating;
 mod ordering;
 mod prices;
+mod repeats;
 mod rig;
 mod saving;
 mod scripts;

@@ -6,6 +6,7 @@
 use super::{Node, Origin, Routes};
 use scatterback_client::Error;
 use scatterback_client::routing::{Losses, Retries};
+use scatterback_protocol::Time;
 use scatterback_protocol::late::NodeClock;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
@@ -27,6 +28,8 @@ pub struct Course {
     pub is_late: bool,
     /// How often it has been late before.
     pub(super) lates: u32,
+    /// When its first attempt was cleared. All its commands had arrived by then.
+    pub(super) first_sent: Time,
     /// It has waited for the write of a client that has hung up.
     pub(super) has_queued: bool,
     /// It has failed, and counts among the requests that wait.
@@ -48,6 +51,7 @@ impl Course {
             must_finish: false,
             is_late: false,
             lates: 0,
+            first_sent: Time::NEVER,
             has_queued: false,
             is_waiting: false,
             redirected: None,
@@ -74,6 +78,13 @@ impl Course {
     /// Sends the next attempt where the last was meant to go, since that was never made.
     pub(super) fn stay_at(&mut self, routes: &impl Routes, node: Node) {
         self.redirected = Some(Box::new((node.addr, routes.owner(self.slot))));
+    }
+
+    /// When the attempt that is under way was sent, by the node's clock, if later writes may follow it. They do
+    /// not follow a repeat, which is likely to fail too.
+    pub(super) fn sent_ahead(&self) -> Option<Time> {
+        let stamp = self.retries.ticket.as_ref()?.stamp.as_ref()?;
+        (!self.is_waiting).then_some(stamp.sent)
     }
 
     /// When an attempt that begins now is given up.

@@ -1,10 +1,10 @@
 //! A master's clock, as one link knows it. What it makes of the proxy's times is never later than that
 //! clock would show had it kept running, since a stamp that is too early costs only a round trip.
 
-use scatterback_client::Error;
 use scatterback_client::routing::error_of;
+use scatterback_client::{Command, Error};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::NodeClock;
+use scatterback_protocol::late::{NodeClock, STAMP_VERSION};
 use scatterback_protocol::time::drift;
 use scatterback_resp::frames;
 use std::cell::Cell;
@@ -17,13 +17,15 @@ const BETWEEN_READINGS: Duration = Duration::from_millis(250);
 pub struct LinkClock {
     knowledge: Cell<Knowledge>,
     asked_at: Cell<Time>,
+    /// The node is of release 0.2, and knows only the short form of a stamp.
+    is_old: Cell<bool>,
 }
 
 #[derive(Clone, Copy, Default)]
 enum Knowledge {
     #[default]
     Nothing,
-    /// The node is of release 0.1, and takes no stamps.
+    /// The node takes no stamps.
     Unable,
     Reading(NodeClock),
 }
@@ -37,16 +39,26 @@ impl LinkClock {
         self.reading().is_some() && now - self.asked_at.get() >= BETWEEN_READINGS
     }
 
-    pub(super) fn note_question(&self, now: Time) {
-        self.asked_at.set(now);
+    pub(super) fn is_old(&self) -> bool {
+        self.is_old.get()
     }
 
-    /// Takes the answer to `CLIENT CLOCK`.
-    pub(super) fn note_answer(&self, answer: &[u8], now: Time) -> Result<(), Error> {
+    pub(super) fn ask(&self, now: Time) -> Command {
+        self.asked_at.set(now);
+        let question = Command::keyless("CLIENT").arg("CLOCK");
+        match self.is_old() {
+            true => question,
+            false => question.arg(STAMP_VERSION),
+        }
+    }
+
+    /// Takes the answer to that. The question is to be asked again if the clock is still not known.
+    pub(super) fn note_answer(&self, answer: &[u8], was_old: bool, now: Time) -> Result<(), Error> {
         match (frames::integer(answer), frames::error(answer)) {
             (Some(reading), _) => self.learn(Time(reading as u64), now),
             (_, Some(text)) if !text.starts_with("ERR") => return Err(error_of(text.into())),
-            _ => self.knowledge.set(Knowledge::Unable),
+            _ if was_old => self.knowledge.set(Knowledge::Unable),
+            _ => self.is_old.set(true),
         }
         Ok(())
     }

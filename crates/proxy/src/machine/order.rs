@@ -4,9 +4,13 @@
 //! A client that closes without waiting has not given up, so no master refuses its writes. But it may go
 //! on over another connection, and retries would then let the two run in either order. A write waits only
 //! for ones that arrived before it, so no two can wait for each other.
+//!
+//! Clients that each write and close would then go at one round trip each. So a write may follow those that
+//! are ahead on its link, and the node refuses it if it has refused one of them.
 
-use super::{Caller, Node};
+use super::LinkClock;
 use scatterback_probes::Mutant;
+use scatterback_protocol::Time;
 use scatterback_resp::slot::Slot;
 use smallvec::{SmallVec, smallvec};
 use std::cell::{Cell, RefCell};
@@ -16,16 +20,16 @@ use std::rc::Rc;
 
 /// In place of a key's hash.
 const ANY_KEY: u32 = 0;
-/// So many writes of other clients to one key are a crowd.
-const CROWD: usize = 4;
+/// A write follows at most so many to one key, since one refusal has them all sent again.
+const FOLLOWED_MAX: usize = 256;
 
 /// The hashes of the keys that a write may change in one slot. A collision only makes a write wait
 /// needlessly.
 #[derive(Clone, Default)]
 pub struct Keys(SmallVec<[u32; 2]>);
 
-/// Names a link. A node runs the requests of each in order.
-pub(super) type Way = (Node, Caller);
+/// Where an attempt has gone, and when by that node's clock. A node runs the requests of a link in order.
+pub(super) type Way = (Rc<LinkClock>, Time);
 
 /// When a command has arrived, among those of all clients. All that a client has left by hanging up has
 /// arrived by then, and is told apart by the second part.
@@ -50,7 +54,7 @@ pub struct Order {
 pub struct Listed {
     client: u64,
     /// Where its first attempt is, until that fails.
-    way: Cell<Option<Way>>,
+    way: RefCell<Option<Way>>,
     waiters: RefCell<Vec<Waiter>>,
 }
 
@@ -58,6 +62,8 @@ pub struct Listed {
 pub(super) struct Claim {
     pub number: Number,
     pub keys: Keys,
+    /// One attempt that succeeds is all that it writes in this slot.
+    pub can_be_followed: bool,
     listing: Option<(Rc<Order>, Option<Slot>, Rc<Listed>)>,
 }
 
@@ -94,39 +100,38 @@ impl Order {
         (self.arrivals.replace(self.arrivals.get() + 1), 0)
     }
 
-    /// Another client's write to one of these keys, with a number below `before`, that must end first.
-    ///
-    /// One that is ahead on this `way` need not, in a crowd. That is for clients that have hung up themselves,
-    /// since they would otherwise go one at a time, and fall ever further behind.
-    pub(super) fn obstacle(
+    /// Fails with another client's write to one of these keys, with a number below `before`, that must end
+    /// first. Those that are ahead on this `link` need not, and it returns when the first of them was sent.
+    pub(super) fn admit(
         &self,
         (client, before): (u64, Number),
         slot: Option<Slot>,
         keys: &Keys,
-        way: Option<Way>,
-    ) -> Option<Rc<Listed>> {
+        link: Option<&Rc<LinkClock>>,
+    ) -> Result<Time, Rc<Listed>> {
         let listed = self.listed.borrow();
         if listed.is_empty() || Mutant::ProxyOvertakesDeparted.is_on() {
-            return None;
+            return Ok(Time::NEVER);
         }
-        let at_key = |(slot, key): (Option<Slot>, u32)| {
+        let at_key = |mut first: Time, (slot, key): (Option<Slot>, u32)| {
             let writes = listed.range((slot, key, (0, 0))..(slot, key, before));
-            let mut others = writes.map(|it| it.1).filter(|it| it.client != client);
-            let last = others.next_back()?;
-            let all = listed.range((slot, key, (0, 0))..(slot, key, (u64::MAX, 0)));
-            let way = way.filter(|_| {
-                all.filter(|it| it.1.client != client)
-                    .nth(CROWD - 1)
-                    .is_some()
-            });
-            // Those in between have gone the way of the first, or the last would not have followed.
-            let mut ends = [Some(last), others.next()].into_iter().flatten();
-            (ends.find(|it| way.is_none() || it.way.get() != way)).cloned()
+            let others = writes.map(|it| it.1).filter(|it| it.client != client);
+            for (count, other) in others.rev().enumerate() {
+                match (&*other.way.borrow(), link) {
+                    (Some((way, sent)), Some(link))
+                        if Rc::ptr_eq(way, link) && count < FOLLOWED_MAX =>
+                    {
+                        first = first.min(*sent)
+                    }
+                    _ => return Err(other.clone()),
+                }
+            }
+            Ok(first)
         };
         let all = (None, ANY_KEY);
         if slot.is_some() && !keys.0.contains(&ANY_KEY) {
             let keys = keys.0.iter().chain([&ANY_KEY]).map(|&key| (slot, key));
-            return keys.chain([all]).find_map(at_key);
+            return keys.chain([all]).try_fold(Time::NEVER, at_key);
         }
         let next_key = |&(last_slot, key): &(Option<Slot>, u32)| {
             let (&(next_slot, next, _), _) =
@@ -134,7 +139,7 @@ impl Order {
             (slot.is_none() || next_slot == slot).then_some((next_slot, next))
         };
         let keys = std::iter::successors(Some((slot, ANY_KEY)), next_key);
-        keys.chain([all]).find_map(at_key)
+        keys.chain([all]).try_fold(Time::NEVER, at_key)
     }
 
     /// Lets the writes go on whose obstacles have moved.
@@ -160,6 +165,7 @@ impl Claim {
         Claim {
             number,
             keys,
+            can_be_followed: true,
             listing: None,
         }
     }
@@ -167,7 +173,7 @@ impl Claim {
     pub fn list(&mut self, order: &Rc<Order>, slot: Option<Slot>, client: u64) {
         let listed = Rc::new(Listed {
             client,
-            way: Cell::new(None),
+            way: RefCell::default(),
             waiters: RefCell::default(),
         });
         self.unlist();
@@ -180,9 +186,12 @@ impl Claim {
         (self.listing.as_ref()).is_some_and(|it| !it.2.waiters.borrow().is_empty())
     }
 
-    pub fn set_way(&self, way: Option<Way>) {
-        if let Some((order, _, listed)) = &self.listing {
-            listed.way.set(way);
+    #[inline]
+    pub fn set_way(&self, way: Option<(&Rc<LinkClock>, Time)>) {
+        if let (Some((order, _, listed)), true) = (&self.listing, self.can_be_followed) {
+            listed
+                .way
+                .replace(way.map(|(link, sent)| (link.clone(), sent)));
             if way.is_some() {
                 order.woken.borrow_mut().extend(listed.waiters.take());
             }

@@ -12,17 +12,20 @@
 //! Every attempt at a write, also by a job, is first [cleared](Pipeline::clear).
 
 use super::batch::{Batch, Next, Single};
-use super::order::{Claim, Keys, Listed, Number, Order, Way};
+use super::order::{Claim, Keys, Listed, Number, Order};
 use super::request::unless_refused;
 use super::rest::Rest;
 use super::voucher::{Voucher, given_up};
-use super::{Ask, Course, Host, Kind, Lane, Link, Node, Origin, Outcome, Place, Routes};
+use super::{
+    Ask, Caller, Course, Host, Kind, Lane, Link, LinkClock, Node, Origin, Outcome, Place, Routes,
+};
 use foldhash::HashMap;
 use scatterback_client::routing::{Losses, pause};
 use scatterback_client::{Command, Error};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{Stamp, Verdict};
+use scatterback_protocol::late::{GRACE, Stamp, Verdict};
+use scatterback_protocol::time::drift;
 use scatterback_resp::slot::Slot;
 use std::cell::{Cell, RefCell};
 use std::collections::hash_map::Entry;
@@ -46,7 +49,7 @@ pub struct Pipeline<H: Host> {
     lines: RefCell<HashMap<Slot, Line<H>>>,
     waits: Cell<u64>,
     /// For each slot, what withdraws the last attempt at a node that takes no stamps.
-    unstamped: RefCell<BTreeMap<Slot, (Way, Command)>>,
+    unstamped: RefCell<BTreeMap<Slot, (Node, Caller, Command)>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -221,7 +224,7 @@ impl<H: Host> Pipeline<H> {
 
     /// Another client's write that this one must wait for. Without a slot, it may change any key at all.
     pub fn obstacle_of(&self, ask: Ask, slot: Option<Slot>, keys: &Keys) -> Option<Rc<Listed>> {
-        self.obstacle(ask.number, slot, keys, None)
+        self.admit(ask, slot, keys, None).err()
     }
 
     /// For a command on one slot that can be part of a transaction. A read has no keys to change.
@@ -251,8 +254,12 @@ impl<H: Host> Pipeline<H> {
         start: impl FnOnce() + 'static,
     ) {
         let job: Rc<Box<dyn FnOnce()>> = Rc::new(Box::new(start));
+        // One on several slots may take several steps in each, as a renaming does.
+        let can_be_followed = slots.len() == 1;
         for (job, (slot, keys)) in std::iter::repeat_n(job, slots.len()).zip(slots) {
-            self.enqueue(slot, Work::Job(job, self.claim(ask, slot, keys)));
+            let mut claim = self.claim(ask, slot, keys);
+            claim.can_be_followed = can_be_followed;
+            self.enqueue(slot, Work::Job(job, claim));
         }
     }
 
@@ -299,7 +306,7 @@ impl<H: Host> Pipeline<H> {
 
     /// Whether the client still wants a command for which it is not vouched.
     pub fn judge(&self, ask: Ask) -> Verdict {
-        let verdict = self.voucher.judge(&self.host, ask, 0);
+        let verdict = self.voucher.judge(&self.host, ask);
         self.tidy();
         verdict
     }
@@ -336,11 +343,10 @@ impl<H: Host> Pipeline<H> {
         then: impl FnOnce(Result<(), Error>) + 'static,
     ) {
         let (this, clock) = (self.clone(), link.clock().clone());
-        clock.note_question(self.host.routes().time());
-        let question = Command::keyless("CLIENT").arg("CLOCK");
+        let (question, was_old) = (clock.ask(self.host.routes().time()), clock.is_old());
         link.send(question, encode_one, move |_, outcome| {
             let now = this.host.routes().time();
-            let learnt = outcome.and_then(|answer| clock.note_answer(answer, now));
+            let learnt = outcome.and_then(|answer| clock.note_answer(answer, was_old, now));
             then(learnt.map_err(|error| Kind::Question.weigh(error)))
         });
     }
@@ -358,18 +364,22 @@ impl<H: Host> Pipeline<H> {
             return Ok(Clearance::Go);
         };
         let (routes, clock) = (self.host.routes(), link.clock());
-        let (now, way) = (routes.now(), (node, course.origin.caller));
+        let now = routes.now();
         let (time, has_time) = (routes.time_of(now), now < course.retries.deadline);
         if course.has_queued && !has_time {
             return Err(course.abandon(waited_in_vain()));
         }
-        let obstacle =
-            |claim: &Claim| self.obstacle(ask.number, Some(course.slot), &claim.keys, Some(way));
-        if let Some(earlier) = claims.iter().find_map(obstacle) {
-            Mark::ProxyHeldWriteInOrder.hit();
-            course.has_queued = true;
-            self.voucher.note_queued(time);
-            return Ok(Clearance::Behind(earlier));
+        let (mut follows, way) = (Time::NEVER, Some(clock).filter(|it| !it.is_old()));
+        for claim in claims {
+            match self.admit(ask, Some(course.slot), &claim.keys, way) {
+                Ok(first) => follows = follows.min(first),
+                Err(earlier) => {
+                    Mark::ProxyHeldWriteInOrder.hit();
+                    course.has_queued = true;
+                    self.voucher.note_queued(time);
+                    return Ok(Clearance::Behind(earlier));
+                }
+            }
         }
         if !clock.is_known() {
             return Ok(Clearance::NeedsClock);
@@ -378,12 +388,11 @@ impl<H: Host> Pipeline<H> {
         // Where no master checks the stamp, any that has expired is taken for late.
         let is_checked = course.retries.ticket.is_some() && clock.translate(time).is_some();
         if course.is_late || !is_checked && until <= time {
-            match self
-                .voucher
-                .judge(&self.host, ask, course.lates.saturating_sub(1))
-            {
-                // A client can give up unseen within a grace, and most writes are late only once.
-                Verdict::Again(later) if course.lates == 0 && later != Time::NEVER => until = time,
+            match self.voucher.judge(&self.host, ask) {
+                // A node of release 0.2 keeps no key for a repeat, so only a grace lets it write a hot one.
+                Verdict::Again(later) if clock.is_old() && course.lates > 0 => {
+                    until = later + GRACE * course.lates
+                }
                 Verdict::Again(later) => until = later,
                 Verdict::Undecided if has_time => {
                     let waiters = routes.counters().waiting.get() as usize;
@@ -409,33 +418,44 @@ impl<H: Host> Pipeline<H> {
             if Mutant::ProxyRenewsTicket.is_on() {
                 ticket.renew();
             }
+            course.first_sent = if clock.is_old() {
+                time
+            } else {
+                course.first_sent.min(time)
+            };
+            let waited = time - course.first_sent;
             ticket.stamp =
                 (clock.translate(until).zip(clock.translate(time))).map(|(until, sent)| Stamp {
                     until,
                     sent,
                     writer: self.id,
                     finishes,
+                    waited: waited - drift(waited),
+                    follows: Some(follows).filter(|&it| it != Time::NEVER),
                 });
             if ticket.stamp.is_none() && !course.must_finish {
-                (self.unstamped.borrow_mut()).insert(course.slot, (way, ticket.withdrawal()));
+                let withdrawal = (node, course.origin.caller, ticket.withdrawal());
+                (self.unstamped.borrow_mut()).insert(course.slot, withdrawal);
             }
         }
-        (claims.iter()).for_each(|claim| claim.set_way((!course.is_waiting).then_some(way)));
+        let way = way.zip(course.sent_ahead());
+        claims.iter().for_each(|claim| claim.set_way(way));
         Ok(Clearance::Go)
     }
 
     #[inline]
-    fn obstacle(
+    fn admit(
         &self,
-        before: Number,
+        ask: Ask,
         slot: Option<Slot>,
         keys: &Keys,
-        way: Option<Way>,
-    ) -> Option<Rc<Listed>> {
+        link: Option<&Rc<LinkClock>>,
+    ) -> Result<Time, Rc<Listed>> {
         let has_hung_up = self.standing.get() != Standing::Connected;
-        let obstacle =
-            (self.order).obstacle((self.id, before), slot, keys, way.filter(|_| has_hung_up));
-        obstacle.filter(|_| !has_hung_up || !self.host.may_overtake())
+        match self.order.admit((self.id, ask.number), slot, keys, link) {
+            Err(_) if has_hung_up && self.host.may_overtake() => Ok(Time::NEVER),
+            admitted => admitted,
+        }
     }
 
     fn claim(&self, ask: Ask, slot: Slot, keys: Keys) -> Claim {
@@ -469,33 +489,33 @@ impl<H: Host> Pipeline<H> {
             self.rest
                 .replace(Some(Rest::new(&self.order, self.id, last)));
         }
-        for (slot, ((node, caller), withdrawal)) in self.unstamped.take() {
+        for (slot, (node, caller, withdrawal)) in self.unstamped.take() {
             if !is_patient && self.host.routes().owner(slot) == Some(node) {
                 (self.host.link(node, caller, Lane::Other)).send(withdrawal, encode_one, |_, _| {});
             }
         }
         for (&slot, line) in self.lines.borrow_mut().iter_mut() {
-            let list = |claim: &mut Claim, way| {
-                if is_patient || Option::is_some(&way) {
+            let list = |claim: &mut Claim, is_sent: bool| {
+                if is_patient || is_sent {
                     claim.list(&self.order, Some(slot), self.id);
                 }
             };
             match &mut line.turn {
                 Turn::Batch(batch, wait) => {
                     let target = wait.target.as_ref().filter(|_| wait.is_sent);
-                    let way = target.map(|it| (it.0, batch.course.origin.caller));
+                    let way = target.map(|it| it.1.clock()).zip(batch.course.sent_ahead());
                     for claim in &mut batch.claims {
-                        list(claim, way);
-                        claim.set_way(way.filter(|_| !batch.course.is_waiting));
+                        list(claim, wait.is_sent);
+                        claim.set_way(way);
                     }
                 }
-                Turn::Job(claim) => list(claim, None),
+                Turn::Job(claim) => list(claim, false),
                 Turn::Nothing | Turn::Reads(_) => {}
             }
             for work in &mut line.waiting {
                 if let Work::Write(_, claim) | Work::Rewrite(_, claim) | Work::Job(_, claim) = work
                 {
-                    list(claim, None);
+                    list(claim, false);
                 }
             }
         }
@@ -563,19 +583,15 @@ impl<H: Host> Pipeline<H> {
                 Batch::new(routes, slot, self.host.kind_of_reads(), read)
             }
             (Work::Write(first, claim) | Work::Rewrite(first, claim), _) => {
-                let way = owner.map(|node| (node, first.origin.caller));
                 let mut batch = Batch::new(routes, slot, Kind::Write, first);
                 batch.claims.push(claim);
                 // The batch waits only for what arrived before its first write.
-                let is_free = |claim: &Claim| match way {
-                    Some(way) => self
-                        .obstacle(claim.number, Some(slot), &claim.keys, Some(way))
-                        .is_none(),
-                    None => false,
+                let is_free = |ask, claim: &Claim| {
+                    owner.is_some() && self.admit(ask, Some(slot), &claim.keys, None).is_ok()
                 };
                 while let Some(Work::Write(next, claim)) = line.waiting.pop_front_if(|work| {
                     matches!(work, Work::Write(next, claim)
-                        if gathers && batch.has_room_for(&next.command) && is_free(claim))
+                        if gathers && batch.has_room_for(&next.command) && is_free(next.ask, claim))
                 }) {
                     batch.add(next);
                     batch.claims.push(claim);

@@ -150,27 +150,26 @@ impl Voucher {
         until()
     }
 
-    /// Whether the client still wants a command that has been late so many `tries` before.
-    pub fn judge(&self, host: &impl Host, ask: Ask, tries: u32) -> Verdict {
+    /// Whether the client still wants a command that is late.
+    pub fn judge(&self, host: &impl Host, ask: Ask) -> Verdict {
         let (now, sighting) = self.look(host);
         let (is_reset, is_next) = (
             sighting.socket == Socket::Reset,
             host.has_sent_all_before(ask.place),
         );
         let may_wait_on = self.has_queued.get() || now - self.replied_at.get() < LOADER_PATIENCE;
-        let as_if_open = || Presence::new(now).after_late(now, tries);
-        match self.presence.get().after_late(now, tries) {
+        match self.presence.get().after_late(now) {
             _ if Mutant::ProxyRefusesUnseen.is_on() => Verdict::GivenUp,
             again @ Verdict::Again(_) => again,
             _ if self.has_hung_up() && self.is_patient(host) => Verdict::Again(Time::NEVER),
             verdict if is_reset => verdict,
             _ if sighting.has_unacknowledged => Verdict::Undecided,
             // It has no room for them. A close with replies unread would have been a reset.
-            _ if host.has_replies_in_socket() => as_if_open(),
-            _ if is_next && self.is_loader.get() && may_wait_on => as_if_open(),
+            _ if host.has_replies_in_socket() => Verdict::Again(now),
+            _ if is_next && self.is_loader.get() && may_wait_on => Verdict::Again(now),
             _ if !self.has_hung_up() && host.read_on() || !is_next => Verdict::Undecided,
             // Only the reply to this command can show whether a close is stuck.
-            _ if !self.has_hung_up() => as_if_open(),
+            _ if !self.has_hung_up() => Verdict::Again(now),
             verdict => verdict,
         }
     }

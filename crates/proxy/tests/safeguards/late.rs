@@ -8,7 +8,7 @@ use socket2::SockRef;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread::sleep;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -214,6 +214,63 @@ fn nor_does_one_whose_client_closes_just_after_reading_a_late_reply() {
     assert_eq!(node.finally("GET k"), NEW);
 }
 
+#[test]
+fn nor_does_one_that_has_been_late_twice_and_has_left_just_before_the_close() {
+    let passed = Arc::new(AtomicUsize::new(0));
+    let limit = passed.clone();
+    let rig = Rig::real(
+        |_| {},
+        move |it| {
+            while it.command == "SET k old" && it.repeats >= limit.load(SeqCst) {
+                sleep(Duration::from_millis(1));
+            }
+            None
+        },
+    );
+    let (mut client, other) = (rig.connect(), rig.other_proxy());
+    let mut newer = other.connect();
+    client.ask("SET k old", 0);
+    for attempt in 0..2 {
+        rig.await_request("old", attempt);
+        sleep(PATIENCE);
+        assert_eq!(newer.ask("SET k rival", 1), "+OK");
+        passed.fetch_add(1, SeqCst);
+    }
+    rig.await_request("old", 2);
+    drop(client);
+    assert_eq!(newer.ask("SET k new", 1), "+OK");
+    passed.store(usize::MAX, SeqCst);
+    assert!(await_clients(&rig, 0, 60));
+    assert_eq!(newer.ask("GET k", 1), NEW);
+}
+
+/// Another's write reaches the node during each of its attempts.
+#[test]
+fn a_hot_key_does_not_starve_the_write_of_a_distant_proxy() {
+    let rig = Rig::real(
+        |_| {},
+        |it| {
+            it.command
+                .contains("far")
+                .then(|| sleep(PATIENCE / 4))
+                .and(None)
+        },
+    );
+    let (other, is_done) = (rig.other_proxy(), AtomicBool::new(false));
+    let mut near = other.connect();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(SeqCst) {
+                assert_eq!(near.ask("SET k near", 1), "+OK");
+                sleep(Duration::from_millis(1));
+            }
+        });
+        let reply = rig.connect().ask("SET k far", 1);
+        is_done.store(true, SeqCst);
+        assert_eq!(reply, "+OK");
+    });
+}
+
 /// The transaction leaves the proxy when its client has waited long, and is then delayed.
 #[test]
 fn nor_does_a_watched_transaction_that_has_left_just_before_the_close() {
@@ -411,6 +468,28 @@ fn a_crowd_that_has_left_keeps_its_order_loses_no_write_and_holds_up_no_other_ke
     node.is_over.store(true, SeqCst);
     assert_eq!(last.read(1), ":12");
     assert_eq!(node.finally("GET k"), "$12 old01234567!");
+}
+
+/// All of the crowd is on its way when the node comes to the write that it refuses.
+#[test]
+fn nor_does_a_refusal_of_one_of_them_change_that_order() {
+    for refused in ["SET k old", "APPEND k 0", "APPEND k 5"] {
+        let is_over = Arc::new(AtomicBool::new(false));
+        let is_ready = is_over.clone();
+        let rig = Rig::real(
+            |_| {},
+            move |it| {
+                while it.command.contains("old") && !is_ready.load(SeqCst) {
+                    sleep(Duration::from_millis(1));
+                }
+                (it.command == refused && it.repeats == 0).then(|| "-TRYAGAIN later".into())
+            },
+        );
+        let node = Node { rig, is_over };
+        node.close_at_once("SET k old");
+        (0..8).for_each(|number| node.close_at_once(&format!("APPEND k {number}")));
+        assert_eq!(node.finally("GET k"), "$11 old01234567", "{refused}");
+    }
 }
 
 #[test]

@@ -265,7 +265,9 @@ impl Nodes {
                     *queued += &format!("{command},");
                     "+QUEUED".into()
                 }
-                ("CLIENT CLOCK", None) => run().unwrap_or("-ERR unknown subcommand".into()),
+                ("CLIENT CLOCK" | "CLIENT CLOCK 2", None) => {
+                    run().unwrap_or("-ERR unknown subcommand".into())
+                }
                 (stamp, None) if stamp.starts_with("CLIENT STAMP ") => "+OK".into(),
                 (read, None) if read.ends_with("-moving-") => "*0".into(),
                 (_, None) => match command.strip_prefix("CLUSTER NEXTMAP ") {
@@ -276,6 +278,10 @@ impl Nodes {
                     None => self.answer(node, command, &socket, run),
                 },
             };
+            // A port must know that its node has refused a write, so it gets one that it refuses itself.
+            if let (Some(port), true) = (&self.port, answer == "-TRYAGAIN later") {
+                port.run(client, b"ONCE rig 1 0 1 PING\r\n");
+            }
             (&*socket)
                 .write_all(&Vec::from_iter(
                     (answer + "\r\n").chars().map(|it| it as u8),

@@ -91,15 +91,10 @@ impl Application {
             } else if is_tired && !round.is_half_closed && self.to_read.is_empty() {
                 // A loader's wait begins anew with each reply.
                 let waited_until = match round.requests.len() > WINDOW {
-                    true => round.sent.max(replied_at) + LOADER_PATIENCE,
+                    true => round.sent.max(replied_at) + LOADER_PATIENCE + 2 * TICK,
                     false => round.sent + GRACE,
                 };
-                let is_promised = cx.now
-                    >= pipeline
-                        .host
-                        .excused_until
-                        .get()
-                        .max(waited_until + 2 * TICK);
+                let is_promised = cx.now >= waited_until;
                 let end = if is_promised {
                     End::GaveUp(cx.now)
                 } else {

@@ -7,13 +7,13 @@ use super::ledger::{Answer, End, Ledger};
 use super::proxy::{Link, Surroundings};
 use scatterback_client::{Command, Error};
 use scatterback_probes::Mark;
-use scatterback_protocol::late::{GRACE, Sighting, Socket};
+use scatterback_protocol::late::{Sighting, Socket};
 use scatterback_protocol::{Slot, Time};
 use scatterback_proxy::machine::{
     Caller, Host, Instant, Keys, Lane, Node, Origin, Pipeline, Place, Routes,
 };
 use scatterback_resp::frames;
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
@@ -37,10 +37,6 @@ pub(super) struct Connection {
     around: Rc<Surroundings>,
     pub sockets: RefCell<Sockets>,
     session: RefCell<Session>,
-    /// How often masters have found one of its writes late.
-    lates: Rc<Cell<u32>>,
-    /// A write that is sent again after that has a grace of its own, which may reach so far.
-    pub excused_until: Cell<Time>,
 }
 
 #[derive(Default)]
@@ -145,8 +141,6 @@ impl Connection {
                 ..Sockets::default()
             }),
             session: RefCell::default(),
-            lates: Rc::default(),
-            excused_until: Cell::default(),
         }
     }
 
@@ -328,11 +322,7 @@ impl Host for Connection {
     }
 
     fn link(&self, node: Node, _: Caller, lane: Lane) -> Rc<Link> {
-        let lates = self.lates.get();
-        if lane == Lane::Writes && lates > 1 && !self.sockets.borrow().has_ended_input {
-            (self.excused_until).set(self.around.time() + GRACE * (1 << (lates - 2).min(10)));
-        }
-        Rc::new(self.around.link(node, lane, self.lates.clone()))
+        Rc::new(self.around.link(node, lane))
     }
 
     fn alarm(&self, at: Instant, slot: Option<Slot>, ring: impl FnOnce() + 'static) -> Self::Alarm {

@@ -119,9 +119,7 @@ impl Ledger {
         let broken = match older.end {
             _ if newer.connection == older.connection => is_settled.then_some("its connection's"),
             End::GaveUp(at) => (newer.sent >= at).then_some("its client's"),
-            End::ClosedAtOnce if newer.proxy == older.proxy && newer.end == End::Open => {
-                is_settled.then_some("its proxy's")
-            }
+            End::ClosedAtOnce if newer.proxy == older.proxy => is_settled.then_some("its proxy's"),
             _ => None,
         };
         if let Some(whose) = broken {

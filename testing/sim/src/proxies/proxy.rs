@@ -18,7 +18,7 @@ use scatterback_proxy::Counters;
 use scatterback_proxy::machine::{
     self, Instant, Lane, LinkClock, Node, Order, Outcome, Pipeline, Routes,
 };
-use scatterback_resp::frames::{self, Scanner};
+use scatterback_resp::frames::Scanner;
 use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -69,7 +69,6 @@ struct Alarm {
 /// One client's use of a wire.
 pub(super) struct Link {
     wire: Rc<Wire>,
-    lates: Rc<Cell<u32>>,
 }
 
 /// A connection to a node.
@@ -261,12 +260,12 @@ impl Surroundings {
         self.origin + (time - Time(0))
     }
 
-    pub fn link(&self, node: Node, lane: Lane, lates: Rc<Cell<u32>>) -> Link {
+    pub fn link(&self, node: Node, lane: Lane) -> Link {
         let mut wires = self.wires.borrow_mut();
         let fits =
             |it: &&Rc<Wire>| (it.node, it.lane) == (node, lane) && !it.state.borrow().is_broken;
         if let Some(wire) = wires.iter().find(fits).cloned() {
-            return Link { wire, lates };
+            return Link { wire };
         }
         let wire = Rc::new(Wire {
             node,
@@ -276,7 +275,7 @@ impl Surroundings {
         });
         wires.push(wire.clone());
         let (link, greeting) = (
-            Link { wire, lates },
+            Link { wire },
             Command::keyless("CLIENT").arg("NO-HOLD").arg("ON"),
         );
         let encode = |it: &Command, wire: &mut Vec<u8>| {
@@ -359,16 +358,9 @@ impl machine::Link for Link {
         encode: impl FnOnce(&T, &mut Vec<u8>) -> usize,
         then: impl FnOnce(T, Outcome) + 'static,
     ) {
-        let (state, lates) = (&mut *self.wire.state.borrow_mut(), self.lates.clone());
+        let state = &mut *self.wire.state.borrow_mut();
         let count = encode(&request, &mut state.unsent);
-        let then = move |outcome: Outcome| {
-            let last = outcome
-                .as_ref()
-                .ok()
-                .and_then(|it| frames::replies(it).last());
-            lates.update(|it| it + u32::from(last.is_some_and(|it| it.starts_with(b"-LATE"))));
-            then(request, outcome)
-        };
+        let then = move |outcome: Outcome| then(request, outcome);
         state.owed.push_back((count, Box::new(then)));
     }
 

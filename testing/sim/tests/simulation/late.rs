@@ -76,12 +76,10 @@ fn forward(world: &mut World, subject: Subject, key: &str, stamps: &[Time]) {
         until: stamps[owner],
         sent: stamps[owner],
         writer: u64::MAX,
-        finishes: false,
+        ..Stamp::default()
     };
-    let (key, sent_ms) = (
-        key.as_bytes(),
-        [seconds, &b"000"[..], &stamp.encode()].concat(),
-    );
+    let (key, mut sent_ms) = (key.as_bytes(), [seconds, &b"000"[..]].concat());
+    stamp.encode(|bytes| sent_ms.extend(bytes));
     world.say_words(
         listener,
         &[b"ONCE", key, b"1", b"0", &sent_ms, b"SET", key, b"old"],

@@ -1,13 +1,27 @@
 //! The proxies' core under storms, with clients that time out, close and write again elsewhere. Ordinary
 //! seeds tell this story too, in clusters of every shape.
 
-use crate::stage::play;
+use crate::stage::{play, play_with};
 use scatterback_sim::world::process::Step;
-use scatterback_sim::{World, storm_through_proxies, through_proxies};
+use scatterback_sim::{Setup, World, storm_through_proxies, through_proxies};
+use std::cell::Cell;
 
+/// A random storm can fail four machines so that a log's end has no proof, and the keys then show no order.
+/// So this plays twice as many worlds as other scripts, and nearly all must keep their data.
 #[test]
 fn no_abandoned_write_follows_its_successor_through_any_proxy() {
-    play(6, storm_through_proxies);
+    let beyond_limits = Cell::new(0);
+    for offset in [0, 1000] {
+        play_with(
+            |seed| Setup::plain(seed + offset, 6),
+            |world| {
+                storm_through_proxies(world);
+                let met = std::mem::take(&mut world.observer.known_limits_met);
+                beyond_limits.update(|it| it + met.min(1));
+            },
+        );
+    }
+    assert!(beyond_limits.get() <= 2);
 }
 
 /// Each master in turn stands still for less than it takes to be declared dead.
