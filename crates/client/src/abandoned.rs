@@ -36,7 +36,11 @@ pub struct Tracked<'a> {
 
 impl Abandoned {
     /// Returns once no write that was given up before can run after this request.
-    pub async fn admit<'a>(&'a self, request: Request<'a>, map: &Map) -> Result<Tracked<'a>, Error> {
+    pub async fn admit<'a>(
+        &'a self,
+        request: Request<'a>,
+        map: &Map,
+    ) -> Result<Tracked<'a>, Error> {
         if self.count.load(SeqCst) > 0 && request.command.may_have_effect() {
             // It is rare, and would double the size of every request's future.
             Box::pin(self.settle_before(&request, map)).await?;
@@ -58,13 +62,11 @@ impl Abandoned {
             }
         };
         let (deadline, retries) = (later.attempts.deadline, later.retries);
-        let outwait_unavailable = later.attempts.outwait_unavailable;
         let settle = |(id, write): (Id, Write)| async move {
             let mut write = (timeout_at(deadline, write.lock()).await)
                 .map_err(|_| Error::NoEffect("an earlier write is still in doubt".into()))?;
             if let Some(request) = &mut *write {
                 (request.attempts.deadline, request.retries) = (deadline, retries);
-                request.attempts.outwait_unavailable = outwait_unavailable;
                 request.settle(map).await.map_err(Error::NoEffect)?;
                 self.lock().remove(&id);
                 self.count.fetch_sub(1, SeqCst);
@@ -72,7 +74,9 @@ impl Abandoned {
             *write = None;
             Ok(())
         };
-        try_join_all(earlier.into_iter().map(settle)).await.map(drop)
+        try_join_all(earlier.into_iter().map(settle))
+            .await
+            .map(drop)
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<Id, Write>> {
@@ -83,7 +87,8 @@ impl Abandoned {
 impl Tracked<'_> {
     /// Passes on the request's result. Any but [`Error::Unknown`] says that no attempt is left to run.
     pub fn end<T>(mut self, result: Result<T, Error>) -> Result<T, Error> {
-        self.slot.take_if(|_| !matches!(result, Err(Error::Unknown(_))));
+        self.slot
+            .take_if(|_| !matches!(result, Err(Error::Unknown(_))));
         result
     }
 }

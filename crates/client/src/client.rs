@@ -1,5 +1,6 @@
 //! The handle that applications hold.
 
+use crate::abandoned::{Abandoned, Tracked};
 use crate::connect::survey_seeds;
 use crate::link::{Frames, Outcome};
 use crate::map::{Lane, Map};
@@ -40,6 +41,7 @@ pub struct Options {
 pub struct Client {
     map: Arc<Map>,
     senders: Arc<Senders>,
+    abandoned: Arc<Abandoned>,
     options: Options,
     _map_reader: Arc<JoinSet<()>>,
 }
@@ -96,6 +98,7 @@ impl Client {
         Ok(Client {
             map,
             senders,
+            abandoned: Arc::default(),
             options,
             _map_reader: Arc::new(map_reader),
         })
@@ -103,18 +106,13 @@ impl Client {
 
     /// Runs a command at its key's owner, through redirections and failovers.
     pub async fn call(&self, command: Command) -> Result<Reply, Error> {
-        self.request(&[], command).run(&self.map).await
+        self.run(&[], command, true).await
     }
 
     /// Sends a command once, and hands back a redirection or any other refusal as
     /// [`Error::NoEffect`].
     pub async fn try_call(&self, command: Command) -> Result<Reply, Error> {
-        Request {
-            retries: false,
-            ..self.request(&[], command)
-        }
-        .run(&self.map)
-        .await
+        self.run(&[], command, false).await
     }
 
     /// Runs commands on one slot, all or none, and returns the reply to each.
@@ -123,7 +121,7 @@ impl Client {
             return Ok(Vec::new());
         };
         let (before, exec) = multi_and_exec(first.slot, commands)?;
-        match self.request(&before, exec).run(&self.map).await? {
+        match self.run(&before, exec, true).await? {
             Reply::Array(replies) => Ok(replies),
             other => Err(unexpected(other)),
         }
@@ -162,7 +160,9 @@ impl Client {
         loop {
             watch.begin().await?;
             let (before, exec) = multi_and_exec(Slot::of(first.as_ref()), &decide().await?)?;
-            match watch.commit(self.request(&before, exec)).await? {
+            let mut exec = self.request(&before, exec, true).await?;
+            let verdict = watch.commit(&mut exec).await;
+            match exec.end(verdict)? {
                 Verdict::Committed(replies) => return Ok(replies),
                 Verdict::TryAgain(why) => watch.back_off(why).await?,
             }
@@ -225,10 +225,28 @@ impl Client {
         self.map.owner(slot)
     }
 
-    fn request<'a>(&'a self, before: &'a [Command], command: Command) -> Request<'a> {
+    async fn run(
+        &self,
+        before: &[Command],
+        command: Command,
+        retries: bool,
+    ) -> Result<Reply, Error> {
+        let mut request = self.request(before, command, retries).await?;
+        let result = request.run(&self.map).await;
+        request.end(result)
+    }
+
+    async fn request<'a>(
+        &'a self,
+        before: &'a [Command],
+        command: Command,
+        retries: bool,
+    ) -> Result<Tracked<'a>, Error> {
         let ticket = (command.writes && self.options.exactly_once)
             .then(|| self.senders.ticket(command.slot));
-        Request::new(before, command, ticket, &self.map)
+        let mut request = Request::new(before, command, ticket, &self.map);
+        request.retries = retries;
+        self.abandoned.admit(request, &self.map).await
     }
 }
 

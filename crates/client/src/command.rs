@@ -120,6 +120,15 @@ impl Command {
         self.is_script() && self.each_word().nth(2) == Some(b"0")
     }
 
+    /// The slot that it writes, unless only a node can know.
+    pub(crate) fn written_slot(&self) -> Option<Slot> {
+        match self.is_script() {
+            true if self.is_script_without_keys() => None,
+            true => self.each_word().nth(3).map(Slot::of),
+            false => Some(self.slot).filter(|_| self.writes),
+        }
+    }
+
     fn each_word(&self) -> impl Iterator<Item = &[u8]> {
         let mut rest = &self.words[..];
         std::iter::from_fn(move || {

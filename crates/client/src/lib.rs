@@ -41,10 +41,13 @@
 //! [`Client::transaction`] and [`Client::watch`]. For a condition on one string, `SET ... IFEQ` and
 //! `DELIFEQ` are cheaper.
 //!
-//! Dropping a request's future gives the request up. A write may then still take effect.
+//! Dropping a request's future gives the request up. A write may then still take effect, as may one that
+//! ends in [`Error::Unknown`]. But it never does so after a write to its slot that this client or a clone
+//! begins later.
 
 #![deny(missing_docs)]
 
+mod abandoned;
 mod access;
 mod client;
 mod command;
@@ -93,7 +96,8 @@ pub enum Error {
     /// ends this way too.
     #[error("not done: {0}")]
     NoEffect(String),
-    /// The write was sent, and its answer was lost for good. It may have taken effect, or may yet.
+    /// The write was sent, and its answer was lost for good. It may have taken effect, or may yet,
+    /// until this client's next write to its slot.
     /// Any request ends this way, even a read, once three masters have died while they had it.
     #[error("outcome unknown: {0}")]
     Unknown(String),

@@ -10,7 +10,10 @@ use bytes::BytesMut;
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -28,6 +31,9 @@ pub struct Link {
     /// Bounded by the callers: each waits for its request, and the requests of those who left are
     /// skipped.
     queue: mpsc::UnboundedSender<Job>,
+    queued: AtomicU64,
+    /// How many of those jobs have left the queue.
+    taken: Arc<AtomicU64>,
 }
 
 /// What all of a client's connections share.
@@ -56,6 +62,14 @@ pub enum Outcome {
     Lost(String),
 }
 
+/// The outcome of frames that were handed to a link.
+pub struct Answer {
+    outcome: oneshot::Receiver<Outcome>,
+    is_queued: bool,
+    number: u64,
+    taken: Arc<AtomicU64>,
+}
+
 struct Job {
     frames: Frames,
     answer: oneshot::Sender<Outcome>,
@@ -77,6 +91,7 @@ struct Pipeline {
     parser: Parser,
     owed: VecDeque<Owed>,
     stamps: Stamps,
+    taken: Arc<AtomicU64>,
 }
 
 impl Frames {
@@ -118,29 +133,60 @@ impl Link {
     /// rebooted. Failover does not wait for that.
     pub fn open(addr: SocketAddr, dialer: Arc<Dialer>) -> Link {
         let (queue, jobs) = mpsc::unbounded_channel();
-        tokio::spawn(run(addr, dialer, jobs));
-        Link { queue }
+        let pipeline = Pipeline::default();
+        let (queued, taken) = (AtomicU64::new(0), pipeline.taken.clone());
+        tokio::spawn(run(pipeline, addr, dialer, jobs));
+        Link {
+            queue,
+            queued,
+            taken,
+        }
     }
 
     pub fn is_closed(&self) -> bool {
         self.queue.is_closed()
     }
 
-    pub fn send(&self, frames: Frames) -> impl Future<Output = Outcome> + use<> {
+    pub fn send(&self, frames: Frames) -> Answer {
         let (answer, outcome) = oneshot::channel();
-        let queued = self.queue.send(Job { frames, answer }).is_ok();
-        async move {
-            match outcome.await {
-                Ok(outcome) => outcome,
-                Err(_) if queued => Outcome::Lost("the client is shutting down".into()),
-                Err(_) => Outcome::NotSent("the connection has closed".into()),
-            }
+        let is_queued = self.queue.send(Job { frames, answer }).is_ok();
+        Answer {
+            outcome,
+            is_queued,
+            number: self.queued.fetch_add(1, Relaxed),
+            taken: self.taken.clone(),
         }
     }
 }
 
-async fn run(addr: SocketAddr, dialer: Arc<Dialer>, mut jobs: mpsc::UnboundedReceiver<Job>) {
-    let mut pipeline = Pipeline::default();
+impl Answer {
+    /// Whether it is too late to keep the frames from being sent by dropping this. Jobs that were queued
+    /// at the same moment can be taken for each other.
+    pub fn seems_sent(&self) -> bool {
+        self.number < self.taken.load(Relaxed)
+    }
+}
+
+impl Future for Answer {
+    type Output = Outcome;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Outcome> {
+        Pin::new(&mut self.outcome)
+            .poll(context)
+            .map(|outcome| match outcome {
+                Ok(outcome) => outcome,
+                Err(_) if self.is_queued => Outcome::Lost("the client is shutting down".into()),
+                Err(_) => Outcome::NotSent("the connection has closed".into()),
+            })
+    }
+}
+
+async fn run(
+    mut pipeline: Pipeline,
+    addr: SocketAddr,
+    dialer: Arc<Dialer>,
+    mut jobs: mpsc::UnboundedReceiver<Job>,
+) {
     let Err(error) = pipeline.connect_and_serve(addr, &dialer, &mut jobs).await else {
         return;
     };
@@ -215,7 +261,11 @@ impl Pipeline {
     /// Takes all that are waiting, so that they share one system call.
     fn take_jobs(&mut self, first: Job, jobs: &mut mpsc::UnboundedReceiver<Job>) {
         let waiting = std::iter::once(first).chain(std::iter::from_fn(|| jobs.try_recv().ok()));
-        for job in waiting.filter(|job| !job.answer.is_closed()) {
+        for job in waiting {
+            self.taken.fetch_add(1, Relaxed);
+            if job.answer.is_closed() {
+                continue;
+            }
             if let Some(stamp) = self.stamps.renew() {
                 self.push(Frames::new([&stamp]), oneshot::channel().0);
             }

@@ -5,7 +5,7 @@
 use crate::connect::{Stream, dial};
 use crate::home::Home;
 use crate::informants::{Follower, Informants};
-use crate::link::{Dialer, Frames, Link, Outcome};
+use crate::link::{Answer, Dialer, Frames, Link, Outcome};
 use crate::pushed_map::{self, Node};
 use crate::retry::{Departures, address};
 use crate::{Command, Options, Reply, Slot};
@@ -156,12 +156,7 @@ impl Map {
         Worry(self)
     }
 
-    pub fn send(
-        &self,
-        node: SocketAddr,
-        lane: Lane,
-        frames: Frames,
-    ) -> impl Future<Output = Outcome> + use<> {
+    pub fn send(&self, node: SocketAddr, lane: Lane, frames: Frames) -> Answer {
         let mut links = self.links();
         let link = &mut links.entry(node).or_default().by_lane[lane as usize];
         link.take_if(|link| link.is_closed());

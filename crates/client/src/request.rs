@@ -1,22 +1,26 @@
 //! The life of one request: sent, redirected, refused or lost, and sent again when that is safe.
 
 use crate::informants::OVERDUE;
-use crate::link::{Frames, Outcome};
+use crate::link::{Answer, Frames, Outcome};
 use crate::map::{Lane, Map, Worry};
 use crate::once::Ticket;
 use crate::retry::{Losses, Redirection, Retries, error_of};
-use crate::{Command, Error, Reply};
+use crate::{Command, Error, Reply, Slot};
+use std::borrow::Cow;
 use std::net::SocketAddr;
+use std::time::Duration;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 pub struct Request<'a> {
     /// What is sent ahead of the command, to no effect of its own.
-    pub before: &'a [Command],
+    pub before: Cow<'a, [Command]>,
     pub command: Command,
     pub attempts: Retries,
     /// If false, it is sent only once.
     pub retries: bool,
     pub losses: Losses<SocketAddr>,
+    /// The attempt that is under way, and who owned its slot when it was sent.
+    under_way: Option<(Answer, SocketAddr)>,
 }
 
 impl<'a> Request<'a> {
@@ -30,17 +34,89 @@ impl<'a> Request<'a> {
         let mut attempts = Retries::new(Instant::now(), options.timeout);
         (attempts.ticket, attempts.outwait_unavailable) = (ticket, options.outwait_unavailable);
         Request {
-            before,
+            before: before.into(),
             command,
             attempts,
             retries: true,
             losses: Losses::default(),
+            under_way: None,
+        }
+    }
+
+    /// The slot that it writes, unless only a node can know.
+    pub fn slot(&self) -> Option<Slot> {
+        match self.before.is_empty() {
+            true => self.command.written_slot(),
+            false => self.before.iter().find_map(Command::written_slot),
+        }
+    }
+
+    /// If an attempt may yet run, this takes what [`Self::settle`] needs. `slot` is its [own](Self::slot).
+    pub fn take_settlement(&mut self, slot: Option<Slot>) -> Option<Request<'static>> {
+        if !self.attempts.in_doubt && self.under_way.is_none() {
+            return None;
+        }
+        let mut attempts = Retries::new(Instant::now(), Duration::ZERO);
+        attempts.outwait_unavailable = self.attempts.outwait_unavailable;
+        attempts
+            .ticket
+            .insert(self.attempts.ticket.take()?)
+            .is_settling = true;
+        let (before, command, losses) = match slot {
+            Some(slot) => (
+                Vec::new(),
+                Command::write("EXISTS", slot.some_tag()),
+                Losses::default(),
+            ),
+            // The node has to run the script to find its slot, and that may be what kills masters.
+            None => (
+                self.before.to_vec(),
+                self.command.clone(),
+                std::mem::take(&mut self.losses),
+            ),
+        };
+        Some(Request {
+            before: before.into(),
+            command,
+            attempts,
+            retries: true,
+            losses,
+            under_way: self
+                .under_way
+                .take()
+                .filter(|it| !self.attempts.in_doubt && it.0.seems_sent()),
+        })
+    }
+
+    /// Returns once the write that this was taken from has run or never will. It may be dropped, and
+    /// called again.
+    pub async fn settle(&mut self, map: &Map) -> Result<(), String> {
+        // Otherwise every write would take two round trips for callers that give up after less.
+        if self.under_way.is_some() {
+            let outcome = self.await_under_way(map, &mut None).await;
+            if !matches!(outcome, Outcome::Lost(_)) {
+                return Ok(());
+            }
+        }
+        // Asking has no effect of its own, so a lasting refusal need not be waited out.
+        self.attempts.in_doubt = false;
+        let mut send = |node, frames| map.send(node, Lane::Writes, frames);
+        let result = self.until_answered(map, &mut send).await;
+        let owner = map.owner(self.command.slot);
+        match result {
+            // Any attempt would get the same error.
+            Ok(_) | Err(Error::Server(_)) => Ok(()),
+            Err(Error::Unknown(why)) if why.starts_with("FORGOTTEN") => Ok(()),
+            // The masters that had its attempts are dead.
+            Err(_) if self.losses.permit(&owner, &map.departures()).is_err() => Ok(()),
+            Err(Error::Unknown(why) | Error::NoEffect(why)) => Err(why),
         }
     }
 
     /// Uses the connections that all requests share.
-    pub async fn run(mut self, map: &Map) -> Result<Reply, Error> {
-        let lane = Lane::of(self.command.writes);
+    pub async fn run(&mut self, map: &Map) -> Result<Reply, Error> {
+        // What has no ticket can keep its order only by sharing a connection.
+        let lane = Lane::of(self.command.may_have_effect());
         if let Some(ticket) = &mut self.attempts.ticket {
             let mut commands = self.before.iter().chain([&self.command]);
             ticket.is_placed_by_script = commands.any(Command::is_script_without_keys);
@@ -49,10 +125,10 @@ impl<'a> Request<'a> {
             .await
     }
 
-    pub async fn run_over<F: Future<Output = Outcome>>(
-        mut self,
+    pub async fn run_over(
+        &mut self,
         map: &Map,
-        mut send: impl FnMut(SocketAddr, Frames) -> F,
+        mut send: impl FnMut(SocketAddr, Frames) -> Answer,
     ) -> Result<Reply, Error> {
         let result = self.until_answered(map, &mut send).await;
         if let (Err(Error::Server(why)), false) = (&result, self.attempts.in_doubt)
@@ -79,13 +155,12 @@ impl<'a> Request<'a> {
         }
     }
 
-    async fn until_answered<F: Future<Output = Outcome>>(
+    async fn until_answered(
         &mut self,
         map: &Map,
-        send: &mut impl FnMut(SocketAddr, Frames) -> F,
+        send: &mut impl FnMut(SocketAddr, Frames) -> Answer,
     ) -> Result<Reply, Error> {
         let (slot, writes) = (self.command.slot, self.command.may_have_effect());
-        let deadline = self.attempts.deadline;
         let mut worry = None;
         let mut asked_node = None;
         loop {
@@ -96,7 +171,7 @@ impl<'a> Request<'a> {
             };
             self.losses.permit(&node, &map.departures())?;
             let outcome = self
-                .await_answer(send(node, frames), map, owner, deadline, &mut worry)
+                .await_answer(send(node, frames), map, owner, &mut worry)
                 .await;
             if let Outcome::Lost(_) = outcome {
                 self.losses.note(node);
@@ -108,6 +183,7 @@ impl<'a> Request<'a> {
             };
             worry.get_or_insert_with(|| map.worry());
             if !self.retries {
+                self.attempts.in_doubt |= matches!(failure, Error::Unknown(_));
                 return Err(failure);
             }
             let retry = self
@@ -129,29 +205,40 @@ impl<'a> Request<'a> {
     }
 
     pub fn frames(&self) -> Frames {
-        Frames::new(self.before).then(&self.command, self.attempts.ticket.as_ref())
+        Frames::new(&*self.before).then(&self.command, self.attempts.ticket.as_ref())
+    }
+
+    pub async fn await_answer<'m>(
+        &mut self,
+        answer: Answer,
+        map: &'m Map,
+        owner: SocketAddr,
+        worry: &mut Option<Worry<'m>>,
+    ) -> Outcome {
+        self.under_way = Some((answer, owner));
+        self.await_under_way(map, worry).await
     }
 
     /// Gives up on a node that is silent and has been replaced.
-    pub async fn await_answer<'m>(
-        &self,
-        answer: impl Future<Output = Outcome>,
+    async fn await_under_way<'m>(
+        &mut self,
         map: &'m Map,
-        owner: SocketAddr,
-        deadline: Instant,
         worry: &mut Option<Worry<'m>>,
     ) -> Outcome {
-        tokio::pin!(answer);
-        if let Ok(outcome) = timeout(OVERDUE, &mut answer).await {
+        let &mut (ref mut answer, owner) = self.under_way.as_mut().expect("one has been sent");
+        if let Ok(outcome) = timeout(OVERDUE, &mut *answer).await {
+            self.under_way = None;
             return outcome;
         }
         worry.get_or_insert_with(|| map.worry());
-        tokio::select! {
+        let outcome = tokio::select! {
             biased;
             outcome = answer => outcome,
             () = map.outlived(self.command.slot, owner) => Outcome::Lost(format!("{owner} left the cluster without answering")),
-            () = sleep_until(deadline) => Outcome::Lost(format!("{owner} did not answer")),
-        }
+            () = sleep_until(self.attempts.deadline) => Outcome::Lost(format!("{owner} did not answer")),
+        };
+        self.under_way = None;
+        outcome
     }
 }
 

@@ -2,12 +2,11 @@
 //!
 //! A watch lives in one connection, so the commit can be sent only there, and only once. Anywhere
 //! else it would run unguarded. If its answer is lost, a harmless command is sent under the same
-//! [`Ticket`] instead. That either finds the commit's saved reply, or takes its place, so that the
+//! ticket instead. That either finds the commit's saved reply, or takes its place, so that the
 //! commit can never run.
 
 use crate::link::Link;
 use crate::map::Map;
-use crate::once::Ticket;
 use crate::request::{Request, result_of};
 use crate::retry::{is_lasting, pause};
 use crate::{Command, Error, Reply};
@@ -63,34 +62,27 @@ impl<'a> Watch<'a> {
     }
 
     /// `exec` is a transaction's request. It must follow a [`begin`](Self::begin) that succeeded.
-    pub async fn commit(&mut self, mut exec: Request<'_>) -> Result<Verdict, Error> {
+    pub async fn commit(&mut self, exec: &mut Request<'_>) -> Result<Verdict, Error> {
         let (node, link) = self.link.take().expect("the keys are watched");
         if self.map.owner(self.watch.slot) != node {
             return Ok(Verdict::TryAgain("the watched keys have moved".into()));
         }
-        let deadline = Instant::now() + self.map.dialer.options.timeout;
         let outcome = exec
-            .await_answer(
-                link.send(exec.frames()),
-                self.map,
-                node,
-                deadline,
-                &mut None,
-            )
+            .await_answer(link.send(exec.frames()), self.map, node, &mut None)
             .await;
         if outcome.is_answered() {
             self.map.keep_spare(node, link);
         }
         let result = result_of(outcome, exec.command.may_have_effect());
         let result = result.map_err(|failure| exec.attempts.unless_postdated(failure));
-        match (result, exec.attempts.ticket) {
+        match (result, exec.attempts.ticket.is_some()) {
             (Ok(reply), _) => Ok(Verdict::of(reply)),
             (Err(Error::NoEffect(why)), _)
                 if !is_lasting(&why, exec.attempts.outwait_unavailable) =>
             {
                 Ok(Verdict::TryAgain(why))
             }
-            (Err(Error::Unknown(_)), Some(ticket)) => self.settle(ticket).await,
+            (Err(Error::Unknown(_)), true) => self.settle(exec).await,
             (Err(error), _) => Err(error),
         }
     }
@@ -106,8 +98,9 @@ impl<'a> Watch<'a> {
         Ok(())
     }
 
-    async fn settle(&self, ticket: Ticket) -> Result<Verdict, Error> {
-        let mut request = Request::new(&[], self.harmless.clone(), Some(ticket), self.map);
+    async fn settle(&self, request: &mut Request<'_>) -> Result<Verdict, Error> {
+        (request.before, request.command) = (Vec::new().into(), self.harmless.clone());
+        request.attempts.deadline = Instant::now() + self.map.dialer.options.timeout;
         request.attempts.in_doubt = true;
         match request.run(self.map).await {
             Ok(reply) => Ok(Verdict::of(reply)),

@@ -1,6 +1,7 @@
 //! What the client makes of each kind of answer, against scripted nodes.
 
-use scatterback_client::{Client, Command, Error, Options, Reply};
+use futures_util::FutureExt;
+use scatterback_client::{Client, Command, Error, Options, Reply, Slot};
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -366,6 +367,71 @@ async fn a_transaction_across_slots_is_never_sent() {
     })
     .await;
     assert!(matches!(result, Err(Error::NoEffect(_))) && seen.is_empty());
+}
+
+#[tokio::test]
+async fn a_write_that_ended_in_doubt_is_settled_before_the_next_to_its_slot_is_sent() {
+    let script = [HANG_UP, ":1", "-UNAVAILABLE now", "*0", "+OK"];
+    let (_, seen) = against(Options::default(), &script, async |client| {
+        let old = client.try_call(Command::write("SET", "k").arg("old")).await;
+        assert!(matches!(old, Err(Error::Unknown(_))));
+        assert_eq!(client.incr_by("other", 1).await, Ok(1));
+        let refusal = Err(Error::NoEffect("UNAVAILABLE now".into()));
+        for expected in [refusal, Ok(()), Ok(())] {
+            assert_eq!(client.clone().set("k", "new").await, expected);
+        }
+    })
+    .await;
+    assert_eq!(
+        commands(&seen),
+        ["SET", "INCRBY", "EXISTS", "EXISTS", "SET", "SET"]
+    );
+    assert_settles(&seen[3], &seen[0]);
+    assert_eq!(Slot::of(&seen[3][6]), Slot::of(b"k"));
+}
+
+#[tokio::test]
+async fn so_is_one_that_was_dropped_unless_its_own_answer_comes() {
+    for (script, expected) in [
+        (
+            &[HANG_UP, "*0", "+OK"][..],
+            &["INCRBY", "EXISTS", "SET"][..],
+        ),
+        (&[":1", "+OK"], &["INCRBY", "DEL", "SET"]),
+    ] {
+        let (result, seen) = against(Options::default(), script, async |client| {
+            let mut old = Box::pin(client.incr_by("k", 1));
+            assert!((&mut old).now_or_never().is_none());
+            // It follows on the same connection, so its end shows that the other has been sent.
+            drop(client.try_call(Command::write("DEL", "other")).await);
+            drop(old);
+            client.set("k", "new").await
+        })
+        .await;
+        assert_eq!((result, &commands(&seen)[..]), (Ok(()), expected));
+    }
+}
+
+#[tokio::test]
+async fn a_script_in_doubt_is_settled_before_a_write_to_any_slot_that_it_may_use() {
+    for (keys, probe) in [(0, "EVAL"), (1, "EXISTS")] {
+        let script = Command::write("EVAL", "text").number(keys).arg("k");
+        let answers = [HANG_UP, "-FORGOTTEN", "+OK"];
+        let (result, seen) = against(Options::default(), &answers, async |client| {
+            client.try_call(script).await.unwrap_err();
+            client.set("k", "new").await
+        })
+        .await;
+        assert_eq!(
+            (result, commands(&seen)),
+            (Ok(()), vec!["EVAL", probe, "SET"])
+        );
+        assert_settles(&seen[1], &seen[0]);
+    }
+}
+
+fn assert_settles(question: &Words, write: &Words) {
+    assert!(question[..3] == write[..3] && question[3] == b"SETTLE" && question[4] == write[4]);
 }
 
 async fn increment(
