@@ -65,3 +65,28 @@ We read the other cursors for the same hole, and found none. `HSCAN`, `SSCAN` an
 - **The marks.** Logs are numbered in turn, apart from random leaps. So a slot's next log has the same 15 bits only after 32,768 joins, or by that chance. The 8 bits repeat every 255 joins, which a restart of 255 nodes can arrange, but no program of ours relies on them.
 - **Restarts during scans.** Through 13 deaths, no scan missed a key in silence: 63 at the proxy, 57 at one of 0.1.0, 62 with `CLUSTERSCAN` and 48 with redis-py, which was told to begin again 21 times. Nor did any of 164 with three nodes and the coordinator of 0.1.0.
 - **`CLUSTERSCAN` against Valkey 9.1.2.** Of 33 sets of arguments, two differed: the error's text for `SLOT x`, and where the invented cursor `0-{}-0` begins. Valkey also allows it within `MULTI`.
+
+## One order for all logs
+
+A mark can only make a miss rarer. A cursor must fit a double, and slot and place take 38 of its 53 bits.
+
+| option | verdict |
+|---|---|
+| Count a slot's owners, and use that as the mark | It still repeats, and the map would need a number for each slot. |
+| The proxy remembers its cursors | A scan could not go on at another proxy, or after a restart. |
+| A fixed hash, or one keyed by the cluster's id | Clients can read that id, and could then choose keys that collide. |
+| **One secret for the whole cluster** | Chosen. A place then means the same at every owner. |
+
+The first coordinator draws the secret, and the map carries it beside the coordinator's name. Coordinators are upgraded first, so every upgraded node has it, and no feature level is needed.
+The marks stay for as long as a node of release 0.2.0 can be in the cluster, and can go with the next release.
+
+Two things followed. A log whose locations need 40 bits keeps fewer bits of a hash than a place has, so it now rounds a cursor down.
+And a move now brings a slot's keys in the new owner's own order, so that they pile up at one end of one table. Such a pile shows the density of the hashes, and so how many will come. The index then splits its tables at once, as it does for a replay.
+
+| ns for an insertion, one run on a busy machine | 20,000 keys | 200,000 | 1.5 million |
+|---|---|---|---|
+| in a random order, as a move was | 135 | 297 | 178 |
+| in their own order | 320 | 379 | 420 |
+| the same, with the estimate | 71 | 136 | 67 |
+
+The estimate was too high in the last case, and the index took 12.1 bytes for a key in place of 10.6.

@@ -1,6 +1,6 @@
 # A node let newer writes overtake those of a client that it could not tell had gone
 
-**State:** fixed, as far as a server can. [One rule](../late-writes.md) has replaced the fix that is described here.
+**State:** fixed, as far as a server can. [One rule](../late-writes.md) has replaced the fix that is described here, and [the order of closes](../order-of-closes.md) is kept in another way.
 
 **How it showed.** A client sent a pipeline to a paused or backlogged node, closed, and wrote a newer value over another connection. The older value came back if the close was [stuck on the client's machine](half-closed-client.md) for under a second,
 or if [the kernel could not tell](busy-node-misses-a-wait.md) that the client had waited. So it did if the client had closed at once.

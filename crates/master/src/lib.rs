@@ -89,10 +89,10 @@ impl Turn<'_> {
 }
 
 impl Master {
-    pub fn new(config: Config, me: Member, now: Time) -> Master {
+    pub fn new(config: Config, me: Member, map: &ClusterMap, now: Time) -> Master {
         let mut rng = fastrand::Rng::with_seed(config.seed);
         let memory_bytes = me.profile.memory_bytes as usize;
-        let hash_seed = [rng.u64(..), rng.u64(..)];
+        let hash_seed = map.hash_secret().unwrap_or([rng.u64(..), rng.u64(..)]);
         Master {
             timing: config.timing,
             log: Log::new(scatterback_log::Config {

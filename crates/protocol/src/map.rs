@@ -29,6 +29,11 @@ pub struct Leader {
     pub name: String,
     #[n(1)]
     pub addr: Addr,
+    /// Every log hashes its keys with this, so that a scan can go on at any owner. Clients must not learn it,
+    /// or they could choose keys that collide. Each coordinator takes it from the last, and one of release
+    /// 0.2.0 has none.
+    #[n(2)]
+    pub hash_secret: Option<[u64; 2]>,
 }
 
 /// What a node says about itself.
@@ -167,6 +172,11 @@ impl Profile {
 impl ClusterMap {
     pub fn is_formed(&self) -> bool {
         !self.assignments.is_empty()
+    }
+
+    /// See [`Leader::hash_secret`].
+    pub fn hash_secret(&self) -> Option<[u64; 2]> {
+        self.coordinator.as_ref()?.hash_secret
     }
 
     /// In the order of their slots.

@@ -2,8 +2,8 @@
 //! slot above those. Outside `INSLOTS`, a client gets it in a form that holds only for as long as the
 //! node's slots stay the same.
 //!
-//! A place is a hash, and each log hashes differently. So every form of cursor names the log that gave
-//! it out, and no other goes on from its place.
+//! A place is a hash, and all logs hash alike, so any owner can go on from it. Only those of release 0.2.0
+//! each have their own order. For their sake a cursor names its log, and at another the slot begins again.
 
 use super::cluster::my_slots;
 use crate::arguments::{Args, Keyword, excerpt, integer};

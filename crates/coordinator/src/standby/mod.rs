@@ -463,9 +463,12 @@ fn claim(state: State, has_followed: bool, unsure: &[LogId], turn: &mut Turn) ->
         tracing::warn!("raising the feature level of this stopped cluster to {lowest}");
         store.propose(Change::Map(MapChange::FeatureLevel(lowest)));
     }
+    let hash_secret =
+        (store.draft().map.hash_secret()).unwrap_or_else(|| [turn.rng.u64(..), turn.rng.u64(..)]);
     store.propose(Change::Map(MapChange::Coordinator(Leader {
         name: turn.config.name.clone(),
         addr: turn.config.addr,
+        hash_secret: Some(hash_secret),
     })));
     if !has_followed && store.draft().map.is_formed() {
         skip_ids(&mut store, turn);
@@ -500,7 +503,11 @@ mod tests {
             let (mut standby, mut driver) = (Standby::new(5, None), Driver::new());
             let (mut state, addr) = (testing::store(4).committed().clone(), testing::addr(9));
             let name = "other".into();
-            state.map.coordinator = Some(Leader { name, addr });
+            state.map.coordinator = Some(Leader {
+                name,
+                addr,
+                hash_secret: None,
+            });
             standby.loaded(state, false, &mut driver.turn());
             if hears_leader {
                 standby.handle(
@@ -548,7 +555,11 @@ mod tests {
             driver.config.timing.failure_timeout = std::time::Duration::from_secs(2);
             let (mut state, addr) = (testing::store(4).committed().clone(), testing::addr(9));
             let name = "other".into();
-            state.map.coordinator = Some(Leader { name, addr });
+            state.map.coordinator = Some(Leader {
+                name,
+                addr,
+                hash_secret: None,
+            });
             standby.loaded(state.clone(), false, &mut driver.turn());
             let leading = ToCoordinator::Leading { counter: 1 };
             standby.handle(addr, leading, &mut driver.turn());

@@ -14,6 +14,8 @@ use scatterback_probes::Stopwatch;
 const EMPTY: u64 = u64::MAX;
 /// Cells past the last home, for those pushed off the end.
 const OVERFLOW_CELLS: usize = 4;
+/// Chance never pushes a cell this far from its home.
+const PILE_CELLS: usize = 128;
 
 pub struct Table {
     cells: Vec<u64>,
@@ -72,8 +74,11 @@ impl Table {
 
     /// While its share of the `expected` hashes is still to come, it grows sooner and in larger
     /// steps. Growing to that size at once would have all tables do so in the same turn.
+    ///
+    /// A move or a snapshot brings hashes in their order, so that they pile up. This then returns how many
+    /// the whole slot will have, going by the pile's density.
     #[inline]
-    pub fn insert(&mut self, hash: u32, location: Location, expected: u32) {
+    pub fn insert(&mut self, hash: u32, location: Location, expected: u32) -> Option<u32> {
         let share = expected >> self.depth;
         let is_early = self.homes < share.saturating_add(share / 4);
         if self.count
@@ -94,13 +99,18 @@ impl Table {
         let mut carried = tag | location.0;
         self.count += 1;
         let start = self.lower_bound(tag);
+        let estimate = (start >= self.home(tag) + PILE_CELLS).then(|| {
+            let gap = (tag - self.tag_of(self.cells[start - PILE_CELLS])) / PILE_CELLS as u64;
+            u32::try_from(u64::MAX / gap.max(1)).unwrap_or(u32::MAX)
+        });
         for cell in &mut self.cells[start..] {
             carried = std::mem::replace(cell, carried);
             if carried == EMPTY {
-                return;
+                return estimate;
             }
         }
         self.overflow(carried);
+        estimate
     }
 
     pub fn remove(&mut self, mut position: usize) {

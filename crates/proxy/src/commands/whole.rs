@@ -15,7 +15,7 @@ use scatterback_client::{Command, Error};
 use scatterback_resp::frames;
 use scatterback_resp::slot::{Slot, SlotRange};
 use scatterback_resp::words::Args;
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -26,9 +26,9 @@ const SCAN_RANGES_MAX: usize = 64;
 
 /// Where a scan stands. It fits 53 bits, since some clients keep a cursor in a double.
 ///
-/// A place within a slot is a hash, and each incarnation of a node hashes differently. So the cursor
-/// names the incarnation, and at any other the slot is scanned from its start. The proxy's map may be
-/// old, so the node is told which incarnation it is taken for.
+/// A place within a slot is a hash, and in release 0.2.0 each incarnation of a node hashes differently. So
+/// the cursor names the incarnation, and at any other the slot is scanned from its start. The proxy's map
+/// may be old, so the node is told which incarnation it is taken for.
 #[derive(Clone, Copy)]
 struct Cursor {
     slot: Slot,
@@ -192,7 +192,6 @@ async fn scan_step(
     options: Args<'_>,
     keys: &mut Vec<Vec<u8>>,
 ) -> Result<Option<Cursor>, Error> {
-    let is_checked = Cell::new(true);
     let command = |node: Node| {
         let place = if cursor.incarnation == incarnation(node) {
             cursor.place
@@ -202,7 +201,6 @@ async fn scan_step(
         let at = ((cursor.slot.index() as u64) << 32 | u64::from(place)).to_string();
         let log = node.log.unwrap_or_default().to_string();
         let check: Args = &[b"LOG", log.as_bytes()];
-        let check = if is_checked.get() { check } else { &[] };
         let words = [check, &[b"SCAN", at.as_bytes()], options].concat();
         words.into_iter().map(<[u8]>::to_vec).collect()
     };
@@ -210,14 +208,7 @@ async fn scan_step(
         first: cursor.slot,
         ..SlotRange::ALL
     };
-    let ask = || in_first_range(cluster, origin, rest, Effect::None, command);
-    let mut answer = ask().await;
-    // A node of release 0.1.0 does not know `LOG`.
-    if matches!(&answer, Err(Error::Server(why)) if why == "ERR syntax error") {
-        is_checked.set(false);
-        answer = ask().await;
-    }
-    let (reply, node, last) = answer?;
+    let (reply, node, last) = in_first_range(cluster, origin, rest, Effect::None, command).await?;
     let mut read = || {
         let mut items = frames::items(&reply)?;
         let next: u64 = str::from_utf8(frames::string(items.next()?)?)

@@ -621,3 +621,35 @@ fn a_node_that_has_just_joined_can_be_scanned_without_a_coordinator() {
         assert!(has_passed, "the node cannot be scanned");
     });
 }
+
+/// A cursor's mark of its log can repeat. Without one, a node takes any cursor for its own.
+#[test]
+fn a_scan_misses_no_key_although_the_next_log_takes_its_cursor_for_its_own() {
+    play_with(setup, |world| {
+        let slot = Slot::of(b"t");
+        let owner = |world: &World| world.observer.owner(slot).expect("it has an owner");
+        let keys = BTreeSet::from_iter((0..60).map(|it| format!("{{t}}{it}")));
+        let ask_owner = |world: &mut World, command: &str| ask(world, owner(world), command);
+        keys.iter()
+            .for_each(|key| drop(ask_owner(world, &format!("SET {key} 1"))));
+        let (mut cursor, mut met) = (0, Vec::new());
+        for count in [20, 20, 1000] {
+            let command = format!("INSLOTS {slot} {slot} SCAN {cursor} MATCH {{t}}* COUNT {count}");
+            let next: u64 = take_keys(&ask_owner(world, &command), &mut met)
+                .parse()
+                .unwrap();
+            cursor = next - next % 256;
+            for id in [world.active_coordinator(), owner(world)] {
+                world.kill(id);
+                world.start_after(id, SECOND * 5);
+                world.run_for(SECOND * 30);
+            }
+        }
+        met.sort();
+        assert!(
+            met.iter().eq(keys.iter().map(String::as_bytes)),
+            "it met {}",
+            met.len()
+        );
+    });
+}
