@@ -27,6 +27,7 @@ master's keys waited until its whole log had been replayed.
 - [freeze.md](freeze.md): how long a crash makes keys wait, and what each step takes
 - [on-demand.md](on-demand.md): answering any key from the backups' disks while the replay goes on
 - [after-a-power-cut.md](after-a-power-cut.md): why keys took seconds to answer after every machine lost power
+- [pulse.md](pulse.md): noticing a silent machine in 50 ms, and how often that verdict is wrong
 - [watcher.md](watcher.md): proving that a process has exited, so that nobody waits for its lease
 - [hidden-pauses.md](hidden-pauses.md): confirming reads by datagram, or by another machine's clock, since the master's may have stood still
 - [core-protocol.md](core-protocol.md): where the protocol departs from RAMCloud's, and why

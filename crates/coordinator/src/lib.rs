@@ -33,12 +33,13 @@ mod view;
 pub use store::Record;
 
 use active::Active;
-use membership::RecentExits;
+use membership::{Pulses, RecentExits};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status, StoreMember, StoreStatus};
 use scatterback_protocol::fence::InquiryId;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
+use scatterback_protocol::pulse::PulseOrder;
 use scatterback_protocol::store::RESTART_MIN;
 use scatterback_protocol::store::StoreReply;
 use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevels, Time, Timing};
@@ -95,6 +96,9 @@ pub struct Coordinator {
     /// How many times in quick succession another has taken over from this one, and when last.
     deposed: (u32, Ticks),
     recent_exits: RecentExits,
+    pulses: Pulses,
+    /// The cluster and the leader that its own pulse was last told of.
+    pulse_knows: (ClusterId, Option<Addr>),
     /// The last inquiry that each node has answered, if any.
     inquiries: BTreeMap<Addr, InquiryId>,
     /// Only operators are told this. No decision rests on it.
@@ -117,6 +121,7 @@ struct Turn<'a> {
     ticks: Ticks,
     config: &'a Config,
     store_members: &'a [StoreMember],
+    pulses: &'a Pulses,
     rng: &'a mut fastrand::Rng,
     out: &'a mut Outbox,
 }
@@ -151,6 +156,8 @@ impl Coordinator {
             was_paused: false,
             deposed: (0, 0),
             recent_exits: RecentExits::default(),
+            pulses: Pulses::new(config.timing),
+            pulse_knows: (ClusterId::UNKNOWN, None),
             inquiries: BTreeMap::new(),
             store_members: Vec::new(),
             config,
@@ -199,6 +206,7 @@ impl Coordinator {
                 ticks: self.ticks,
                 config: &self.config,
                 store_members: &self.store_members,
+                pulses: &self.pulses,
                 rng: &mut self.rng,
                 out,
             },
@@ -257,6 +265,13 @@ impl Coordinator {
         {
             return;
         }
+        if let ToCoordinator::Pong {
+            incarnation: Some(incarnation),
+            ..
+        } = &message
+        {
+            self.pulses.answered(self.clock.now, incarnation.0);
+        }
         let highest_counter = self.highest_counter;
         match self.split(out) {
             (Role::Standby(standby), mut turn) => standby.handle(from, message, &mut turn),
@@ -283,6 +298,21 @@ impl Coordinator {
             if let Some(heard) = message.heard_inquiry() {
                 *heard = self.inquiries.get(to).copied().unwrap_or_default();
             }
+        }
+    }
+
+    fn follow_pulses(&mut self, out: &mut Outbox) {
+        self.pulses.forget_old_cases(self.clock.now);
+        let leader = match &self.role {
+            Role::Standby(standby) => standby.leader().filter(|&it| it != self.config.addr),
+            Role::Active(active) => {
+                (self.pulses).review(self.clock.now, active.store().committed());
+                None
+            }
+        };
+        if self.pulse_knows != (self.cluster, leader) {
+            self.pulse_knows = (self.cluster, leader);
+            out.pulse = Some(PulseOrder::for_coordinator(self.cluster, leader).into());
         }
     }
 
@@ -385,6 +415,15 @@ impl Machine for Coordinator {
                     "cannot stand by for the active coordinator: {why}"
                 )))
             }
+            Input::Message {
+                cluster,
+                message: Message::Pulse(message),
+                ..
+            } if cluster == self.cluster => self.pulses.handle(now, message, out),
+            Input::Pulse(standing) => {
+                tracing::info!(?standing, "news from this coordinator's pulse");
+                self.pulses.standing = standing;
+            }
             Input::Disconnected { peer, refused } => match self.split(out) {
                 (Role::Standby(standby), mut turn) => {
                     standby.disconnected(peer, refused, &mut turn)
@@ -424,6 +463,7 @@ impl Machine for Coordinator {
         } else {
             self.highest_counter
         };
+        self.follow_pulses(out);
         let sent = out.messages.len();
         let deadline = match self.split(out) {
             (Role::Standby(standby), mut turn) => standby.poll(is_tick, must_reach, &mut turn),

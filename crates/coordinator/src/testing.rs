@@ -1,6 +1,6 @@
 //! Small clusters for the unit tests of the parts. Node `n` has log `n` and assignment `n`.
 
-use crate::membership::Detector;
+use crate::membership::{Detector, Pulses};
 use crate::store::{Change, LogRecord, Process, State, Store};
 use crate::{Config, Ticks, Turn};
 use bytes::Bytes;
@@ -18,6 +18,7 @@ pub struct Driver {
     pub now: Time,
     pub ticks: Ticks,
     pub out: Outbox,
+    pulses: Pulses,
     rng: fastrand::Rng,
 }
 
@@ -37,6 +38,7 @@ impl Driver {
             seed: 1,
         };
         Driver {
+            pulses: Pulses::new(config.timing),
             config,
             now: Time(0),
             ticks: 0,
@@ -52,6 +54,7 @@ impl Driver {
             ticks: self.ticks,
             config: &self.config,
             store_members: &[],
+            pulses: &self.pulses,
             rng: &mut self.rng,
             out: &mut self.out,
         }

@@ -121,6 +121,25 @@ pub struct Status {
     pub racks: Box<RackStatus>,
     #[cbor(n(33), default)]
     pub clocks: ClockStatus,
+    #[cbor(n(42), default)]
+    pub pulse: PulseStatus,
+}
+
+/// What a coordinator has made of the nodes' [pulses](crate::pulse) while it was the active one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize)]
+pub struct PulseStatus {
+    /// How often two nodes have missed a third.
+    #[n(0)]
+    pub missed: u64,
+    /// How often that lasted long enough for a verdict.
+    #[n(1)]
+    pub stopped: u64,
+    /// How often such a node was back within the failure timeout.
+    #[n(2)]
+    pub returned: u64,
+    /// The least silence that a verdict now needs, because suspects have kept coming back.
+    #[n(3)]
+    pub patience: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize)]

@@ -27,6 +27,7 @@ pub mod message;
 pub mod pages;
 pub mod probes;
 pub mod pubsub;
+pub mod pulse;
 mod retry;
 pub mod room;
 pub mod segment;

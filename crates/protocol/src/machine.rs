@@ -5,6 +5,7 @@ use crate::halves::{BackupOrder, BackupStatus};
 use crate::late::Sighting;
 use crate::message::Message;
 use crate::pages::{PageOrder, Pages};
+use crate::pulse::{PulseOrder, Standing};
 use crate::segment::NoteChange;
 use crate::store::{StoreReply, StoreRequest};
 use crate::{Addr, Clock, ClusterId, Time};
@@ -42,6 +43,7 @@ pub enum Input {
     Disk(DiskDone),
     Store(StoreReply),
     Pages(Pages),
+    Pulse(Standing),
     /// These two pass between the [halves](crate::halves) of a node that is divided.
     BackupOrder(BackupOrder),
     BackupStatus(Box<BackupStatus>),
@@ -63,6 +65,8 @@ pub struct Outbox {
     pub store: Vec<StoreRequest>,
     /// Each is answered by one [`Input::Pages`], or never: only speed depends on it.
     pub pages: Vec<PageOrder>,
+    /// A driver may have no [pulse](crate::pulse): only speed depends on it.
+    pub pulse: Option<Box<PulseOrder>>,
     /// For the other [half](crate::halves) of a node that is divided. The orders go ahead of the
     /// messages.
     pub backup_orders: Vec<BackupOrder>,

@@ -15,6 +15,7 @@ use crate::health::Health;
 use crate::lease::Confirm;
 use crate::map::Profile;
 use crate::pubsub::PubSubMessage;
+use crate::pulse::PulseMessage;
 use crate::segment::{DurableMark, Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo, Size};
 use crate::takeover::{Chunk, DirectoryRuns, MigrationChunk, Pull, Read, TakeoverReport, Ticket};
 use crate::{Addr, AssignmentId, Build, FeatureLevel, LogId, NodeId, SegmentId, Slot, blob};
@@ -47,6 +48,8 @@ pub enum Message {
     Operator(#[n(0)] AdminReply),
     #[n(5)]
     PubSub(#[n(0)] PubSubMessage),
+    #[n(6)]
+    Pulse(#[n(0)] PulseMessage),
 }
 
 impl Message {
@@ -82,6 +85,8 @@ pub enum Datagram {
     Question,
     /// It goes straight to the thread that asked.
     Answer,
+    /// It goes to the thread of the receiver's [pulse](crate::pulse).
+    Pulse,
 }
 
 /// What the new owners of slots may not have known. A node that has lost slots needs this to tell a
@@ -824,6 +829,7 @@ impl Message {
             Message::Master(ToMaster::Confirmed { question, .. }) if question.is_datagram => {
                 Some(Datagram::Answer)
             }
+            Message::Pulse(it) => Some(it.datagram()),
             _ => None,
         }
     }
@@ -853,4 +859,4 @@ macro_rules! wrap {
 }
 
 wrap!(ToNode => Node, ToMaster => Master, ToBackup => Backup, ToCoordinator => Coordinator, AdminReply => Operator);
-wrap!(PubSubMessage => PubSub);
+wrap!(PubSubMessage => PubSub, PulseMessage => Pulse);

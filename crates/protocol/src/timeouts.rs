@@ -75,6 +75,10 @@ impl Timing {
         probe = 3;
         /// Between the coordinator's pings to each node.
         heartbeat = 16;
+        /// Between the [pulses](crate::pulse) of a process that has been punctual.
+        pulse = 1 / 5;
+        /// How soon a late pulse counts for half as much.
+        pulse_half_life = 100;
     }
 
     // Publish and subscribe.

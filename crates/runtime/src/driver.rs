@@ -9,6 +9,7 @@ use crate::network::{Bridge, Network};
 use crate::notes::Notes;
 use crate::peers::Peers;
 use crate::peers::datagrams::Datagrams;
+use crate::pulse::PulseThread;
 use crate::send_thread::SendThread;
 use crate::spin::Spin;
 use crate::stalls::Stalls;
@@ -46,6 +47,7 @@ pub struct Driver<M> {
     scratch: Box<[u8]>,
     network: Network,
     datagrams: Option<Datagrams>,
+    pulse: Option<PulseThread>,
     clients: Option<(Clients, PortOf<M>)>,
     disk: Option<Disk>,
     notes: Option<Notes>,
@@ -150,6 +152,7 @@ impl<M: Machine> Driver<M> {
             scratch: vec![0; SCRATCH_BYTES].into(),
             network,
             datagrams: None,
+            pulse: None,
             clients: None,
             disk: None,
             notes: None,
@@ -197,6 +200,17 @@ impl<M: Machine> Driver<M> {
             .inspect_err(
                 |error| tracing::warn!(%error, %listen, "cannot use UDP, so reads are slower"),
             )
+            .ok();
+        self
+    }
+
+    /// Starts the pulse. This comes after [`with_datagrams`](Self::with_datagrams), on both threads.
+    pub fn with_pulse(mut self, listen: Addr, addr: Addr, tls: Option<&PeerTls>) -> Self {
+        self.pulse = Datagrams::for_pulse((listen, addr), tls.map(|it| it.keyring().clone()))
+            .and_then(|socket| PulseThread::start(socket, self.timing, self.results.clone()))
+            .inspect_err(|error| {
+                tracing::warn!(%error, %listen, "no pulse, so a silent failure takes the whole failure timeout");
+            })
             .ok();
         self
     }
@@ -373,6 +387,9 @@ impl<M: Machine> Driver<M> {
                 .expect("a machine that uses a store was given one")
                 .give(request);
         }
+        if let Some((order, pulse)) = self.outbox.pulse.take().zip(self.pulse.as_ref()) {
+            pulse.give(*order);
+        }
         let cluster = self.machine.cluster();
         let is_datagram = |(_, it): &mut (Addr, Message)| it.datagram().is_some();
         for (to, message) in self.outbox.messages.extract_if(.., is_datagram) {
@@ -497,6 +514,7 @@ impl<M: Machine> Driver<M> {
                 (Source::Worker, _) => {
                     let questions = self.questions.iter().flat_map(Receiver::try_recv);
                     questions.for_each(|question| question(&mut self.machine));
+                    (self.pulse.iter()).for_each(|it| it.make_calls(&mut self.outbox));
                 }
                 (Source::ClientListener | Source::Client(_), _) => {}
             }

@@ -20,6 +20,7 @@ mod mailbox;
 mod network;
 mod notes;
 mod peers;
+mod pulse;
 mod readiness;
 mod send_thread;
 mod slicing;

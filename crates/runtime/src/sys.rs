@@ -72,6 +72,13 @@ pub fn yield_cpu() {
     rustix::process::nice(NICENESS).ok();
 }
 
+/// Whether this thread, or the one that started it, has called [`yield_cpu`].
+#[expect(unsafe_code)]
+pub fn yields_cpu() -> bool {
+    // SAFETY: it takes no pointer.
+    unsafe { libc::sched_getscheduler(0) == libc::SCHED_BATCH }
+}
+
 /// Asks the scheduler for short turns on a core, for this thread and those that it starts. Where
 /// cores are scarce, a write passes through many threads, and would wait out a long turn of some
 /// replay at each. Before Linux 6.12 this does nothing.
@@ -112,6 +119,39 @@ pub fn bind_address_only(socket: &Socket) -> io::Result<()> {
     } else {
         Err(io::Error::last_os_error())
     }
+}
+
+/// Among the sockets that share this one's port, a datagram goes to the one whose number is in this byte
+/// of it. They are numbered in the order in which they were bound. This needs no privilege.
+#[expect(unsafe_code)]
+pub fn steer_datagrams(socket: &Socket, by_byte: u32) -> io::Result<()> {
+    let step = |code: u32, k| libc::sock_filter {
+        code: code as u16,
+        jt: 0,
+        jf: 0,
+        k,
+    };
+    let mut steps = [
+        step(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, by_byte),
+        step(libc::BPF_RET | libc::BPF_A, 0),
+    ];
+    let program = libc::sock_fprog {
+        len: steps.len() as u16,
+        filter: steps.as_mut_ptr(),
+    };
+    // SAFETY: the socket is open, and the program and its steps outlive the call, which copies them.
+    let result = unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_ATTACH_REUSEPORT_CBPF,
+            (&raw const program).cast(),
+            size_of_val(&program) as libc::socklen_t,
+        )
+    };
+    (result == 0)
+        .then_some(())
+        .ok_or_else(io::Error::last_os_error)
 }
 
 /// Starts writing the file's dirty pages, without waiting. The sync that follows reports any error.

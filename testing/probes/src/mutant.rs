@@ -338,6 +338,12 @@ listed_enum! {
         ProxyRefusesUnseen,
         /// A proxy sends a write again under a new ticket.
         ProxyRenewsTicket,
+        /// A node whose pulse is missed is declared dead although it answers the coordinator.
+        ConvictUnheard,
+        /// A node is declared dead on reports that waited while the coordinator was paused.
+        ConvictOnOldReports,
+        /// Verdicts stay quick although suspects keep coming back.
+        NeverPatient,
     }
 }
 

@@ -29,6 +29,11 @@ impl Snapshot for (Option<Status>, StoreStatus) {
         metrics.gauge("sound_machines", summary.refusals.sound_machines, "Machines that are up with a disk that works; a write needs four");
         metrics.gauge("nodes_hot", summary.hot_nodes.len(), "Nodes with far more requests than the mean");
 
+        metrics.counter("pulses_missed", status.pulse.missed, "Times that two nodes have missed the pulse of a third");
+        metrics.counter("pulses_stopped", status.pulse.stopped, "Those that lasted long enough for the node to be declared dead");
+        metrics.counter("pulses_returned", status.pulse.returned, "Those of them in which the node was back within the failure timeout");
+        metrics.gauge("pulse_patience_seconds", status.pulse.patience, "The least silence that a death now needs, because missed nodes have kept coming back");
+
         let own_clock = status.clocks.wrong.iter().find(|it| it.name == status.coordinator);
         metrics.gauge("clock_ahead_seconds", own_clock.map_or(0, |it| it.ahead_ms) as f64 / 1000.0, "How far its wall clock is ahead of the cluster's time, or 0 if they agree");
 

@@ -3,7 +3,8 @@
 //! A silent node is declared dead only when three things agree: another node has reported it, it
 //! does not answer the coordinator, and some *witnesses* do. So neither one bad link nor a
 //! coordinator that is itself cut off can kill anyone. A wrong verdict is safe, but costs a
-//! recovery. The decision itself is in [`verdict`].
+//! recovery. The decision itself is in [`verdict`]. It comes much sooner for a node whose
+//! [pulse](super::pulses) has stopped.
 
 use super::verdict::{self, Conditions, Evidence, Verdict};
 use super::walks::Walks;
@@ -67,6 +68,8 @@ struct Probe {
     witnesses: Vec<NodeId>,
     /// Nothing listens at its address. Its machine is up, so there is no need to wait.
     was_refused: bool,
+    /// Only its pulse is missed, so the probe ends when that is back.
+    is_for_pulse: bool,
 }
 
 impl Detector {
@@ -227,7 +230,7 @@ impl Detector {
     /// A node has reported the master of this log.
     pub fn suspect(&mut self, log: LogId, state: &State, turn: &mut Turn) {
         if let Some(record) = state.live_log(log) {
-            self.probe(record.node, state, turn);
+            self.probe(record.node, false, state, turn);
         }
     }
 
@@ -240,7 +243,7 @@ impl Detector {
             return;
         };
         if refused {
-            self.probe(member.id, state, turn);
+            self.probe(member.id, false, state, turn);
             self.probes
                 .entry(member.id)
                 .and_modify(|probe| probe.was_refused = true);
@@ -298,7 +301,13 @@ impl Detector {
     }
 
     /// The logs whose masters are to be declared dead now.
-    pub fn verdicts(&mut self, state: &State, turn: &Turn) -> Vec<LogId> {
+    pub fn verdicts(&mut self, state: &State, turn: &mut Turn) -> Vec<LogId> {
+        let pulses = turn.pulses;
+        (self.probes)
+            .retain(|node, it| !it.is_for_pulse || pulses.is_suspect(self.contacts[node].log));
+        for record in pulses.suspects().filter_map(|log| state.live_log(log)) {
+            self.probe(record.node, true, state, turn);
+        }
         if self.probes.is_empty() {
             return Vec::new();
         }
@@ -308,11 +317,12 @@ impl Detector {
         let conditions = Conditions {
             timeout: verdict::timeout(turn.config.ticks_in(Timing::probe), slow_answers.collect()),
             timeout_max: turn.config.ticks_in(Timing::doubt),
-            is_wave: verdict::is_wave(silent, self.contacts.len()),
+            is_wave: verdict::is_wave(silent, state.map.up().map(|it| &it.profile)),
+            is_lossy: pulses.standing.is_lossy,
         };
         let (contacts, mut dead) = (&self.contacts, Vec::new());
         self.probes.retain(|node, probe| {
-            match verdict::judge(probe.evidence(contacts, turn.ticks), conditions) {
+            match verdict::judge(probe.evidence(*node, contacts, turn), conditions) {
                 Verdict::Dead => dead.push(contacts[node].log),
                 Verdict::Wait => {}
                 Verdict::Withheld => {
@@ -325,8 +335,9 @@ impl Detector {
         dead
     }
 
-    fn probe(&mut self, node: NodeId, state: &State, turn: &mut Turn) {
-        if self.contacts.contains_key(&node) && !self.probes.contains_key(&node) {
+    fn probe(&mut self, node: NodeId, is_for_pulse: bool, state: &State, turn: &mut Turn) {
+        let is_new = (self.probes.get(&node)).is_none_or(|it| it.is_for_pulse && !is_for_pulse);
+        if self.contacts.contains_key(&node) && is_new {
             let witnesses = self.call_witnesses(node, state, turn);
             self.ping(node, state, turn);
             self.probes.insert(
@@ -336,6 +347,7 @@ impl Detector {
                     answers_before: self.answers,
                     witnesses,
                     was_refused: false,
+                    is_for_pulse,
                 },
             );
         }
@@ -443,13 +455,27 @@ impl Detector {
 }
 
 impl Probe {
-    fn evidence(&self, contacts: &BTreeMap<NodeId, Contact>, ticks: Ticks) -> Evidence {
+    fn evidence(
+        &self,
+        node: NodeId,
+        contacts: &BTreeMap<NodeId, Contact>,
+        turn: &Turn,
+    ) -> Evidence {
         let witnesses = self.witnesses.iter().filter_map(|node| contacts.get(node));
-        let heard = witnesses.filter(|contact| contact.last_answer > self.answers_before);
+        // The silence of one that other nodes miss too says nothing about the coordinator.
+        let witnesses = witnesses.filter(|it| !turn.pulses.has_stopped(it.log));
+        let heard = witnesses
+            .clone()
+            .filter(|contact| contact.last_answer > self.answers_before);
         Evidence {
-            age: ticks - self.since,
+            age: if self.is_for_pulse {
+                0
+            } else {
+                turn.ticks - self.since
+            },
+            has_no_pulse: turn.pulses.has_stopped(contacts[&node].log),
             was_refused: self.was_refused,
-            witnesses: self.witnesses.len(),
+            witnesses: witnesses.count(),
             witnesses_heard: heard.count(),
         }
     }
@@ -500,9 +526,9 @@ mod tests {
                 let incarnation = Some((LogId(node.into()), healthy(NodeId(node))));
                 detector.ponged(NodeId(node), incarnation, Bytes::new(), &driver.turn());
             }
-            assert_eq!(detector.verdicts(state, &driver.turn()), []);
+            assert_eq!(detector.verdicts(state, &mut driver.turn()), []);
             driver.ticks += driver.config.ticks_in(Timing::probe) + 1;
-            assert_eq!(detector.verdicts(state, &driver.turn()), expected);
+            assert_eq!(detector.verdicts(state, &mut driver.turn()), expected);
         }
     }
 
@@ -539,7 +565,7 @@ mod tests {
                     detector.ponged(node, incarnation, Bytes::new(), &driver.turn());
                 }
                 driver.ticks += driver.config.ticks_in(Timing::probe) + 1;
-                for log in detector.verdicts(&state, &driver.turn()) {
+                for log in detector.verdicts(&state, &mut driver.turn()) {
                     let node = state.logs[&log].node;
                     state.map.members.get_mut(&node).unwrap().up = false;
                 }

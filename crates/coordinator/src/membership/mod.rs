@@ -6,6 +6,7 @@
 //! | [`admission`] | the decision whether a node may join |
 //! | [`witnesses`] | who must know of a new node before it joins |
 //! | [`detector`], [`verdict`] | pings and probes, and the decision that a silent node is dead |
+//! | [`pulses`] | which nodes' pulses have stopped, and how patient to be with them |
 //! | [`walks`] | whether a loss of slots may have hidden keys from a scan of each master |
 //! | [`cut_off`] | masters that answer the coordinator but reach too few backups |
 //! | [`exits`] | deaths that a watcher has proven |
@@ -26,6 +27,7 @@ mod exits;
 pub mod expiry_watermark;
 pub mod feature_level;
 pub mod min_open_segment;
+mod pulses;
 pub mod spelling;
 mod timeline;
 mod verdict;
@@ -34,6 +36,7 @@ pub mod witnesses;
 
 pub use detector::Detector;
 pub use exits::RecentExits;
+pub use pulses::Pulses;
 pub use timeline::Timeline;
 
 use crate::Turn;

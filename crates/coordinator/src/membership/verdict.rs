@@ -5,11 +5,11 @@
 
 use crate::Ticks;
 use scatterback_protocol::map::Profile;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// When more machines than this fall silent together, and more than an eighth of all nodes,
 /// overload or the network is the likelier cause. One rack's machines are not counted, since those
-/// do fail together.
+/// do fail together. Nor are those of any number of whole racks, as long as most nodes are left.
 const WAVE_MACHINES: usize = 4;
 /// When this many nodes have lately been slow to answer, the suspect may be just the slowest of
 /// them. It then gets [`SLOW_ALLOWANCE`] times as long as they took.
@@ -19,8 +19,9 @@ const SLOW_ALLOWANCE: Ticks = 4;
 /// What is known of one suspect.
 #[derive(Clone, Copy, Debug)]
 pub struct Evidence {
-    /// How long ago the probe began.
+    /// How long it has been probed because its serving thread is missed.
     pub age: Ticks,
+    pub has_no_pulse: bool,
     /// Nothing listens at the suspect's address, although its machine answers.
     pub was_refused: bool,
     pub witnesses: usize,
@@ -36,6 +37,8 @@ pub struct Conditions {
     pub timeout_max: Ticks,
     /// Many machines have fallen silent together.
     pub is_wave: bool,
+    /// The coordinator loses packets, so that any one of its connections may stall.
+    pub is_lossy: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -53,8 +56,9 @@ pub fn judge(evidence: Evidence, conditions: Conditions) -> Verdict {
     let waited_longest = evidence.age >= conditions.timeout_max;
 
     let port_is_closed = evidence.was_refused && hears_any;
-    let is_alone_in_silence =
-        evidence.age > conditions.timeout && hears_most && !conditions.is_wave;
+    let is_silent =
+        evidence.has_no_pulse || evidence.age > conditions.timeout && !conditions.is_lossy;
+    let is_alone_in_silence = is_silent && hears_most && !conditions.is_wave;
     if port_is_closed || is_alone_in_silence || waited_longest && hears_any {
         Verdict::Dead
     } else if waited_longest {
@@ -71,14 +75,32 @@ pub fn timeout(usual: Ticks, mut slow_answers: Vec<Ticks>) -> Ticks {
     usual.max(slow.map_or(0, |took| took * SLOW_ALLOWANCE))
 }
 
-/// Whether so many of `node_count` nodes are silent that they have probably not all died.
-pub fn is_wave<'a>(silent: impl Iterator<Item = &'a Profile>, node_count: usize) -> bool {
-    let machines: BTreeSet<_> = silent.map(|node| (&node.rack, &node.machine)).collect();
+/// Whether so many of the nodes that are up are silent that they have probably not all died.
+pub fn is_wave<'a>(
+    silent: impl Iterator<Item = &'a Profile>,
+    up: impl Iterator<Item = &'a Profile>,
+) -> bool {
+    let silent = Vec::from_iter(silent);
+    if silent.len() <= WAVE_MACHINES {
+        return false;
+    }
+    let mut heard_by_rack = BTreeMap::<_, usize>::new();
+    up.for_each(|node| *heard_by_rack.entry(&node.rack).or_default() += 1);
+    let node_count: usize = heard_by_rack.values().sum();
+    (silent.iter()).for_each(|node| *heard_by_rack.entry(&node.rack).or_default() -= 1);
+
+    let machines: BTreeSet<_> = silent
+        .iter()
+        .map(|node| (&node.rack, &node.machine))
+        .collect();
     let machines = Vec::from_iter(machines);
     let racks = machines.chunk_by(|one, next| one.0 == next.0);
     let named = racks.filter(|rack| rack[0].0.is_some());
-    let beyond_one_rack = machines.len() - named.map(<[_]>::len).max().unwrap_or(0);
-    beyond_one_rack > WAVE_MACHINES.max(node_count / 8)
+    let largest = named.clone().map(<[_]>::len).max().unwrap_or(0);
+    let whole = named.filter(|rack| {
+        rack.len() > 1 && heard_by_rack[rack[0].0] == 0 && silent.len() * 2 < node_count
+    });
+    machines.len() - largest.max(whole.map(<[_]>::len).sum()) > WAVE_MACHINES.max(node_count / 8)
 }
 
 #[cfg(test)]
@@ -101,6 +123,7 @@ mod tests {
         ] {
             let evidence = Evidence {
                 age,
+                has_no_pulse: false,
                 was_refused,
                 witnesses: 5,
                 witnesses_heard,
@@ -109,6 +132,7 @@ mod tests {
                 timeout: 4,
                 timeout_max: 40,
                 is_wave,
+                is_lossy: false,
             };
             assert_eq!(judge(evidence, conditions), expected, "{case}");
         }
@@ -118,6 +142,17 @@ mod tests {
     fn a_suspect_gets_longer_once_three_nodes_are_slow() {
         assert_eq!(timeout(4, vec![9, 9]), 4);
         assert_eq!(timeout(4, vec![9, 2, 3, 9]), 12);
+    }
+
+    #[test]
+    fn a_zone_of_whole_racks_is_no_wave_while_most_nodes_are_left() {
+        let up = Vec::from_iter((0..54).map(|node| Profile {
+            rack: Some((node / 6).to_string()),
+            ..member(node).profile
+        }));
+        assert!(!is_wave(up[..18].iter(), up.iter()));
+        assert!(is_wave(up[..30].iter(), up.iter()));
+        assert!(is_wave(up.iter().step_by(3), up.iter()));
     }
 
     #[test]
@@ -133,9 +168,9 @@ mod tests {
                 rack: (node < in_one_rack).then(|| "a".into()),
                 ..member(node).profile
             };
-            let profiles: Vec<_> = (0..silent).map(profile).collect();
+            let profiles: Vec<_> = (0..nodes).map(profile).collect();
             assert_eq!(
-                is_wave(profiles.iter(), nodes),
+                is_wave(profiles[..silent].iter(), profiles.iter()),
                 expected,
                 "{silent} of {nodes}"
             );

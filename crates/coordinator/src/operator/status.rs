@@ -77,6 +77,7 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
         recoveries_ended: recoveries.ended_count(),
         racks: Box::new(racks(map, inputs.standbys, turn)),
         clocks: clocks::status(map, inputs.view.detector, turn),
+        pulse: turn.pulses.status(turn.now),
         nodes,
     }
 }

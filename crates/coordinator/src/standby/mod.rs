@@ -146,6 +146,8 @@ impl Standby {
                 turn.out.send(from, AdminReply::Done);
             }
             (ToCoordinator::Admin(_), _) => turn.out.send(from, AdminReply::NotActive(self.leader)),
+            (ToCoordinator::Leading { .. }, Step::AskingNodes { .. })
+                if turn.pulses.standing.lossy_leader == Some(from) => {}
             (ToCoordinator::Leading { .. }, Step::Watching { .. } | Step::AskingNodes { .. })
                 if self.leader == Some(from) =>
             {
@@ -230,6 +232,15 @@ impl Standby {
             .ticks_in(|timing| timing.silence() + timing.renewal());
         let may_trust = self.check_store(turn);
         let has_followed = self.has_followed_store(turn.now);
+        let standing = turn.pulses.standing;
+        let is_failing = self.backoff == 0
+            && [standing.silent_leader, standing.lossy_leader].contains(&self.leader);
+        let patience = match (is_failing, standing.is_lossy) {
+            (true, _) => 0,
+            // The silence of a connection then says little, and a healthy coordinator is the better one.
+            (false, true) => turn.config.ticks_in(Timing::doubt) << self.backoff,
+            (false, false) => timeout << self.backoff,
+        };
         match &mut self.step {
             Step::Load { at, leader_is_gone } if turn.ticks >= *at => {
                 turn.out.store.push(StoreRequest::Load);
@@ -238,7 +249,7 @@ impl Standby {
                     leader_is_gone: *leader_is_gone,
                 };
             }
-            Step::Watching { heard } if turn.ticks - *heard > timeout << self.backoff => {
+            Step::Watching { heard } if turn.ticks - *heard > patience => {
                 self.step = Step::Load {
                     at: 0,
                     leader_is_gone: true,

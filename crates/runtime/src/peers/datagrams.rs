@@ -5,6 +5,8 @@
 //! ```
 //! Each thread that sends them has a socket of its own, on the process's peer IP. One of those has the
 //! number of the peer port, and gets the questions. An answer goes to the socket that asked.
+//! The pulse's socket has that number too, so that firewalls need only one port. The kernel hands it the
+//! datagrams whose hello names the second lane.
 //!
 //! Where peers use TLS, the key comes from the session of an open connection between the two, so a
 //! datagram is believed exactly as long as its sender's certificate is. It is signed but not
@@ -18,6 +20,7 @@ use mio::{Interest, Registry, Token};
 use scatterback_protocol::machine::Input;
 use scatterback_protocol::message::{Datagram, Lane, Message};
 use scatterback_protocol::{Addr, ClusterId};
+use socket2::{Domain, SockRef, Socket, Type};
 use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, RwLock, Weak};
@@ -54,7 +57,33 @@ impl Datagrams {
     ) -> io::Result<Datagrams> {
         let mut socket = UdpSocket::bind(listen)?;
         registry.register(&mut socket, token, Interest::READABLE)?;
-        Ok(Datagrams {
+        // Only now, so that this socket is sure to be the first on its port.
+        SockRef::from(&socket).set_reuse_port(listen.port() != 0)?;
+        Ok(Datagrams::new(socket, addr, keyring))
+    }
+
+    /// The second socket on the peer port. It wakes nobody.
+    pub fn for_pulse(
+        (listen, addr): (Addr, Addr),
+        keyring: Option<Keyring>,
+    ) -> io::Result<Datagrams> {
+        let socket = Socket::new(Domain::for_address(listen), Type::DGRAM.nonblocking(), None)?;
+        socket.set_reuse_port(true)?;
+        socket.bind(&listen.into())?;
+        crate::sys::steer_datagrams(&socket, wire::LANE_OFFSET)?;
+        Ok(Datagrams::new(
+            UdpSocket::from_std(socket.into()),
+            addr,
+            keyring,
+        ))
+    }
+
+    pub fn signs(&self) -> bool {
+        self.keyring.is_some()
+    }
+
+    fn new(socket: UdpSocket, addr: Addr, keyring: Option<Keyring>) -> Datagrams {
+        Datagrams {
             socket,
             addr,
             keyring,
@@ -62,7 +91,7 @@ impl Datagrams {
             askers: Vec::new(),
             bytes: Vec::new(),
             items: Vec::new(),
-        })
+        }
     }
 
     /// Whatever is not a member's datagram is dropped without a word.
@@ -93,7 +122,11 @@ impl Datagrams {
         let asker = self.askers.iter().rfind(|it| is_answer && it.0 == to);
         let target = asker.map_or(to, |&(_, source)| source);
         self.bytes.clear();
-        wire::write_hello(Lane::Urgent, self.addr, &mut self.bytes);
+        let lane = match message.datagram() {
+            Some(Datagram::Pulse) => Lane::Bulk,
+            _ => Lane::Urgent,
+        };
+        wire::write_hello(lane, self.addr, &mut self.bytes);
         let payload = wire::write_frame(cluster, message, &mut self.bytes);
         assert!(payload.is_empty() && self.bytes.len() + TAG_BYTES <= BYTES_MAX);
         if let Some(keyring) = &self.keyring {
@@ -158,6 +191,7 @@ mod tests {
     use scatterback_protocol::LogId;
     use scatterback_protocol::lease::Confirm;
     use scatterback_protocol::message::{ToBackup, ToMaster};
+    use scatterback_protocol::pulse::PulseMessage;
 
     const CLUSTER: ClusterId = ClusterId(7);
     const QUESTION: Confirm = Confirm {
@@ -215,6 +249,21 @@ mod tests {
             (senders(&mut port).len(), senders(&mut thread).len()),
             (1, 0)
         );
+    }
+
+    #[test]
+    fn the_pulse_shares_the_peer_port_and_gets_only_its_own_datagrams() {
+        let (mut sender, mut port) = (socket(None, None), socket(None, None));
+        let mut pulse = Datagrams::for_pulse((port.addr, port.addr), None).unwrap();
+        for (message, expected) in [
+            (PulseMessage::Check(LogId(1)).into(), (0, 1)),
+            (PulseMessage::Alive(LogId(1)).into(), (1, 0)),
+            (ToBackup::Confirm(QUESTION).into(), (1, 0)),
+        ] {
+            sender.send(port.addr, CLUSTER, message);
+            let counts = (senders(&mut port).len(), senders(&mut pulse).len());
+            assert_eq!(counts, expected);
+        }
     }
 
     #[test]

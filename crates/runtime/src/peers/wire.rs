@@ -23,6 +23,7 @@ use std::net::Ipv6Addr;
 const MAGIC: &[u8; 4] = b"SCBK";
 /// The magic and the version, which every later version must begin with too.
 const PREAMBLE_BYTES: usize = 6;
+pub const LANE_OFFSET: u32 = PREAMBLE_BYTES as u32 + 4;
 pub const HELLO_BYTES: usize = PREAMBLE_BYTES + 23;
 const HEADER_BYTES: usize = 16;
 pub const GOODBYE: [u8; HEADER_BYTES] = [0; HEADER_BYTES];

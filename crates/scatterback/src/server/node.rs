@@ -239,6 +239,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         .with_clients(flags.client_addr, |node| node.clients())?
         .with_signals()?
         .with_datagrams(listen, addr, peer_tls.as_ref())
+        .with_pulse(listen, addr, peer_tls.as_ref())
         .with_tls(peer_tls, client_tls)
         .with_spinning(spinning)
         .with_page_worker(!flags.yield_cpu);

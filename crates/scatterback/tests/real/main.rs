@@ -19,6 +19,7 @@ mod overload;
 mod page;
 mod program;
 mod proxy;
+mod pulses;
 mod restoring;
 mod rust_client;
 mod secure;

@@ -18,6 +18,7 @@ const EVENTS_MAX: u64 = 20_000_000;
 pub(crate) enum Event {
     Turn(Id),
     ReplicationTurn(Id),
+    Beat(Id),
     Start(Id),
     Input(Incarnation, Box<Input>),
     Packet(Box<Packet>),

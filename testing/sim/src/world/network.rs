@@ -7,7 +7,7 @@ use super::costs::Queue;
 use super::{Id, Incarnation};
 use crate::dice::Dice;
 use scatterback_protocol::machine::Input;
-use scatterback_protocol::message::{Lane, Message, ToBackup};
+use scatterback_protocol::message::{Datagram, Lane, Message, ToBackup};
 use scatterback_protocol::takeover::Read;
 use scatterback_protocol::{Addr, ClusterId, Time};
 use std::collections::BTreeMap;
@@ -57,11 +57,15 @@ pub(super) struct Network {
     /// By sender and receiver: when the last message of each lane arrives.
     last_arrival: [[[Time; 2]; IDS]; IDS],
     links: BTreeMap<(Id, Lane), Queue>,
+    /// By receiver: what is for its pulse, and when that arrives. It wakes nobody, and so needs no event.
+    pulses: [Vec<(Time, Box<Packet>)>; IDS],
 }
 
 /// The sender of administrative requests, which is no process.
 pub const OPERATOR: Id = IDS - 1;
 const IDS: usize = 32;
+/// So many datagrams fit into a socket.
+const SOCKET_DATAGRAMS: usize = 256;
 
 pub fn peer_addr(id: Id) -> Addr {
     Addr::from(([10, 0, 0, id as u8], 9000))
@@ -183,20 +187,34 @@ impl Network {
             Some(Fate::Held) => return self.held.push(*packet),
             Some(Fate::Delayed(most)) => {
                 let delay = cx.rng.up_to(most);
-                return cx.schedule(latency + delay, Event::Packet(packet));
+                return self.carry(cx, latency + delay, packet);
             }
             Some(Fate::Repeated(most)) => {
                 let delay = cx.rng.up_to(most);
-                cx.schedule(latency + delay, Event::Packet(packet.clone()));
+                self.carry(cx, latency + delay, packet.clone());
             }
             None => {}
         }
         if is_datagram {
-            return cx.schedule(latency, Event::Packet(packet));
+            return self.carry(cx, latency, packet);
         }
         let arrival = &mut self.last_arrival[packet.from][packet.to][lane as usize];
         *arrival = (cx.now + latency).max(*arrival);
         cx.schedule(*arrival - cx.now, Event::Packet(packet));
+    }
+
+    /// What has arrived for this process's pulse.
+    pub fn take_pulses(&mut self, id: Id, now: Time) -> impl Iterator<Item = Box<Packet>> {
+        let arrived = self.pulses[id].extract_if(.., move |it| it.0 <= now);
+        arrived.map(|it| it.1)
+    }
+
+    fn carry(&mut self, cx: &mut Context, latency: Duration, packet: Box<Packet>) {
+        if packet.message.datagram() != Some(Datagram::Pulse) {
+            cx.schedule(latency, Event::Packet(packet));
+        } else if self.pulses[packet.to].len() < SOCKET_DATAGRAMS {
+            self.pulses[packet.to].push((cx.now + latency, packet));
+        }
     }
 
     /// Tells a process that its connection to a peer has failed.

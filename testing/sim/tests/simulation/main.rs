@@ -30,6 +30,7 @@ mod on_demand;
 mod once;
 mod overload;
 mod proxies;
+mod pulses;
 mod races;
 mod racks;
 mod ranges;

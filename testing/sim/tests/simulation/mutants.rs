@@ -4,7 +4,7 @@ use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
 use crate::{
     clocks, ends, events, exits, handovers, hidden_pauses, late, limits, losses, messages,
-    old_stores, on_demand, racks, room, second_ends, stranded, torn,
+    old_stores, on_demand, pulses, racks, room, second_ends, stranded, torn,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -125,6 +125,16 @@ fn script(mutant: Mutant) -> Option<Script> {
             return Some((
                 crate::failed_disks::patient,
                 crate::failed_disks::two_disks_hang_and_later_two_servers_die,
+            ));
+        }
+        ConvictUnheard => return Some((pulses::setup, pulses::only_other_nodes_miss_a_pulse)),
+        ConvictOnOldReports => {
+            return Some((pulses::setup, pulses::reports_wait_for_a_busy_coordinator));
+        }
+        NeverPatient => {
+            return Some((
+                pulses::setup,
+                pulses::ever_longer_stalls_hit_one_node_after_another,
             ));
         }
         IgnoreRacks => return Some((racks::four_racks, racks::rack_is_destroyed)),

@@ -1,0 +1,182 @@
+//! What nodes have reported of each other's [pulses](scatterback_protocol::pulse).
+//!
+//! A node is a *suspect* once two living nodes miss it. Its pulse has *stopped* if they still do at
+//! their limits, and it has not answered this coordinator either. Standbys keep track of this too,
+//! since the active coordinator may have failed together with the node.
+
+use crate::store::State;
+use scatterback_probes::Mutant;
+use scatterback_protocol::admin::PulseStatus;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::pulse::{Missed, PulseMessage, Standing, first_report};
+use scatterback_protocol::{LogId, Peak, Time, Timing};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// One observer alone may have a bad link, or be deaf.
+const OBSERVERS_MIN: usize = 2;
+/// When so many suspects have lately come back, all get twice as long as those were away.
+const COMEBACKS: usize = 3;
+
+pub struct Pulses {
+    /// What this coordinator's own pulse last said.
+    pub standing: Standing,
+    timing: Timing,
+    cases: BTreeMap<LogId, Case>,
+    /// How long suspects were away, and when they came back.
+    comebacks: Vec<(Duration, Time)>,
+    patience: Peak,
+    counts: PulseStatus,
+}
+
+#[derive(Default)]
+struct Case {
+    /// Each with whether its limit has passed.
+    observers: BTreeMap<LogId, bool>,
+    silent_since: Time,
+    first_checked: Time,
+    last_checked: Time,
+    answered: Option<Time>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    #[default]
+    Reported,
+    Suspect,
+    /// Since then it has waited only for other suspects, so that a rack's deaths are one event.
+    Overdue(Time),
+    Stopped,
+}
+
+impl Pulses {
+    pub fn new(timing: Timing) -> Pulses {
+        Pulses {
+            standing: Standing::default(),
+            timing,
+            cases: BTreeMap::new(),
+            comebacks: Vec::new(),
+            patience: Peak::default(),
+            counts: PulseStatus::default(),
+        }
+    }
+
+    pub fn suspects(&self) -> impl Iterator<Item = LogId> {
+        (self.cases.keys().copied()).filter(|&log| self.is_suspect(log))
+    }
+
+    pub fn is_suspect(&self, log: LogId) -> bool {
+        (self.cases.get(&log)).is_some_and(|it| it.stage >= Stage::Suspect)
+    }
+
+    pub fn has_stopped(&self, log: LogId) -> bool {
+        (self.cases.get(&log)).is_some_and(|it| it.stage == Stage::Stopped)
+    }
+
+    pub fn status(&self, now: Time) -> PulseStatus {
+        PulseStatus {
+            patience: self.patience(now),
+            ..self.counts
+        }
+    }
+
+    pub fn handle(&mut self, now: Time, message: PulseMessage, out: &mut Outbox) {
+        match message {
+            PulseMessage::Missed(missed) => self.missed(now, missed, out),
+            PulseMessage::Alive(log) => self.answered(now, log),
+            PulseMessage::Beat(_) | PulseMessage::Check(_) => {}
+        }
+    }
+
+    /// The node has answered this coordinator, by a datagram or over a connection.
+    pub fn answered(&mut self, now: Time, log: LogId) {
+        let Some(case) = (self.cases.get_mut(&log)).filter(|_| !Mutant::ConvictUnheard.is_on())
+        else {
+            return;
+        };
+        case.observers.clear();
+        case.answered = Some(now);
+        let (stage, absence) = (std::mem::take(&mut case.stage), now - case.silent_since);
+        // No patience would have saved a node that was away for longer.
+        if stage == Stage::Reported || absence > self.timing.failure_timeout {
+            return;
+        }
+        let has_stopped = stage == Stage::Stopped;
+        tracing::info!(%log, absence_ms = absence.as_millis(), has_stopped, "its pulse is back");
+        self.counts.returned += u64::from(has_stopped);
+        let half_life = self.timing.pulse_half_life();
+        self.comebacks.retain(|&(_, at)| now < at + half_life);
+        self.comebacks.push((absence, now));
+        self.comebacks.sort();
+        if let Some(&(absence, _)) = self.comebacks.iter().nth_back(COMEBACKS - 1)
+            && !Mutant::NeverPatient.is_on()
+        {
+            self.patience.add(absence * 2, now, half_life);
+        }
+    }
+
+    /// Moves each case on, by what the nodes that are alive in this state have said.
+    pub fn review(&mut self, now: Time, state: &State) {
+        for (&log, case) in &mut self.cases {
+            let is_alive = |log| state.live_log(log).is_some();
+            let observers = || case.observers.iter().filter(|it| is_alive(*it.0));
+            if case.stage == Stage::Reported
+                && is_alive(log)
+                && observers().count() >= OBSERVERS_MIN
+            {
+                case.stage = Stage::Suspect;
+                self.counts.missed += 1;
+            }
+            if case.stage == Stage::Suspect
+                && observers().filter(|it| *it.1).count() >= OBSERVERS_MIN
+            {
+                case.stage = Stage::Overdue(now);
+            }
+        }
+        let is_awaited =
+            |(&log, it): (_, &Case)| it.stage == Stage::Suspect && state.live_log(log).is_some();
+        let awaits_others = self.cases.iter().any(is_awaited);
+        for (log, case) in &mut self.cases {
+            if let Stage::Overdue(since) = case.stage
+                && (!awaits_others || now >= since + self.timing.pulse() * 2)
+            {
+                let silence_ms = (now - case.silent_since).as_millis();
+                tracing::info!(%log, silence_ms, "its pulse has stopped");
+                case.stage = Stage::Stopped;
+                self.counts.stopped += 1;
+            }
+        }
+    }
+
+    pub fn forget_old_cases(&mut self, now: Time) {
+        (self.cases).retain(|_, it| now < it.last_checked + self.timing.failure_timeout);
+    }
+
+    fn missed(&mut self, now: Time, missed: Missed, out: &mut Outbox) {
+        let limit = missed.limit.min(self.timing.failure_timeout);
+        let patience = self.patience(now);
+        let case = self.cases.entry(missed.log).or_default();
+        if case.observers.is_empty() || now >= case.last_checked + self.timing.pulse() / 4 {
+            case.last_checked = now;
+            out.send(missed.addr, PulseMessage::Check(missed.log));
+        }
+        let silence = (case.answered).map_or(missed.silence, |at| missed.silence.min(now - at));
+        if silence < first_report(limit) {
+            return;
+        }
+        if case.observers.is_empty() {
+            (case.first_checked, case.silent_since) = (now, now.back_by(silence));
+        }
+        // Reports may have waited here, or on the way. Only one that comes well after the check shows
+        // that the node has had time to answer.
+        let has_had_time = now - case.first_checked >= first_report(limit) / 2
+            || Mutant::ConvictOnOldReports.is_on();
+        let is_overdue = has_had_time && silence >= limit.max(patience);
+        case.observers.insert(missed.observer, is_overdue);
+    }
+
+    fn patience(&self, now: Time) -> Duration {
+        (self.patience.get(now, self.timing.pulse_half_life())).min(self.timing.failure_timeout)
+    }
+}

@@ -1,0 +1,175 @@
+//! The state machine of the pulse's thread.
+
+use super::link::Link;
+use super::pace::Pace;
+use super::{Beat, Loss, Missed, PulseMessage, PulseOrder, Standing};
+use crate::{Addr, ClusterId, LogId, Time, Timing};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const LOSSY: Loss = Loss::percent(5);
+/// With fewer links, a process cannot tell its own loss from a partner's.
+const LINKS_MIN: usize = 3;
+/// A standby replaces a lossy coordinator only if that loses so many times as much as it does.
+const LOSSIER: u32 = 4;
+const CROWDED_SLOWNESS: u32 = 4;
+
+/// Its driver sleeps until a beat is due, hands over all that has arrived, and calls
+/// [`beat`](Pulse::beat). So the thread is woken once for each beat, and not for each datagram.
+pub struct Pulse {
+    timing: Timing,
+    order: PulseOrder,
+    pace: Pace,
+    number: u32,
+    links: BTreeMap<Addr, Link>,
+    /// A standby does not learn when the feature level is raised, but nodes pulse only from then on.
+    has_heard_any: bool,
+    standing: Standing,
+}
+
+type Datagrams = Vec<(Addr, PulseMessage)>;
+
+impl Pulse {
+    /// A process that knows that it shares its core with many others begins slowly, and stays so.
+    pub fn new(timing: Timing, is_crowded: bool) -> Pulse {
+        Pulse {
+            timing,
+            order: PulseOrder::default(),
+            pace: Pace::new(
+                timing,
+                timing.pulse() * if is_crowded { CROWDED_SLOWNESS } else { 1 },
+            ),
+            number: 0,
+            links: BTreeMap::new(),
+            has_heard_any: false,
+            standing: Standing::default(),
+        }
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.order.cluster
+    }
+
+    /// When the next beat is.
+    pub fn due(&self) -> Time {
+        self.pace.due()
+    }
+
+    pub fn obey(&mut self, order: PulseOrder) {
+        if (order.cluster, order.log) != (self.order.cluster, self.order.log) {
+            self.links.clear();
+        }
+        self.links.retain(|_, link| {
+            link.is_chosen = false;
+            order.heeds(link.log)
+        });
+        for &(addr, log) in &order.partners {
+            self.link(addr, log).is_chosen = true;
+        }
+        self.order = order;
+    }
+
+    pub fn hear(&mut self, from: Addr, cluster: ClusterId, it: PulseMessage, out: &mut Datagrams) {
+        match it {
+            _ if cluster != self.order.cluster || cluster == ClusterId::UNKNOWN => {}
+            PulseMessage::Beat(beat) => {
+                self.has_heard_any = true;
+                match self.links.get_mut(&from) {
+                    Some(link) if link.log == beat.log => link.hear(beat),
+                    Some(link) if link.is_chosen => {}
+                    _ if beat.is_chosen && self.order.heeds(beat.log) => {
+                        self.link(from, beat.log).hear(beat)
+                    }
+                    _ => {}
+                }
+            }
+            PulseMessage::Check(log) if Some(log) == self.order.log => {
+                out.push((from, PulseMessage::Alive(log)))
+            }
+            PulseMessage::Check(_) | PulseMessage::Missed(_) | PulseMessage::Alive(_) => {}
+        }
+    }
+
+    /// Returns this process's standing, if that has changed.
+    pub fn beat(&mut self, now: Time, out: &mut Datagrams) -> Option<Standing> {
+        // Whatever has held this thread up may be holding up its partners too. And a standby, which acts
+        // on its own word, may be the one that is cut off.
+        let is_cut_off =
+            self.order.log.is_none() && !self.links.values().any(|it| it.is_heard(self.limit(it)));
+        if self.pace.beat(now) || is_cut_off {
+            self.links.values_mut().for_each(Link::excuse);
+        }
+        if self.order.log.is_none() && !self.has_heard_any {
+            return None;
+        }
+        self.number = self.number.wrapping_add(1);
+        let (interval, own_loss) = (self.pace.interval(), self.own_loss());
+        for (&addr, link) in &mut self.links {
+            let limit = link.limit(interval, self.timing);
+            let beat = Beat {
+                log: self.order.log,
+                number: self.number,
+                interval,
+                is_chosen: link.is_chosen,
+                is_echo: link.is_heard(limit),
+                link_loss: link.inward_loss,
+                own_loss: own_loss.unwrap_or_default(),
+            };
+            out.push((addr, PulseMessage::Beat(beat)));
+            if let Some((observer, log)) = self.order.log.zip(link.log)
+                && let Some(silence) = link.report(limit)
+            {
+                let missed = PulseMessage::Missed(Missed {
+                    log,
+                    addr,
+                    observer,
+                    silence,
+                    limit,
+                });
+                out.extend(self.order.coordinators.iter().map(|&to| (to, missed)));
+            }
+        }
+        let standing = self.judge(own_loss);
+        (self.links).retain(|_, link| link.age(interval, self.timing));
+        (std::mem::replace(&mut self.standing, standing) != standing).then_some(standing)
+    }
+
+    /// Most links lose at least so much.
+    fn own_loss(&self) -> Option<Loss> {
+        let mut losses = Vec::from_iter(self.links.values().filter_map(Link::loss));
+        losses.sort_unstable();
+        (losses.len() >= LINKS_MIN).then(|| losses[(losses.len() - 1) / 2])
+    }
+
+    fn judge(&self, own_loss: Option<Loss>) -> Standing {
+        let leader_if = |holds: &dyn Fn(&Link) -> bool| {
+            let mut links = self.links.iter().filter(|_| self.order.log.is_none());
+            links.find_map(|(&addr, it)| (it.is_chosen && holds(it)).then_some(addr))
+        };
+        let too_lossy = own_loss.map(|own| LOSSY.max(Loss(own.0.saturating_mul(LOSSIER))));
+        Standing {
+            is_lossy: own_loss >= Some(LOSSY),
+            silent_leader: leader_if(&|it| it.has_stopped(self.limit(it))),
+            lossy_leader: leader_if(&|it| too_lossy.is_some_and(|l| it.partners_own_loss() >= l)),
+        }
+    }
+
+    fn limit(&self, link: &Link) -> Duration {
+        link.limit(self.pace.interval(), self.timing)
+    }
+
+    /// The link to this incarnation, which replaces that to any other at its address.
+    fn link(&mut self, addr: Addr, log: Option<LogId>) -> &mut Link {
+        let link = self.links.entry(addr).or_default();
+        if link.log != log {
+            *link = Link::new(log);
+        }
+        link
+    }
+}
+
+impl PulseOrder {
+    fn heeds(&self, log: Option<LogId>) -> bool {
+        self.log.is_none() || log.is_none_or(|log| self.living.contains(&log))
+    }
+}
