@@ -121,6 +121,13 @@ A time that another machine *keeps* also calls for a census at once. Only wall c
 
 In the unit test, 99 of the 100 machines that are up, of 199, drift by an hour, and none is still sure 5 s later. While a split lasts, every node asks all others in each heartbeat.
 
+## Agreement is not transitive
+
+Two unrelated changes shifted the simulator's dice, and a seed of the test with creeping clocks then expired a key 10 s early. The bug was in 0.2.0 too.
+Three fast clocks of seven were 2,001 ms ahead of one right clock, and by an error of measurement 2,000 ms ahead of the other. That made a majority of four with a wrong median.
+Both right nodes corrected themselves to it, so none was left to show the split. Now a node leaves its own wall clock only if a majority of all machines disagrees with that clock.
+The model had missed this, because its clocks are right or wrong by whole hours.
+
 ## The limits
 
 - While the right wall clocks are no majority, the time is wrong if no machine with a right clock has kept it: all that have a time have drifted or stood still together. No node can then see any difference from a healthy cluster with the same machines down,

@@ -185,7 +185,7 @@ impl ClockPanel {
 
     fn judge(&mut self, now: Time, own: Vote, is_over: bool) -> Option<i64> {
         let ballot = self.ballot(own, is_over);
-        let verdict = ballot.verdict(own.kept).or_else(|| {
+        let verdict = ballot.verdict(own).or_else(|| {
             let patience = &mut self.doubt.as_mut()?.patience;
             ballot.last_resort(patience.is_over(&ballot, now, self.timing))
         });

@@ -127,12 +127,19 @@ impl Vote {
 }
 
 impl Ballot {
-    /// The cluster's time, if the votes settle it. `own` is the time that the asker keeps.
+    /// The cluster's time, if the votes settle it. `asker` is one of them.
     ///
     /// Wall clocks decide only as a majority of all machines. So the loss of right machines gives
     /// wrong ones no say: the cluster then goes on from the time that its nodes keep.
-    pub fn verdict(&self, own: Option<i64>) -> Option<i64> {
-        majority(self.walls(), self.machines).or_else(|| {
+    ///
+    /// It also takes such a majority to part the asker from its own wall clock. The median may be a
+    /// wrong clock that some right ones only just agree with.
+    pub fn verdict(&self, asker: Vote) -> Option<i64> {
+        let (walls, own) = (self.walls(), asker.kept);
+        let is_outvoted = is_most(walls.len() - agreeing(&walls, asker.wall), self.machines);
+        let by_walls =
+            majority(walls, self.machines).map(|it| if is_outvoted { it } else { asker.wall });
+        by_walls.or_else(|| {
             let kept = median(self.kept())?;
             let left = own.filter(|&it| !agree(it, kept));
             // A wall clock that bears the asker out may show a correction which its node has yet to
@@ -286,6 +293,24 @@ mod tests {
             [time(4, true), time(4, false), time(5, true)],
             [Some(7), None, None]
         );
+    }
+
+    /// Three of seven clocks creep ahead, and have just left the asker's tolerance but not its neighbour's.
+    #[test]
+    fn a_right_clock_is_not_corrected_by_wrong_ones_with_a_right_one_between() {
+        let vote = |wall| Vote {
+            wall,
+            kept: Some(wall),
+        };
+        for sign in [1, -1] {
+            let ballot = Ballot {
+                votes: [0, 1, 2001, 2001, 2001].map(|it| vote(sign * it)).into(),
+                asked: 5,
+                is_census: true,
+                machines: 7,
+            };
+            assert_eq!(ballot.verdict(vote(0)), Some(0));
+        }
     }
 
     /// Half of the delay would pass for an error of the clock.

@@ -106,7 +106,7 @@ impl Clocks {
         };
         let are_given_up = are_given_up && self.flaw != Some(Flaw::AwaitForEver);
         let last_resort = || ballot.last_resort(are_given_up).filter(|_| !me.is_sure);
-        let verdict = ballot.verdict(me.kept.map(ms)).or_else(last_resort);
+        let verdict = ballot.verdict(vote(me)).or_else(last_resort);
         let flawed = match self.flaw {
             Some(Flaw::TakeAnyKeptTime) => heard.filter_map(|it| it.kept).next(),
             Some(Flaw::ServeWithoutTime) => Some(me.wall),
