@@ -473,12 +473,22 @@ impl Backup {
             None if refuses_copies(self.membership, &self.seals, order.log) => {
                 CopyOutcome::CannotStore
             }
+            None if self.awaits_twin(order) => CopyOutcome::Working,
             None => {
                 self.copies.order(now, requester, order);
                 CopyOutcome::Working
             }
         };
         self.report_copy(requester, order, outcome, out);
+    }
+
+    /// A file is linked only when it would itself count as a copy, and has its directory.
+    fn awaits_twin(&mut self, order: &CopyOrder) -> bool {
+        let twin = (order.twin).and_then(|log| self.catalog.complete(log, &order.segment));
+        twin.map(|(key, _)| key).is_some_and(|key| {
+            self.vouch_for(key) != CopyOutcome::Held
+                || self.directories.get(key, order.segment).is_some()
+        })
     }
 
     /// A file that is here already counts as a copy once it is synced, and this process has written

@@ -36,6 +36,8 @@ pub struct Stored {
 #[derive(Clone, Debug)]
 pub struct Place {
     pub file: Key,
+    /// The log that first wrote the segment, whose id seeds its directory.
+    pub author: LogId,
     pub records_start: usize,
     /// Where the directory of just that segment may be. It is empty if the file has none.
     pub directory: Range<usize>,
@@ -127,7 +129,8 @@ impl Catalog {
         stored.replica = Some(Replica {
             segment,
             state,
-            has_digest: header.digest_length > 0,
+            // A linked file may have the digest of the log that wrote it.
+            has_digest: header.digest_length > 0 && header.log == key.log,
         });
         header.records_start()
     }
@@ -256,6 +259,13 @@ impl Catalog {
         })
     }
 
+    /// A complete file of just these bytes.
+    pub fn complete(&self, log: LogId, wanted: &SegmentInfo) -> Option<(Key, &Stored)> {
+        self.of_segment(log, wanted.id).find(|(_, stored)| {
+            stored.is_complete() && stored.replica().is_some_and(|it| it.segment == *wanted)
+        })
+    }
+
     /// A file that should hold these bytes, and where in it they start.
     pub fn covering(&self, log: LogId, wanted: &SegmentInfo) -> Option<(Key, usize)> {
         self.of_segment(log, wanted.id).find_map(|(key, stored)| {
@@ -271,12 +281,14 @@ impl Catalog {
             .of_segment(log, wanted.id)
             .filter_map(|(file, stored)| {
                 let replica = stored.replica.as_ref().filter(|it| it.covers(wanted))?;
-                let records_start = stored.header.as_ref()?.records_start();
+                let header = stored.header.as_ref()?;
+                let records_start = header.records_start();
                 let records_end = records_start + wanted.length as usize;
                 let has_directory = stored.is_complete() && replica.segment.length == wanted.length;
                 let file_end = if has_directory { stored.file_bytes } else { 0 };
                 Some(Place {
                     file,
+                    author: header.log,
                     records_start,
                     directory: records_end..file_end.max(records_end),
                 })

@@ -479,6 +479,7 @@ fn copy_order(segment: SegmentInfo, digest: &'static [u8]) -> CopyOrder {
         digest: digest.into(),
         is_urgent: false,
         skips_rests: false,
+        twin: None,
     }
 }
 
@@ -639,6 +640,10 @@ impl Rig {
                     .files
                     .remove(from)
                     .ok_or(std::io::ErrorKind::NotFound)?;
+                self.files.insert(to.clone(), file);
+            }
+            DiskOp::Link { from, to } => {
+                let file = self.files.get(from).ok_or(missing)?.clone();
                 self.files.insert(to.clone(), file);
             }
             DiskOp::Delete(file) => drop(self.files.remove(file)),

@@ -188,6 +188,10 @@ impl Active {
                 let (balancer, store, inputs) = self.balancing();
                 balancer.consider(offer, store, inputs, turn);
             }
+            ToCoordinator::Woken { log, earlier } => {
+                let (balancer, store, inputs) = self.balancing();
+                balancer.claimed((log, earlier), store.draft(), inputs, turn);
+            }
             ToCoordinator::Watching(build) => self.answer_standby(from, build, turn),
             ToCoordinator::Admin(request) => {
                 let reply = self.administer(request, turn);

@@ -44,7 +44,7 @@ mod tail;
 mod turn;
 
 pub use disk_log::{Revision, RevisionId, SideBuffer};
-pub use log::{Config, Gap, Log, RunningCommit};
+pub use log::{Config, Gap, Log, Prefix, RunningCommit};
 pub use memory::{AppendError, Usage};
 pub use observers::{CaptureStep, OrphanCandidate, OrphanCandidates, ReceiptCursor, decision_key};
 pub use remains::Remains;

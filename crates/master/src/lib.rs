@@ -8,6 +8,7 @@
 //! | `slots`, `slot_set` | which slots are served |
 //! | `takeover` | pulling inherited slots from their sources |
 //! | `migrating` | being such a source, while slots move away |
+//! | `woken` | keeping the memory of a master that was wrongly declared dead |
 //! | `overload` | noticing that writes are slow to be saved |
 
 mod migrating;
@@ -16,10 +17,12 @@ mod replication;
 mod slot_set;
 mod slots;
 mod takeover;
+mod woken;
 
 pub use takeover::{Service, Takeovers};
+pub use woken::Estate;
 
-use scatterback_log::Log;
+use scatterback_log::{Log, Prefix};
 use scatterback_probes::Mutant;
 use scatterback_protocol::admin::Figures;
 use scatterback_protocol::clocks::Certainty;
@@ -53,6 +56,8 @@ pub struct Master {
     takeovers: takeover::Takeovers,
     early_manifests: BTreeMap<LogId, EarlyManifest>,
     inherited_until: Time,
+    /// Only while a woken master has dormant slots.
+    claim: Option<woken::Claim>,
     overload: overload::Overload,
     /// Beyond this, writes are held until the backups catch up.
     unsaved_bytes_max: usize,
@@ -106,6 +111,7 @@ impl Master {
             overload: Default::default(),
             early_manifests: BTreeMap::new(),
             inherited_until: Time(0),
+            claim: None,
             takeovers: takeover::Takeovers::new(
                 me.log,
                 memory_bytes,
@@ -134,9 +140,28 @@ impl Master {
         self.inherited_until
     }
 
-    /// Ends the master. The caller frees its log's memory a little in each turn.
-    pub fn into_remains(self) -> scatterback_log::Remains {
-        self.log.into_remains()
+    /// Ends the master.
+    pub fn into_estate(mut self, map: &ClusterMap) -> Estate {
+        Estate {
+            earlier: self.me.log,
+            segments: self.replication.into_segments(&mut self.log, map),
+            log: self.log,
+        }
+    }
+
+    /// Makes a new master a woken one. Gives the estate back if none of its slots could return.
+    pub fn inherit(&mut self, estate: Estate, map: &ClusterMap, now: Time) -> Option<Estate> {
+        let slots = estate.slots(self.me.log, map);
+        if slots.is_empty() {
+            return Some(estate);
+        }
+        tracing::info!(log = %estate.earlier, "keeping its keys, in case their slots return");
+        self.log = estate.log;
+        let (prefix, revision) = Prefix::roll_back(&mut self.log, &slots);
+        self.takeovers.set_kept(prefix);
+        (self.replication).inherit(estate.segments, revision, &mut self.log, now);
+        self.claim = Some(woken::Claim::new(estate.earlier, now, self.timing));
+        None
     }
 
     /// None if the slot is not this master's.
@@ -168,7 +193,7 @@ impl Master {
         !self.slots.migrating_out().is_empty()
     }
 
-    /// Once true, the node must drop this master and all its keys.
+    /// Once true, the node must end this master.
     pub fn is_dead(&self, map: &ClusterMap) -> bool {
         self.is_sealed || map.alive(self.me.id, self.me.log).is_none()
     }
@@ -316,6 +341,11 @@ impl Master {
 
     /// Called first, and then whenever the map has changed.
     pub fn follow_map(&mut self, turn: &mut Turn) {
+        if woken::comes_too_late(self.me.log, &self.log, turn.map) {
+            tracing::warn!("slots have returned after their keys were dropped; ending this log");
+            self.is_sealed = true;
+            return;
+        }
         self.replication.follow_map(turn);
         // A store that forgot the end of a wait for copies would leave this log out of the sources.
         if self.slots.would_gain(self.me.log, turn.map) || self.takeovers.await_copies() {
@@ -323,8 +353,9 @@ impl Master {
         }
         let newest_move = |slots: &slots::Slots| slots.migrating_out().keys().next_back().copied();
         let earlier = newest_move(&self.slots);
-        self.slots
-            .follow_map(self.me.log, &mut self.log, &mut self.takeovers, turn);
+        let logs = (self.me.log, self.claim.as_ref().map(|it| it.earlier));
+        (self.slots).follow_map(logs, &mut self.log, &mut self.takeovers, turn);
+        self.claim.take_if(|_| !self.slots.has_dormant());
         if newest_move(&self.slots) > earlier {
             self.writes_held_until = None;
         }
@@ -424,6 +455,9 @@ impl Master {
     /// replay. Both halves return when they want the next turn.
     pub fn prepare(&mut self, turn: &mut Turn) -> Time {
         self.writes_held_until.take_if(|until| turn.now >= *until);
+        if self.claim.take_if(|it| it.has_lapsed(turn.now)).is_some() {
+            self.follow_map(turn);
+        }
         self.take_manifests(turn);
         for revision in self
             .replication
@@ -462,6 +496,14 @@ impl Master {
                 self.takeovers
                     .ask(&mut self.log, self.replication.durable_mark(), turn),
             );
+        // Its slots would stop while it could not save writes, or did not know the time.
+        let claim = self
+            .claim
+            .as_mut()
+            .filter(|_| may_expire && !are_disks_full);
+        let deadline = claim.map_or(deadline, |it| {
+            deadline.min(it.ask(self.me.log, self.timing, turn))
+        });
         if has_more {
             turn.now
         } else {

@@ -1,6 +1,7 @@
 //! The master's slots: which of them it serves, and which it only keeps for their next owner.
 
 use crate::Turn;
+use crate::migrating::Outgoing;
 use crate::slot_set::SlotSet;
 use crate::takeover::Takeovers;
 use scatterback_log::{Log, SlotState};
@@ -15,10 +16,12 @@ pub struct Slots {
     assignments: BTreeSet<AssignmentId>,
     /// Those that are wholly served. This is all that most requests look at.
     open: SlotSet,
-    /// Those that the log has entries for: its own, and those that are migrating away.
+    /// Those that the log has entries for: its own, and those that are migrating away or dormant.
     kept: SlotSet,
     /// Other masters' assignments that have this log as a source.
-    migrating_out: BTreeMap<AssignmentId, SlotRange>,
+    migrating_out: BTreeMap<AssignmentId, Outgoing>,
+    /// How many of the kept slots are only there in case they return to this woken master.
+    dormant_count: usize,
 }
 
 impl Slots {
@@ -36,10 +39,14 @@ impl Slots {
     }
 
     pub fn kept_count(&self) -> usize {
-        self.kept.len()
+        self.kept.len() - self.dormant_count
     }
 
-    pub fn migrating_out(&self) -> &BTreeMap<AssignmentId, SlotRange> {
+    pub fn has_dormant(&self) -> bool {
+        self.dormant_count > 0
+    }
+
+    pub fn migrating_out(&self) -> &BTreeMap<AssignmentId, Outgoing> {
         &self.migrating_out
     }
 
@@ -50,7 +57,14 @@ impl Slots {
     }
 
     /// The map may have skipped any number of versions, so this compares states and not changes.
-    pub fn follow_map(&mut self, me: LogId, log: &mut Log, takeovers: &mut Takeovers, turn: &Turn) {
+    /// `earlier` is the dead log whose memory this master has kept.
+    pub fn follow_map(
+        &mut self,
+        (me, earlier): (LogId, Option<LogId>),
+        log: &mut Log,
+        takeovers: &mut Takeovers,
+        turn: &Turn,
+    ) {
         let old = std::mem::take(self);
         // Slots that may still have to be marked as owned in the log. They are kept as ranges and
         // not by id, because assignments are cut when slots move, and merged when sources are
@@ -76,10 +90,12 @@ impl Slots {
                 }
                 self.assignments.insert(assignment.id);
             } else if let Some(source) = assignment.sources.iter().find(|it| it.log == me) {
-                if !old.migrating_out.contains_key(&assignment.id) {
+                let goes_home = source.is_complete || assignment.is_return();
+                let mut outgoing = old.migrating_out.get(&assignment.id).copied();
+                if outgoing.is_none() {
                     // Nothing may change in them any more, not even by expiry.
                     log.adopt(slots, source.epoch, SlotState::Replaying);
-                    if assignment.sources.len() > 1 && !source.is_complete {
+                    if assignment.sources.len() > 1 && !goes_home {
                         // A replay may have been cut short, and only finishing it lets its buffers
                         // be cleaned.
                         log.finish_replay();
@@ -88,11 +104,18 @@ impl Slots {
                         }
                     }
                 }
-                some_go_home |= assignment.sources.len() > 1 && source.is_complete;
-                self.migrating_out.insert(assignment.id, slots);
+                some_go_home |= assignment.sources.len() > 1 && goes_home;
+                let outgoing = *outgoing.get_or_insert_with(|| Outgoing {
+                    slots,
+                    only_above: (assignment.is_return())
+                        .then(|| takeovers.written_above(slots.first)),
+                });
+                self.migrating_out.insert(assignment.id, outgoing);
                 if Mutant::ServeWhileMigrating.is_on() {
                     self.open(slots);
                 }
+            } else if earlier.is_some_and(|it| assignment.epoch_of_return(it, me).is_some()) {
+                self.dormant_count += slots.count();
             } else {
                 continue;
             }

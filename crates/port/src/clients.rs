@@ -240,6 +240,10 @@ impl Clients {
             }
             connection.is_in_doubt() || connection.session.fence.is_some()
         });
+        // A slot may return with the epoch that it has now, which blocked clients would not notice.
+        for client in self.connections.ids() {
+            self.schedule(client);
+        }
         self.sweeper = Sweeper::default();
         self.shared.pubsub.abandon_log();
         self.latencies.abandon_unsaved();

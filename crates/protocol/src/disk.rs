@@ -81,6 +81,12 @@ pub enum DiskOp {
         from: FileName,
         to: FileName,
     },
+    /// Gives a file a second name, which no file has yet. Deleting one name, or creating a file in
+    /// its place, leaves the other as it is.
+    Link {
+        from: FileName,
+        to: FileName,
+    },
     /// The file must exist. A gap before `offset` reads as zeros. A loss of power may tear a write,
     /// but not within a 512-byte sector.
     Write {

@@ -132,6 +132,24 @@ pub struct Assignment {
     pub awaits_copies: bool,
 }
 
+impl Assignment {
+    /// The slot epoch with which these slots may return to the log `woken`, whose master still has
+    /// the memory of the dead log `earlier`. That log must have had all of their data. Once this is
+    /// None, it stays so (rule: woken-memory-is-a-prefix).
+    pub fn epoch_of_return(&self, earlier: LogId, woken: LogId) -> Option<AssignmentId> {
+        let sources = self.sources.iter().map(|it| (it.log, it.epoch));
+        let mut logs = sources.chain([(self.log, self.epoch)]);
+        let (_, epoch) = logs.next().filter(|&(first, _)| first == earlier)?;
+        let is_plain = !self.awaits_copies && self.sources.iter().all(|it| !it.is_complete);
+        (is_plain && logs.all(|(log, _)| log != woken)).then_some(epoch)
+    }
+
+    /// Whether the slots have returned in that way. Only then is a slot epoch used again.
+    pub fn is_return(&self) -> bool {
+        (self.sources.first()).is_some_and(|first| first.epoch == self.epoch)
+    }
+}
+
 /// The entries that a log holds for an earlier assignment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Source {

@@ -599,6 +599,15 @@ pub enum ToCoordinator {
         #[n(1)]
         assignment: AssignmentId,
     },
+    /// The master of `log` has kept the memory of its node's `earlier` log, and is ready to get that
+    /// log's slots back.
+    #[n(60)]
+    Woken {
+        #[n(0)]
+        log: LogId,
+        #[n(1)]
+        earlier: LogId,
+    },
     /// From a node's watcher to every coordinator: the process that joined with this secret's hash
     /// has exited.
     #[n(18)]
@@ -684,6 +693,9 @@ pub struct CopyOrder {
     /// The next failure would cost much, so the backup does not rest between chunks.
     #[cbor(n(6), default)]
     pub skips_rests: bool,
+    /// An earlier log of the same node had this segment, so a replica of that log will do.
+    #[n(7)]
+    pub twin: Option<LogId>,
 }
 
 impl CopyOrder {

@@ -137,6 +137,9 @@ pub struct DirectoryRuns {
     pub checksum: u32,
     #[cbor(n(4), with = "blob")]
     pub runs: Bytes,
+    /// The log whose id seeds the hashes, if the segment was first written by an earlier one.
+    #[n(5)]
+    pub author: Option<LogId>,
 }
 
 /// The answer to [`ReadPart::Entries`].

@@ -266,6 +266,9 @@ impl DataDir {
             }
             DiskOp::Create(name) => self.create(name)?,
             DiskOp::Rename { from, to } => self.rename(from, to)?,
+            DiskOp::Link { from, to } => {
+                fs::hard_link(self.path.join(&**from), self.path.join(&**to))?
+            }
             DiskOp::Write {
                 file,
                 offset,
@@ -318,8 +321,12 @@ impl DataDir {
     }
 
     fn create(&self, name: &FileName) -> io::Result<()> {
-        self.open_anew(name, true)?;
         let path = self.path.join(&**name);
+        // Truncating would empty the file under its other names too.
+        if fs::symlink_metadata(&path).is_ok_and(|it| it.nlink() > 1) {
+            fs::remove_file(&path)?;
+        }
+        self.open_anew(name, true)?;
         // No sync of this folder would make the name last that a link leads to.
         if path.is_symlink()
             && let Some(folder) = fs::canonicalize(path)?.parent()

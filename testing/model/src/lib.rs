@@ -19,3 +19,4 @@ pub mod late;
 pub mod leases;
 pub mod quorum;
 pub mod recording;
+pub mod woken;

@@ -31,6 +31,12 @@ listed_enum! {
         /// Tombstones took a replay beyond its limit, and it got a loan of memory for them.
         ReplayBorrowed,
         ReplayedEntryShed,
+        /// A master that was declared dead got slots back that it still had in memory.
+        SlotsReturnedToWoken,
+        UnsavedWriteUndone,
+        /// What such a write had replaced was no longer in memory.
+        WokenSlotInDoubt,
+        ReplicaLinked,
         HeadAbandoned,
         /// Reads did without a late backup, on the word of other backups' clocks.
         ConfirmedByClocks,

@@ -322,6 +322,24 @@ listed_enum! {
         ServeTornTransactions,
         /// A value that is made from one with ties has none (rule: no-torn-transactions).
         ChangeDropsTies,
+        /// A woken master keeps its unsaved writes (rule: woken-memory-is-a-prefix).
+        WokenKeepsUnsaved,
+        /// It replays none of them, although the log ends after them (rule: woken-memory-is-a-prefix).
+        WokenSkipsTheEnd,
+        /// It takes a key to be absent whose saved entry has been cleaned away
+        /// (rule: woken-memory-is-a-prefix).
+        WokenHasNoDoubts,
+        /// An heir tells a woken master of none of its writes (rule: woken-memory-is-a-prefix).
+        HeirKeepsItsWrites,
+        /// A woken master has its earlier log dropped before the segments are part of its new one
+        /// (rule: woken-memory-is-a-prefix).
+        DropSourcesUnlinked,
+        /// Slots return to a master that remembers what an operator has given up
+        /// (rule: woken-memory-is-a-prefix).
+        ReturnDespiteGap,
+        /// An inherited segment's directory is searched with the hash of another log
+        /// (rule: every-entry-has-a-cell).
+        IgnoreAuthor,
         /// The scrubber leaves a missing or wrong directory as it is
         /// (rule: directories-are-scrubbed).
         NoDirectoryScrubbing,

@@ -179,7 +179,7 @@ impl DeadLogs {
         if let ReadPart::Directory(slots) = &request.read.part
             && let Some(runs) = self.runs.get(name, now)
         {
-            out.send(request.owner, select_runs(runs, slots, &request.read));
+            out.send(request.owner, select_runs(runs, slots, &request));
         } else if let ReadPart::Key { block, .. } = request.read.part
             && let Some(table) = self.block_tables.get(name, now)
         {
@@ -257,10 +257,10 @@ impl DeadLogs {
 
     fn directory_read(&mut self, name: Name, bytes: Bytes, now: Time, out: &mut Outbox) {
         let requests = self.for_directory.remove(&name).unwrap_or_default();
-        let Some(Request { read, .. }) = requests.first() else {
+        let Some(Request { read, place, .. }) = requests.first() else {
             return;
         };
-        match Directory::parse(read.source, read.segment, &bytes) {
+        match Directory::parse(place.author, read.segment, &bytes) {
             Some(directory) => self.answer_all(name, Some(directory), requests, now, out),
             None => (requests.into_iter()).for_each(|it| self.await_segment(it, now, out)),
         }
@@ -337,9 +337,9 @@ impl DeadLogs {
                 others.push(*request);
             }
         }
-        if let Some(Request { read, .. }) = others.first() {
+        if let Some(Request { read, place, .. }) = others.first() {
             Mark::DirectoryRebuilt.hit();
-            let mut builder = Builder::new(read.source);
+            let mut builder = Builder::new(place.author);
             builder.add(segment.bytes());
             self.answer_all(name, builder.finish(read.segment), others, now, out);
         }
@@ -411,7 +411,7 @@ fn enlist(requests: &mut Vec<Request>, request: Request) -> bool {
     is_first
 }
 
-fn select_runs(all: &Runs, slots: &[SlotRange], read: &Read) -> ToMaster {
+fn select_runs(all: &Runs, slots: &[SlotRange], Request { read, place, .. }: &Request) -> ToMaster {
     let runs = all.select(slots);
     let share = runs.words() as f64 / all.words().max(1) as f64;
     ToMaster::Directory(DirectoryRuns {
@@ -420,6 +420,7 @@ fn select_runs(all: &Runs, slots: &[SlotRange], read: &Read) -> ToMaster {
         entry_bytes: (f64::from(read.segment.length) * share) as u32,
         checksum: checksum(runs.bytes()),
         runs: runs.bytes().clone(),
+        author: Some(place.author).filter(|&author| author != read.source),
     })
 }
 

@@ -2,7 +2,9 @@
 //!
 //! In doubt, a file is taken to hold less (rule: keep-while-needed).
 
-use scatterback_format::replica::{Block, Closing, HeadHeader, Header, Key, Unread, Watermark};
+use scatterback_format::replica::{
+    Block, Closing, HeadHeader, Header, Key, Kind, Unread, Watermark,
+};
 use scatterback_probes::Mutant;
 use scatterback_protocol::ClusterId;
 use scatterback_protocol::checksum::checksum;
@@ -41,13 +43,17 @@ pub fn identify(key: Key, file: &[u8], whole: bool, setting: Setting) -> Content
         Err(_) => return Contents::Damaged,
     };
     let is_ours = cluster == ClusterId::UNKNOWN || cluster == header.cluster;
+    // A copy may be a second name for a complete replica of an earlier log.
+    let is_link = matches!(key.kind, Kind::Copy { .. }) && header.log < key.log;
     if !is_ours
-        || (header.log, header.segment) != (key.log, key.segment)
+        || header.segment != key.segment
+        || header.log != key.log && !is_link
         || whole && !has_its_digest(&header, file)
     {
         return Contents::Damaged;
     }
-    match (Closing::read_from(file), &header.head) {
+    let head = header.head.as_ref().filter(|_| !is_link);
+    match (Closing::read_from(file), head) {
         (Ok(Closing(segment)), head) => {
             if segment.id != key.segment || whole && !has_its_records(&header, segment, file) {
                 return Contents::Damaged;

@@ -8,6 +8,9 @@
 //! The exception is a copy that replaces a damaged file of the same name. That file may only have
 //! failed one read, and be the last there is. So it is not touched until the whole segment is in
 //! memory (rule: keep-while-needed).
+//!
+//! A woken master's segment may be here already, as a replica of its earlier log. That file, the
+//! copy's *twin*, is then only given a second name. If that fails, the copy is fetched like any other.
 
 use crate::catalog::{Catalog, Stored};
 use crate::directories::Directories;
@@ -69,6 +72,9 @@ enum Source {
 
 enum Stage {
     Queued,
+    /// It has a twin, which is to be linked.
+    Linkable,
+    Linking,
     Fetching(Retry),
     Fetched(Bytes),
     /// All of the segment is synced, and only the closing block is missing.
@@ -89,6 +95,12 @@ pub struct Ended {
 /// The file that an order makes.
 pub fn file_of(order: &CopyOrder) -> Key {
     Key::copy(order.log, order.segment, !order.digest.is_empty())
+}
+
+/// The sound file of an earlier log that holds just what the order asks for.
+fn twin_of<'a>(order: &CopyOrder, catalog: &'a Catalog) -> Option<(Key, &'a Stored)> {
+    let twin = catalog.complete(order.twin?, &order.segment);
+    twin.filter(|(_, stored)| stored.is_verified())
 }
 
 impl Copies {
@@ -154,9 +166,10 @@ impl Copies {
     /// bytes are spared, and take the room first.
     pub fn fail_for_lack_of_room(&mut self, room: impl Fn(Purpose) -> u64) -> Vec<Ended> {
         let is_fetched = |job: &Job| job.received >= job.order.segment.length;
+        let needs_room = |job: &Job| !is_fetched(job) && job.order.twin.is_none();
         let mut taken = self.jobs.values().filter(|job| is_fetched(job)).count() as u64;
         let mut refused = Vec::new();
-        for (&key, job) in self.jobs.iter().filter(|(_, job)| !is_fetched(job)) {
+        for (&key, job) in self.jobs.iter().filter(|(_, job)| needs_room(job)) {
             match taken < room(job.order.purpose) {
                 true => taken += 1,
                 false => refused.push(key),
@@ -184,6 +197,11 @@ impl Copies {
             );
             !(is_ready && catalog.get(key).is_some_and(is_sound))
         });
+        for (&key, job) in &mut self.jobs {
+            if matches!(job.stage, Stage::Queued | Stage::Linkable) && !awaits_deletion(key) {
+                job.prepare_link(key, catalog);
+            }
+        }
         let jobs = self.jobs.iter_mut();
         let (mut queued, running): (Vec<_>, Vec<_>) =
             jobs.partition(|(_, job)| matches!(job.stage, Stage::Queued));
@@ -316,6 +334,7 @@ impl Copies {
                 pace.copies_rest_until(job.order.purpose)
             }
             Stage::Fetched(_) | Stage::Complete => now,
+            Stage::Linkable if twin_of(&job.order, catalog).is_some() => now,
             _ => Time::NEVER,
         };
         let is_ready = |job: &Job| ready_at(job) <= now;
@@ -332,7 +351,10 @@ impl Copies {
         let first = ready.min_by_key(|(_, job)| job.turn);
         let (&key, job) = first.expect("the class has a job");
         let header = catalog.get(key).and_then(|stored| stored.header());
-        let ops = job.next_write(key, header.expect("a running copy is in the catalog"));
+        let ops = match twin_of(&job.order, catalog) {
+            Some((twin, _)) => job.link(twin, key),
+            None => job.next_write(key, header.expect("a running copy is in the catalog")),
+        };
         self.lane = Lane::Writing(key);
         scheduler.start(now, class, DiskLane::Background, ops, out);
         Time::NEVER
@@ -350,10 +372,16 @@ impl Copies {
             Lane::Orphaned => return None,
             Lane::Idle => unreachable!("the background lane had a job"),
         };
-        if results.iter().any(Result::is_err) {
-            return self.end(key, CopyOutcome::CannotStore);
-        }
         let job = self.jobs.get_mut(&key).expect("the write is no orphan");
+        match (&job.stage, results.iter().all(Result::is_ok)) {
+            (Stage::Linking, true) => return self.end(key, CopyOutcome::Held),
+            (Stage::Linking, false) => {
+                (job.stage, job.order.twin) = (Stage::Queued, None);
+                return None;
+            }
+            (_, false) => return self.end(key, CopyOutcome::CannotStore),
+            (_, true) => {}
+        }
         scheduler.pace().copied(now, job.order.purpose);
         job.stage = match job.stage {
             Stage::Writing { closes: true } => return self.end(key, CopyOutcome::Held),
@@ -401,6 +429,27 @@ impl Job {
     /// Clients are waiting for the ends of dead logs, and for urgent copies, so those never rest.
     fn rests(&self) -> bool {
         self.order.class() > DiskClass::Replay && !self.order.skips_rests
+    }
+
+    /// Enters the copy in the catalog as its twin is there, or has it fetched if it has no twin.
+    fn prepare_link(&mut self, key: Key, catalog: &mut Catalog) {
+        let twin = twin_of(&self.order, catalog);
+        match twin.and_then(|(_, it)| Some((it.header()?.clone(), it.file_bytes()))) {
+            Some((header, file_bytes)) => {
+                catalog.begin(key, header);
+                catalog.grow(key, file_bytes);
+                self.stage = Stage::Linkable;
+            }
+            None => (self.stage, self.order.twin) = (Stage::Queued, None),
+        }
+    }
+
+    fn link(&mut self, twin: Key, key: Key) -> Vec<DiskOp> {
+        assert!(matches!(self.stage, Stage::Linkable), "it is never fetched");
+        Mark::ReplicaLinked.hit();
+        self.stage = Stage::Linking;
+        let (from, to) = (twin.file_name(), key.file_name());
+        vec![DiskOp::Link { from, to }, DiskOp::SyncFolder]
     }
 
     fn receive(&mut self, chunk: Bytes) {
@@ -479,6 +528,7 @@ mod tests {
             digest: Bytes::new(),
             is_urgent: false,
             skips_rests: false,
+            twin: None,
         }
     }
 

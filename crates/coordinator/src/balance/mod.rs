@@ -13,6 +13,7 @@
 //! | [`selection`] | the decision which slots those are |
 //! | [`preferred_owners`] | whose slots they were, for when a node returns |
 //! | [`failback`] | returning them before they have been copied |
+//! | [`returns`] | returning them to a node that was wrongly declared dead, and still has them |
 //! | [`reserve`] | how far each master may grow, so that there is room for dead masters' data |
 
 mod failback;
@@ -20,6 +21,7 @@ mod freshness;
 mod load;
 mod preferred_owners;
 mod reserve;
+mod returns;
 mod selection;
 mod survey;
 
@@ -35,6 +37,7 @@ use failback::EarlyFailback;
 use freshness::Freshness;
 use load::{ClusterLoad, MOVE_BYTES_MAX, MOVES_PER_LEAVER_MAX, NodeLoad, Reason};
 use preferred_owners::PreferredOwners;
+use returns::Returns;
 use scatterback_probes::Mark;
 use scatterback_protocol::map::{Assignment, ClusterMap, Duty, Source};
 use scatterback_protocol::message::{SlotLoad, ToNode};
@@ -66,6 +69,7 @@ pub struct Offer<'a> {
 pub struct Balancer {
     owners: PreferredOwners,
     freshness: Freshness,
+    returns: Returns,
     /// A donor that was asked, or had nothing to give, is left alone for a while.
     resting: Penalties<NodeId>,
     /// The nodes that have got slots back since no master was last overloaded.
@@ -132,7 +136,9 @@ impl Balancer {
         if store.draft().map.members[&node].duty != Duty::Full {
             self.owners.follow_map(&store.draft().map, turn.now);
         }
-        if self.fail_back_early(offer, store, inputs, turn) {
+        if self.returns.consider(offer, store, inputs, turn)
+            || self.fail_back_early(offer, store, inputs, turn)
+        {
             return;
         }
         // The donor's figures are those of before these moves, so only a leaver can go round again.
@@ -163,6 +169,17 @@ impl Balancer {
         }
         // Another donor may have been quicker, which says nothing against this one.
         self.resting.forgive(&node);
+    }
+
+    /// See [`Returns::claimed`].
+    pub fn claimed(
+        &mut self,
+        logs: (LogId, LogId),
+        draft: &State,
+        inputs: Inputs,
+        turn: &mut Turn,
+    ) {
+        self.returns.claimed(logs, draft, inputs, turn);
     }
 
     /// Says whether the copying of an assignment that has just been replayed should be put off.

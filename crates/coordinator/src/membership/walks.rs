@@ -15,9 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Walks {
     /// A node's report that it has been walked stands until the next is overdue.
     walked_until: Ticks,
-    /// The map's version, and its newest slot epoch.
+    /// The map's version, and the newest assignment that it has had.
     version: u64,
-    epoch: Option<AssignmentId>,
+    newest: Option<AssignmentId>,
     has_unowned_slots: bool,
     masters: BTreeMap<LogId, Master>,
 }
@@ -60,7 +60,7 @@ impl Walks {
             let gains = &mut self.masters.entry(member.log).or_default().unreported_gains;
             gains.extend(is_first.then_some((map.version, None)));
         }
-        for it in map.assignments().filter(|it| Some(it.epoch) > self.epoch) {
+        for it in map.assignments().filter(|it| Some(it.id) > self.newest) {
             let Some(owner) = self.masters.get_mut(&it.log) else {
                 continue;
             };
@@ -68,7 +68,7 @@ impl Walks {
             owner.unreported_gains.extend(gains);
         }
         self.version = map.version;
-        self.epoch = map.assignments().map(|it| it.epoch).max();
+        self.newest = self.newest.max(map.assignments().map(|it| it.id).max());
         self.has_unowned_slots = map.assignments().any(|it| map.owner(it).is_none());
     }
 

@@ -228,6 +228,7 @@ impl Copies {
                 digest: wanted.digest.clone(),
                 is_urgent: false,
                 skips_rests,
+                twin: None,
             };
             let Answer {
                 node,

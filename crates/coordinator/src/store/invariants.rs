@@ -71,9 +71,25 @@ fn check_assignment(state: &State, assignment: &Assignment) {
         !(assignment.awaits_copies && assignment.sources.is_empty()),
         "an owner without sources serves"
     );
+    if assignment.is_return() {
+        let (earlier, slots) = (assignment.sources[0].log, assignment.slots);
+        let current = state.map.assignment_of(slots.first);
+        assert!(
+            state
+                .logs
+                .get(&earlier)
+                .is_some_and(|it| it.node == assignment.node && it.valid_end().is_some())
+                && current.is_some_and(|it| {
+                    it.slots == slots
+                        && it.epoch_of_return(earlier, assignment.log) == Some(assignment.epoch)
+                }),
+            "a slot epoch is used again only once, by the same node, after its earlier log has ended"
+        );
+    }
     for source in &assignment.sources {
         assert!(
-            source.log != assignment.log && source.epoch < assignment.epoch,
+            source.log != assignment.log
+                && (source.epoch < assignment.epoch || assignment.is_return()),
             "a source is another log, and an earlier slot epoch"
         );
         assert!(

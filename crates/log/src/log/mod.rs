@@ -4,6 +4,10 @@ mod commits;
 
 pub use commits::RunningCommit;
 
+mod rollback;
+
+pub use rollback::Prefix;
+
 use crate::cleaner::{Candidates, Compactor, Merger};
 use crate::disk_log::{DiskLog, Revision, RevisionId};
 use crate::memory::{AppendError, Backpressure, Budget, Memory, Purpose, Record, Usage};

@@ -140,6 +140,11 @@ impl OrphanCandidates {
         }
     }
 
+    /// Other masters may change the collections that were made here so far.
+    pub(crate) fn forget_origins(&mut self) {
+        self.made_here_from.clear();
+    }
+
     pub(super) fn forget_slot(&mut self, slot: Slot) {
         self.made_here_from.remove(&slot);
         for reason in [Reason::RootReplaced, Reason::AnchorIsNew] {

@@ -194,6 +194,11 @@ impl Replay {
         self.revisions.clone()
     }
 
+    /// No replay is finished before this revision is done.
+    pub fn wait_for(&mut self, revision: RevisionId) {
+        self.revisions.push(revision);
+    }
+
     pub fn defer_finish(&mut self) {
         self.is_finish_deferred = self.is_unfinished;
     }

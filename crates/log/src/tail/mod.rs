@@ -8,7 +8,7 @@ mod unsaved;
 pub use undo::Superseded;
 pub use unsaved::Appended;
 
-use crate::store::{Buffers, Handle, Observer, Stage, Store};
+use crate::store::{Buffers, Handle, Location, Observer, Stage, Store};
 use expiries::ExpiriesSeen;
 use scatterback_format::entry::{Entry, SEQ_MAX, Write};
 use scatterback_protocol::{AssignmentId, Seq, Slot};
@@ -111,6 +111,18 @@ impl Tail {
             Some(newest) => self.undo.last_saved(store, newest, steps),
             None => Ok(None),
         }
+    }
+
+    /// Forgets the unsaved records, which will never be sent. Returns their entries in order, each
+    /// with the one that it replaced. They stay in the index.
+    pub fn abandon_unsaved(
+        &mut self,
+        store: &mut Store,
+    ) -> Vec<(Location, Result<Option<Location>, Superseded>)> {
+        self.close_head(store.buffers_mut());
+        let ended = std::mem::take(self);
+        self.last_seq = ended.last_seq;
+        ended.undo.replacements(store).collect()
     }
 
     pub fn note_expiry_seen(&mut self, at_ms: u64) {

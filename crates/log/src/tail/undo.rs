@@ -41,6 +41,24 @@ enum Before {
     Unknown,
 }
 
+impl Before {
+    fn find(self, store: &Store) -> Result<Option<Location>, Superseded> {
+        let is_unmoved = |buffer, compactions| {
+            let buffer = store.buffers().get(buffer);
+            buffer.is_some_and(|it| it.compactions() == compactions && !it.is_being_cleaned())
+        };
+        match self {
+            Before::Nothing => Ok(None),
+            Before::Entry {
+                location,
+                buffer,
+                compactions,
+            } if is_unmoved(buffer, compactions) => Ok(Some(location)),
+            Before::Entry { .. } | Before::Unknown => Err(Superseded),
+        }
+    }
+}
+
 impl UndoLog {
     /// Notes that the entry that was just appended takes the place of `old`.
     #[inline]
@@ -82,27 +100,28 @@ impl UndoLog {
         mut location: Location,
         steps: &mut usize,
     ) -> Result<Option<Entry<'a>>, Superseded> {
-        let is_unmoved = |buffer, compactions| {
-            let buffer = store.buffers().get(buffer);
-            buffer.is_some_and(|it| it.compactions() == compactions && !it.is_being_cleaned())
-        };
         for _ in 0..STEPS_BACK_MAX {
             // An entry that is passed over is not checked. If its number were damaged, no note would
             // match it, and so it would be checked as the one to return.
             let entry = store.entry(location);
-            match self.before(entry.seq(), location) {
-                None => return Ok(Some(entry.verified().decode())),
-                Some(Before::Nothing) => return Ok(None),
-                Some(Before::Entry {
-                    location: earlier,
-                    buffer,
-                    compactions,
-                }) if is_unmoved(buffer, compactions) => location = earlier,
-                Some(_) => break,
+            let Some(before) = self.before(entry.seq(), location) else {
+                return Ok(Some(entry.verified().decode()));
+            };
+            match before.find(store)? {
+                Some(earlier) => location = earlier,
+                None => return Ok(None),
             }
             *steps += 1;
         }
         Err(Superseded)
+    }
+
+    /// Each unsaved entry in order, with the one that it replaced.
+    pub fn replacements(
+        &self,
+        store: &Store,
+    ) -> impl Iterator<Item = (Location, Result<Option<Location>, Superseded>)> {
+        self.0.iter().map(|it| (it.location, it.before.find(store)))
     }
 
     /// Returns `None` if the entry is saved. Its number alone cannot tell, because a replayed entry

@@ -128,7 +128,10 @@ impl Copying {
         };
         match report.outcome {
             CopyOutcome::Held => {
-                self.copy_time.add(now - transfer.started);
+                // A link takes no time, and would make every real copy seem slow.
+                if transfer.order.twin.is_none() {
+                    self.copy_time.add(now - transfer.started);
+                }
                 segments.add_holder(report.segment.id, transfer.target, report.stamp);
             }
             CopyOutcome::CannotStore => placement.penalize(transfer.target, now),
@@ -272,6 +275,7 @@ impl Copying {
                 purpose,
                 digest: Bytes::new(),
                 is_urgent: false,
+                twin: segment.twin.filter(|_| !segment.is_in_log()),
                 skips_rests: match purpose {
                     Purpose::Repair => segment.holders().len() < COPIES - 1,
                     Purpose::Replayed => self.has_chained_sources,

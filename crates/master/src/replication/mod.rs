@@ -34,6 +34,7 @@ mod segments;
 mod spreading;
 
 pub use confirmation::Answers;
+pub use segments::Segments;
 
 use crate::{Config, Turn};
 use chain::{Chain, Parts};
@@ -49,7 +50,6 @@ use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{CopyOutcome, Purpose, ToMaster};
 use scatterback_protocol::segment::DurableMark;
 use scatterback_protocol::{Addr, LogId, NodeId, Time, Timing};
-use segments::Segments;
 use spreading::Spreading;
 
 pub struct Replication {
@@ -75,6 +75,24 @@ impl Replication {
             placement: Placement::new(me, config.timing, rng),
             spreading: Spreading::default(),
             isolation: None,
+        }
+    }
+
+    /// Ends the log, and returns the segments that hold all that was saved of it.
+    pub fn into_segments(mut self, log: &mut Log, map: &ClusterMap) -> Segments {
+        if let Some(head) = self.chain.head().filter(|it| it.saved().length > 0)
+            && let Some(start) = head.start()
+        {
+            (self.segments).add_ended_head(head.saved(), start, head.backups(), log, map);
+        }
+        self.segments
+    }
+
+    /// See [`Segments::inherit`]. Each copy is ordered from a backup that had the segment, if possible.
+    pub fn inherit(&mut self, earlier: Segments, revision: RevisionId, log: &mut Log, now: Time) {
+        for (id, holders) in self.segments.inherit(earlier, revision, log) {
+            let segment = self.segments.get(id).expect("it has just been added");
+            (holders.into_iter()).for_each(|it| self.copying.offer(segment, it, now));
         }
     }
 

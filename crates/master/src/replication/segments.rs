@@ -45,6 +45,8 @@ pub struct Segment {
     pub buffer: BufferId,
     start: usize,
     kind: Kind,
+    /// The node's earlier log, if the segment was part of that, and backups may have it as such.
+    pub twin: Option<LogId>,
     holders: Vec<Holder>,
 }
 
@@ -165,6 +167,7 @@ impl Segments {
             buffer,
             start,
             kind: Kind::EndedHead,
+            twin: None,
             holders: backups.map(holder).collect(),
         };
         self.all.insert(info.id, segment);
@@ -272,6 +275,7 @@ impl Segments {
                     buffer: side.buffer,
                     start: 0,
                     kind,
+                    twin: None,
                     holders: Vec::new(),
                 };
                 self.all.insert(id, segment);
@@ -287,6 +291,41 @@ impl Segments {
         }
     }
 
+    /// Carries on with the segments of the node's earlier log, whose memory this master has kept.
+    /// They keep their ids, and are staged until `revision` adds them. Returns who held each.
+    pub fn inherit(
+        &mut self,
+        earlier: Segments,
+        revision: RevisionId,
+        log: &mut Log,
+    ) -> Vec<(SegmentId, Vec<BackupId>)> {
+        assert!(self.last_id == SegmentId(0), "no id is used twice");
+        (self.last_id, self.staged) = (earlier.last_id, earlier.staged);
+        // The segments that these replace are gone already, and will never be part of this log.
+        let again = |revision| Staged {
+            revision,
+            added: Vec::new(),
+            removed: Vec::new(),
+            after: Seq(0),
+        };
+        self.staged.extend(earlier.published.into_iter().map(again));
+        self.stage_revisions(log, Seq(0));
+        let staged = self.staged.iter_mut().find(|it| it.revision == revision);
+        let staged = staged.expect("the log has just offered it");
+        let mut holders = Vec::new();
+        for (id, mut segment) in earlier.all {
+            if segment.is_in_log() {
+                segment.kind = Kind::Staged(Purpose::Replayed);
+                staged.added.push(id);
+            }
+            holders.push((id, segment.holders()));
+            (segment.twin, segment.holders) = (Some(earlier.log), Vec::new());
+            self.news.push((id, News::LacksCopies));
+            self.all.insert(id, segment);
+        }
+        holders
+    }
+
     pub fn has_ready_revision(&self, log: &Log) -> bool {
         self.staged.iter().any(|it| it.is_ready(&self.all, log))
     }
@@ -297,7 +336,7 @@ impl Segments {
         for staged in ready.collect::<Vec<_>>() {
             Mark::RevisionPublished.hit();
             for id in &staged.added {
-                self.all.get_mut(id).expect("staged segments stay").kind = Kind::Published;
+                (self.all.entry(*id)).and_modify(|it| it.kind = Kind::Published);
                 self.moved.push(*id);
             }
             let is_removed = |_: &SegmentId, it: &mut Segment| staged.removed.contains(&it.buffer);
@@ -379,7 +418,9 @@ impl Segments {
 impl Staged {
     fn is_ready(&self, all: &BTreeMap<SegmentId, Segment>, log: &Log) -> bool {
         let is_saved = log.is_saved(self.after) || Mutant::PublishBeforeSaved.is_on();
-        is_saved && self.added.iter().all(|id| all[id].holders.len() >= COPIES)
+        // A merge may replace an inherited segment before it is published.
+        let mut added = self.added.iter().filter_map(|id| all.get(id));
+        is_saved && added.all(|segment| segment.holders.len() >= COPIES)
     }
 }
 

@@ -62,6 +62,8 @@ pub struct DeadLog {
 
 struct Segment {
     info: SegmentInfo,
+    /// The log that first wrote it, whose id seeds the hashes in its directory.
+    author: LogId,
     /// Empty if the segment is lost.
     holders: Vec<usize>,
     /// The holder that last answered about it, and so has its block table at hand.
@@ -125,6 +127,7 @@ impl DeadLog {
         }
         let segment = |&info| Segment {
             info,
+            author: log,
             holders: Vec::new(),
             responsive: None,
             stage: Stage::Unknown,
@@ -158,6 +161,16 @@ impl DeadLog {
                  see `scatterback status`"
             ),
             pace: Pace::new(now, timing),
+        }
+    }
+
+    /// The log in memory has all that the slots' entries up to this number would give it
+    /// (rule: woken-memory-is-a-prefix).
+    pub fn skip_up_to(&mut self, seq: Seq) {
+        for position in 0..self.segments.len() {
+            if (Seq(1)..=seq).contains(&self.segments[position].info.highest_seq) {
+                self.set_stage(position, Stage::Replayed);
+            }
         }
     }
 
@@ -305,6 +318,8 @@ impl DeadLog {
         self.directories.answered(position, backup, now);
         self.chunks.set_bytes(position, answer.entry_bytes as usize);
         self.segments[position].responsive = Some(backup);
+        let author = answer.author.filter(|_| !Mutant::IgnoreAuthor.is_on());
+        self.segments[position].author = author.unwrap_or(self.log);
         // A look-up could find an entry that is to be ignored, so it waits for the segment's replay.
         if !self.ignores_part_of(answer.segment) {
             self.set_stage(position, Stage::Listed(runs));
@@ -356,15 +371,19 @@ impl DeadLog {
         place: &mut Place,
         budget: &mut Budget,
     ) -> Search {
-        let hash = KeyHash::new(self.log, slot, key);
+        let (mut author, mut hash) = (self.log, KeyHash::new(self.log, slot, key));
         if place.segment < self.first_unreplayed {
             *place = Place::end_of(self.first_unreplayed);
         }
         while let Some(segment) = self.segments.get(place.segment)
             && segment.info.highest_seq > best
         {
+            if segment.author != author {
+                (author, hash) = (segment.author, KeyHash::new(segment.author, slot, key));
+            }
             let known = self.segments[place.segment..]
                 .iter()
+                .take_while(|it| it.author == author)
                 .map_while(Segment::runs);
             let passed = Runs::count_without(hash, known);
             budget.probes = budget.probes.saturating_sub(passed.max(1));

@@ -31,3 +31,4 @@ mod traffic;
 mod upgrades;
 mod users;
 mod watcher;
+mod woken;

@@ -274,6 +274,7 @@ fn answer(read: &Read, dead: &DeadLogs) -> ToMaster {
                 (runs.clone(), checksum(&runs))
             });
             ToMaster::Directory(DirectoryRuns {
+                author: None,
                 ticket,
                 segment: segment.id,
                 entry_bytes: log.share(segment, slots) as u32,

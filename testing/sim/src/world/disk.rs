@@ -102,6 +102,15 @@ impl Disk {
                 self.remove(to);
                 self.files.insert(to.clone(), file);
             }
+            // Only complete and synced files are linked, so a copy that costs nothing will do.
+            DiskOp::Link { from, to } => {
+                if self.files.contains_key(to) {
+                    return Err(ErrorKind::AlreadyExists);
+                }
+                let mut file = self.file(from)?.clone();
+                (file.name_is_durable, file.former_name) = (false, None);
+                self.files.insert(to.clone(), file);
+            }
             DiskOp::Create(name) => {
                 self.remove(name);
                 self.files.insert(name.clone(), File::default());
@@ -261,7 +270,7 @@ impl Disk {
             (DiskTrouble::Dead, op) if !matches!(op, StopOnFailure) => Some(ErrorKind::Other),
             (
                 DiskTrouble::FailingWrites(odds),
-                Create(_) | Rename { .. } | Write { .. } | Delete(_),
+                Create(_) | Rename { .. } | Link { .. } | Write { .. } | Delete(_),
             )
             | (DiskTrouble::FailingReads(odds), List | Read { .. })
             | (DiskTrouble::FailingSyncs(odds), Sync(_) | SyncLastWrite(_) | SyncFolder) => {

@@ -43,6 +43,7 @@ mod stranded;
 mod torn;
 mod upgrades;
 mod walks;
+mod woken;
 
 use scatterback_probes::Mark;
 use scatterback_sim::{QUIET_SEEDS, Sweep, WIDE_SEEDS};

@@ -4,7 +4,7 @@ use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
 use crate::{
     clocks, ends, events, exits, handovers, hidden_pauses, late, limits, losses, messages,
-    old_stores, on_demand, pulses, racks, room, second_ends, stranded, torn,
+    old_stores, on_demand, pulses, racks, room, second_ends, stranded, torn, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -103,6 +103,13 @@ fn script(mutant: Mutant) -> Option<Script> {
                 second_ends::write_around_a_later_head(world, true)
             }));
         }
+        WokenKeepsUnsaved => woken::writes_lie_beyond_the_end,
+        WokenSkipsTheEnd => woken::unsaved_writes_lie_before_the_end,
+        WokenHasNoDoubts => woken::cleaner_takes_what_unsaved_writes_replaced,
+        HeirKeepsItsWrites => woken::heir_changes_every_kind_of_key,
+        DropSourcesUnlinked => woken::master_dies_while_its_segments_are_not_linked,
+        ReturnDespiteGap => woken::master_wakes_after_a_loss_was_accepted,
+        IgnoreAuthor => woken::inherited_segments_are_searched_on_demand,
         KeepTornCollections => torn::collection_is_torn,
         ServeTornTransactions => torn::transactions_are_scattered_and_torn,
         ChangeDropsTies => torn::half_of_a_transfer_is_changed_and_the_other_is_lost,

@@ -555,7 +555,7 @@ fn acceptance(world: &mut World, subject: Subject) -> AdminRequest {
     AdminRequest::AcceptLoss(subject.log, lost.map(|it| it.consent(true)))
 }
 
-fn accept_loss(world: &mut World, subject: Subject) {
+pub fn accept_loss(world: &mut World, subject: Subject) {
     world
         .keys(|_| true)
         .into_iter()

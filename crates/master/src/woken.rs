@@ -1,0 +1,81 @@
+//! A master that was declared dead, and was not (rule: woken-memory-is-a-prefix).
+//!
+//! Its log stays sealed, and its slots go to heirs as after any death. But the node's next master,
+//! a *woken* one, begins with its memory. The slots lie *dormant* there, while the master asks the
+//! coordinator for them. If they return, that is a takeover with little left to replay. See
+//! `journal/woken-masters.md`.
+
+use crate::Turn;
+use crate::replication::Segments;
+use scatterback_log::{Log, Remains};
+use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::message::ToCoordinator;
+use scatterback_protocol::{AssignmentId, Backoff, FeatureLevel, LogId, Retry, SlotRange};
+use scatterback_protocol::{Time, Timing};
+
+/// What a master that was declared dead leaves to its node's next one.
+pub struct Estate {
+    pub(crate) earlier: LogId,
+    pub(crate) log: Log,
+    pub(crate) segments: Segments,
+}
+
+/// A woken master's request for its dormant slots.
+pub struct Claim {
+    pub earlier: LogId,
+    /// From then on, the memory is worth more for other slots.
+    lapses: Time,
+    ask: Retry,
+}
+
+impl Estate {
+    /// The slots that could return to the log `woken`, in order, with their slot epochs.
+    pub(crate) fn slots(&self, woken: LogId, map: &ClusterMap) -> Vec<(SlotRange, AssignmentId)> {
+        let all = (map.assignments()).filter(|_| map.feature_level >= FeatureLevel::RELEASE_0_3);
+        all.filter_map(|it| Some((it.slots, it.epoch_of_return(self.earlier, woken)?)))
+            .collect()
+    }
+
+    /// The caller frees the memory a little in each turn.
+    pub fn into_remains(self) -> Remains {
+        self.log.into_remains()
+    }
+}
+
+impl Claim {
+    pub fn new(earlier: LogId, now: Time, timing: Timing) -> Claim {
+        Claim {
+            earlier,
+            lapses: now + timing.copy_delay(),
+            ask: Retry::default(),
+        }
+    }
+
+    pub fn has_lapsed(&self, now: Time) -> bool {
+        now >= self.lapses
+    }
+
+    /// Asks for the slots, unless the answer might come too late. Returns when to do so again.
+    pub fn ask(&mut self, log: LogId, timing: Timing, turn: &mut Turn) -> Time {
+        if self.has_lapsed(turn.now + timing.heartbeat() * 4) {
+            return Time::NEVER;
+        }
+        let (first, longest) = (timing.renewal(), timing.heartbeat());
+        if self.ask.fire(turn.now, Backoff { first, longest }) {
+            let earlier = self.earlier;
+            turn.tell_coordinator(ToCoordinator::Woken { log, earlier });
+        }
+        self.ask.due()
+    }
+}
+
+/// Whether the map returns slots to this log that it has dropped. Its segments still have their
+/// entries, under the same slot epoch, and nothing in memory says which of those need tombstones.
+pub fn comes_too_late(me: LogId, log: &Log, map: &ClusterMap) -> bool {
+    let mut returns = (map.assignments()).filter(|it| it.log == me && it.is_return());
+    returns.any(|it| {
+        it.slots
+            .iter()
+            .any(|slot| log.assignment(slot) != Some(it.epoch))
+    })
+}

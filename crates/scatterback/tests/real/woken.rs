@@ -1,0 +1,66 @@
+//! A loaded master is paused until it has been declared dead, and the disks' bytes are counted.
+
+use crate::fixture::Fixture;
+use crate::harness::eventually;
+use redis::{Cmd, InfoDict};
+use scatterback::local::{Role, Settings};
+
+const KEYS: usize = 2000;
+const VALUE_BYTES: usize = 8000;
+const DATA_BYTES: u64 = (KEYS * VALUE_BYTES) as u64;
+
+fn disk_bytes(fixture: &Fixture, line: &str) -> u64 {
+    let of_node = |node: &String| {
+        let info: InfoDict = fixture.ask(node, &redis::cmd("INFO")).unwrap();
+        info.get::<u64>(line).unwrap()
+    };
+    fixture.names(Role::Node).iter().map(of_node).sum()
+}
+
+fn await_owner(fixture: &Fixture, key: &str, is_wanted: impl Fn(&str) -> bool) -> String {
+    eventually("the slot changes its owner", || {
+        let owner = Some(fixture.owner("node-1", key));
+        owner.filter(|it| is_wanted(it)).ok_or("not yet")
+    })
+}
+
+#[test]
+fn a_woken_master_gets_its_slots_back_without_new_copies() {
+    let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
+    let (tag, _) = fixture.key_on("node-0");
+    let key = |number: usize| format!("{{{tag}}}:{number}");
+    let value = |number: usize| format!("{number:0VALUE_BYTES$}");
+    let mut load = redis::pipe();
+    (0..KEYS).for_each(|it| _ = load.set(key(it), value(it)));
+    load.exec(&mut fixture.connect("node-0").unwrap()).unwrap();
+    let traffic = fixture.traffic();
+    let lines = ["disk_bytes_read", "disk_bytes_written"];
+    let before = lines.map(|line| disk_bytes(&fixture, line));
+
+    fixture.cluster.pause("node-0").unwrap();
+    let heir = await_owner(&fixture, &tag, |it| it != "node-0");
+    eventually("the heir takes a write", || {
+        fixture.ask::<()>(&heir, &Cmd::del(key(0)))
+    });
+    fixture.cluster.resume("node-0").unwrap();
+    await_owner(&fixture, &tag, |it| it == "node-0");
+    traffic.check();
+    eventually("the dead log is retired", || {
+        let recoveries = fixture.cluster.status().unwrap().recoveries;
+        let is_retired = recoveries.iter().all(|it| it.copied.is_some());
+        is_retired.then_some(()).ok_or("not yet")
+    });
+    let [read, written] = [0, 1].map(|it| disk_bytes(&fixture, lines[it]) - before[it]);
+    println!("{read} bytes read and {written} written, for {DATA_BYTES}");
+    // New copies would be three times the data. The heirs may have read some, on a slow machine.
+    assert!(written < DATA_BYTES && read < 2 * DATA_BYTES);
+
+    // The old log's files are deleted by now, so these values come from their links.
+    fixture.cluster.kill(&["node-0"]).unwrap();
+    let heir = await_owner(&fixture, &tag, |it| it != "node-0");
+    let all = Cmd::mget(Vec::from_iter((0..KEYS).step_by(5).map(key)));
+    let found: Vec<Option<String>> = eventually("the keys answer", || fixture.ask(&heir, &all));
+    let expected = (0..KEYS).step_by(5).map(|it| (it > 0).then(|| value(it)));
+    assert!(expected.eq(found));
+    fixture.check_data();
+}
