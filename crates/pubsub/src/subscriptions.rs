@@ -59,7 +59,8 @@ pub(super) struct Addressing {
 /// One connection's subscriptions.
 #[derive(Default)]
 pub struct Subscribed {
-    names: [BTreeSet<Bytes>; 3],
+    /// Most connections never need it.
+    names: Option<Box<[BTreeSet<Bytes>; 3]>>,
     bytes: usize,
 }
 
@@ -214,7 +215,7 @@ impl Subscriptions {
         name: &[u8],
     ) -> bool {
         let name = Bytes::copy_from_slice(name);
-        if subscribed.names[scope as usize].insert(name.clone()) {
+        if subscribed.names.get_or_insert_default()[scope as usize].insert(name.clone()) {
             subscribed.bytes += name.len() + OVERHEAD_BYTES;
         }
         let entry = self.by_name[scope as usize].entry(name);
@@ -270,20 +271,24 @@ impl Subscribed {
     }
 
     pub fn len(&self, scope: Scope) -> usize {
-        self.names[scope as usize].len()
+        self.of(scope).map_or(0, BTreeSet::len)
     }
 
     pub fn first(&self, scope: Scope) -> Option<Bytes> {
-        self.names[scope as usize].first().cloned()
+        self.of(scope)?.first().cloned()
     }
 
     pub fn contains(&self, scope: Scope, name: &[u8]) -> bool {
-        self.names[scope as usize].contains(name)
+        self.of(scope).is_some_and(|it| it.contains(name))
+    }
+
+    fn of(&self, scope: Scope) -> Option<&BTreeSet<Bytes>> {
+        Some(&self.names.as_ref()?[scope as usize])
     }
 
     /// Drops a name here, and leaves it in the node's table.
     pub fn disown(&mut self, scope: Scope, name: &[u8]) {
-        if self.names[scope as usize].remove(name) {
+        if (self.names.as_mut()).is_some_and(|it| it[scope as usize].remove(name)) {
             self.bytes -= name.len() + OVERHEAD_BYTES;
         }
     }
@@ -327,7 +332,7 @@ impl Delivery {
 
     /// Writes the message, unless the client has unsubscribed since it was addressed.
     pub fn write(&self, subscribed: &Subscribed, stamp_for: Option<ClusterId>, reply: &mut Reply) {
-        if !subscribed.names[self.scope as usize].contains(&self.name) {
+        if !subscribed.contains(self.scope, &self.name) {
             return;
         }
         let stamp = self.publication.stamp.zip(stamp_for);
