@@ -95,6 +95,7 @@ master's keys waited until its whole log had been replayed.
 - [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis
 - [nobody-tells-the-time.md](nobody-tells-the-time.md): how each node works out the cluster's time, and why machines that are down keep their votes
 - [expiry-watermark.md](expiry-watermark.md): how a key expires while writes are refused
+- [jobs.md](jobs.md): running long requests on other threads, which borrow the log
 - [expensive-requests.md](expensive-requests.md): searching for requests that hold the serving thread
 - [greedy-clients.md](greedy-clients.md): keeping a lone reader quick beside a flood
 

@@ -8,6 +8,7 @@ use crate::once::Senders;
 use crate::request::{Request, result_of};
 use crate::watch::{Verdict, Watch};
 use crate::{Command, Error, Login, Reply, Slot, Tls};
+use scatterback_protocol::ALONE;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -199,9 +200,15 @@ impl Client {
     /// Sends a command once to one node, wherever its key may belong. It is meant for `INFO` and
     /// the like.
     pub async fn call_node(&self, node: SocketAddr, command: Command) -> Result<Reply, Error> {
-        let answer = self
-            .map
-            .send(node, Lane::of(command.writes), Frames::new([&command]));
+        let (map, frames) = (&self.map, || Frames::new([&command]));
+        let answer = async {
+            match map.send(node, Lane::of(command.writes), frames()).await {
+                Outcome::Answered(Reply::Error(why)) if why == ALONE => {
+                    map.send_alone(node, frames()).await
+                }
+                outcome => outcome,
+            }
+        };
         let outcome = timeout(self.options.timeout, answer).await;
         result_of(
             outcome.unwrap_or_else(|_| Outcome::Lost(format!("{node} did not answer"))),

@@ -64,6 +64,8 @@ pub enum Outcome {
 
 /// The outcome of frames that were handed to a link.
 pub struct Answer {
+    /// The connection, if the request has it to itself.
+    pub spare: Option<Box<(SocketAddr, Link)>>,
     outcome: oneshot::Receiver<Outcome>,
     is_queued: bool,
     number: u64,
@@ -84,6 +86,8 @@ struct Owed {
 
 #[derive(Default)]
 struct Pipeline {
+    /// It carries the requests of many callers.
+    is_shared: bool,
     unsent: BytesMut,
     /// TLS may hold bytes that have left `unsent`.
     is_sending: bool,
@@ -131,9 +135,12 @@ impl Outcome {
 impl Link {
     /// If it owes answers and says nothing for a whole timeout, it closes: its machine may have
     /// rebooted. Failover does not wait for that.
-    pub fn open(addr: SocketAddr, dialer: Arc<Dialer>) -> Link {
+    pub fn open(addr: SocketAddr, dialer: Arc<Dialer>, is_shared: bool) -> Link {
         let (queue, jobs) = mpsc::unbounded_channel();
-        let pipeline = Pipeline::default();
+        let pipeline = Pipeline {
+            is_shared,
+            ..Pipeline::default()
+        };
         let (queued, taken) = (AtomicU64::new(0), pipeline.taken.clone());
         tokio::spawn(run(pipeline, addr, dialer, jobs));
         Link {
@@ -151,6 +158,7 @@ impl Link {
         let (answer, outcome) = oneshot::channel();
         let is_queued = self.queue.send(Job { frames, answer }).is_ok();
         Answer {
+            spare: None,
             outcome,
             is_queued,
             number: self.queued.fetch_add(1, Relaxed),
@@ -228,6 +236,10 @@ impl Pipeline {
             Frames::new([&Command::keyless("CLIENT").arg("NO-HOLD").arg("ON")]),
             oneshot::channel().0,
         );
+        if self.is_shared {
+            let shared = Command::keyless("CLIENT").arg("SHARED").arg("ON");
+            self.push(Frames::new([&shared]), oneshot::channel().0);
+        }
         let mut seconds = interval(Duration::from_secs(1));
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silent_seconds, mut is_dropped) = (0, false);

@@ -160,8 +160,16 @@ impl Map {
         let mut links = self.links();
         let link = &mut links.entry(node).or_default().by_lane[lane as usize];
         link.take_if(|link| link.is_closed());
-        link.get_or_insert_with(|| Link::open(node, self.dialer.clone()))
+        link.get_or_insert_with(|| Link::open(node, self.dialer.clone(), true))
             .send(frames)
+    }
+
+    /// The same on a connection that nothing else is using.
+    pub fn send_alone(&self, node: SocketAddr, frames: Frames) -> Answer {
+        let link = self.take_spare(node);
+        let mut answer = link.send(frames);
+        answer.spare = Some(Box::new((node, link)));
+        answer
     }
 
     /// A connection that the caller has to itself.
@@ -172,7 +180,7 @@ impl Map {
             .and_then(|links| links.spares.pop());
         spare
             .filter(|link| !link.is_closed())
-            .unwrap_or_else(|| Link::open(node, self.dialer.clone()))
+            .unwrap_or_else(|| Link::open(node, self.dialer.clone(), false))
     }
 
     pub fn keep_spare(&self, node: SocketAddr, link: Link) {

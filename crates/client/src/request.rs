@@ -6,6 +6,7 @@ use crate::map::{Lane, Map, Worry};
 use crate::once::Ticket;
 use crate::retry::{Losses, Redirection, Retries, error_of};
 use crate::{Command, Error, Reply, Slot};
+use scatterback_protocol::ALONE;
 use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -121,6 +122,7 @@ impl<'a> Request<'a> {
             let mut commands = self.before.iter().chain([&self.command]);
             ticket.is_placed_by_script = commands.any(Command::is_script_without_keys);
         }
+        (self.attempts).note_size(self.before.iter().chain([&self.command]));
         self.run_over(map, |node, frames| map.send(node, lane, frames))
             .await
     }
@@ -170,9 +172,11 @@ impl<'a> Request<'a> {
                 None => (owner, self.frames()),
             };
             self.losses.permit(&node, &map.departures())?;
-            let outcome = self
-                .await_answer(send(node, frames), map, owner, &mut worry)
-                .await;
+            let answer = match self.attempts.is_alone {
+                true => map.send_alone(node, frames),
+                false => send(node, frames),
+            };
+            let outcome = self.await_answer(answer, map, owner, &mut worry).await;
             if let Outcome::Lost(_) = outcome {
                 self.losses.note(node);
             }
@@ -182,7 +186,7 @@ impl<'a> Request<'a> {
                 settled => return settled,
             };
             worry.get_or_insert_with(|| map.worry());
-            if !self.retries {
+            if !self.retries && !matches!(&failure, Error::NoEffect(why) if why == ALONE) {
                 self.attempts.in_doubt |= matches!(failure, Error::Unknown(_));
                 return Err(failure);
             }
@@ -227,8 +231,7 @@ impl<'a> Request<'a> {
     ) -> Outcome {
         let &mut (ref mut answer, owner) = self.under_way.as_mut().expect("one has been sent");
         if let Ok(outcome) = timeout(OVERDUE, &mut *answer).await {
-            self.under_way = None;
-            return outcome;
+            return self.end_attempt(map, outcome);
         }
         worry.get_or_insert_with(|| map.worry());
         let outcome = tokio::select! {
@@ -237,7 +240,14 @@ impl<'a> Request<'a> {
             () = map.outlived(self.command.slot, owner) => Outcome::Lost(format!("{owner} left the cluster without answering")),
             () = sleep_until(self.attempts.deadline) => Outcome::Lost(format!("{owner} did not answer")),
         };
-        self.under_way = None;
+        self.end_attempt(map, outcome)
+    }
+
+    fn end_attempt(&mut self, map: &Map, outcome: Outcome) -> Outcome {
+        let spare = self.under_way.take().and_then(|it| it.0.spare);
+        if let Some(spare) = spare.filter(|_| outcome.is_answered()) {
+            map.keep_spare(spare.0, spare.1);
+        }
         outcome
     }
 }

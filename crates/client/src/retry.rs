@@ -1,8 +1,9 @@
 //! When a request may be sent again, where to, and what its failure means. The client and the proxy
 //! both follow these rules.
 
-use crate::Error;
 use crate::once::Ticket;
+use crate::{Command, Error};
+use scatterback_protocol::ALONE;
 use scatterback_protocol::late::LATE;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -26,6 +27,9 @@ const EXCUSED_MAX: usize = 3;
 /// The deaths from one fault are declared within about this time.
 const SAME_FAULT: Duration = Duration::from_millis(250);
 
+/// A larger request would hold up a shared connection just by being sent and parsed.
+const SHARED_BYTES_MAX: usize = 2 << 20;
+
 /// The errors after which a command has had no effect, and never will have.
 const REFUSALS: [&str; 8] = [
     "MOVED",
@@ -46,6 +50,8 @@ pub struct Retries {
     pub in_doubt: bool,
     /// Whether `-UNAVAILABLE` is tried again until the deadline.
     pub outwait_unavailable: bool,
+    /// The request takes long, so it needs a connection of its own.
+    pub is_alone: bool,
     /// No attempt begins after this.
     pub deadline: Instant,
     /// The node at which it last failed other than by a redirection, and since when it fails there.
@@ -147,10 +153,16 @@ impl Retries {
             ticket: None,
             in_doubt: false,
             outwait_unavailable: false,
+            is_alone: false,
             deadline: began + timeout,
             failing_at: (None, began),
             may_hurry: true,
         }
+    }
+
+    /// A request with very large commands goes alone from the start.
+    pub fn note_size<'c>(&mut self, commands: impl IntoIterator<Item = &'c Command>) {
+        self.is_alone |= commands.into_iter().map(Command::bytes).sum::<usize>() > SHARED_BYTES_MAX;
     }
 
     /// `-FORGOTTEN` says nothing of earlier attempts. But if they are all known to have had no
@@ -216,6 +228,9 @@ impl Retries {
         if redirection.is_some() {
             at = if self.may_hurry { now } else { at };
             self.may_hurry = !self.may_hurry;
+        }
+        if why == ALONE && !std::mem::replace(&mut self.is_alone, true) {
+            at = now;
         }
         Ok(Retry { redirection, at })
     }

@@ -7,8 +7,9 @@
 
 use crate::arguments::{Args, parse_integer};
 use crate::host::{Access, Host};
+use crate::jobs::{self, Task};
 use crate::outcome::{Blocked, Outcome, Stop, error};
-use crate::receipts::{self, RequestId};
+use crate::receipts::RequestId;
 use crate::request::{Call, Request};
 use crate::score::parse_double;
 use crate::session::Session;
@@ -88,7 +89,7 @@ struct Line {
 /// Runs a command that may block, with an id if it came in `ONCE`.
 pub fn run<'a>(
     request: &mut Request<'a>,
-    command: &Command,
+    command: &'static Command,
     args: Args<'a>,
     slot: Option<Slot>,
     id: Option<RequestId>,
@@ -103,10 +104,7 @@ pub fn run<'a>(
             request.arena.alloc_slice_copy(&wait.blocked.last_ids)
         }),
     };
-    let outcome = request.on_slot(slot, |call| {
-        call.attempt = attempt;
-        receipts::run_once(call, id, |call| call.run(command, args))
-    });
+    let outcome = jobs::perform(request, slot, id, Task::Command(command, args, attempt));
     if let Err(Stop::Blocked(blocked)) = &outcome {
         Mark::ClientBlocked.hit();
         let slot = slot.unwrap_or_default();
@@ -200,6 +198,15 @@ fn timeout(call: &Call, ms: i64) -> Outcome<Option<Duration>> {
 }
 
 impl Attempt<'_> {
+    pub(crate) fn with_ids(self, last_ids: &[StreamId]) -> Attempt<'_> {
+        Attempt {
+            may_block: self.may_block,
+            ends_with_error: self.ends_with_error,
+            is_resumed: self.is_resumed,
+            last_ids,
+        }
+    }
+
     /// Whether the command is in a transaction or a script.
     pub fn is_nested(self) -> bool {
         !self.may_block && !self.is_resumed

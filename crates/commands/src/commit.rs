@@ -123,6 +123,7 @@ impl Commit {
         if !self.has_staged_keys {
             return;
         }
+        shared.new_keys.lose_track();
         let wanted = shared.watches.keys().chain(shared.waiters.awaited());
         let staged = wanted
             .filter(|key| Slot::of(key) == slot)

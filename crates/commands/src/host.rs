@@ -4,11 +4,15 @@ use scatterback_log::Log;
 use scatterback_protocol::lease::Grant;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::{Addr, Seq, Slot, Time, Timing};
+use scatterback_workers::Lendable;
 
 /// The node, at the instant of one poll.
 pub trait Host {
     /// The log that holds the keys of all slots that this node serves.
     fn log(&mut self) -> &mut Log;
+
+    /// The same for jobs to borrow, once this node has joined.
+    fn lendable_log(&mut self) -> Option<&mut Lendable<Log>>;
 
     /// None while this node may not serve a map: it has no lease, or has not joined.
     fn map(&self) -> Option<&ClusterMap>;

@@ -18,6 +18,7 @@
 //! | `shared` | the configuration, and what commands share among connections |
 //! | `written`, `departed` | keeping the writes of a client that has gone from replacing later ones |
 //! | `request` | running one request on a `View` of the `keyspace` crate |
+//! | `jobs` | requests that take too long for the serving thread |
 //! | `commit` | writes that are too many for one record |
 //! | `lookahead` | dry runs of queued requests, to fetch their keys early in a recovery |
 //! | `blocking` | requests that wait for a key to be written |
@@ -37,6 +38,7 @@ mod departed;
 mod failovers;
 pub mod families;
 mod host;
+pub mod jobs;
 pub mod lookahead;
 mod new_keys;
 pub mod next_map;
@@ -66,6 +68,7 @@ pub use families::server::REDIS_VERSION;
 pub use families::transactions::{END_OF_BATCH, not_in_transaction};
 pub use host::{Access, Conditions, Host, Writes};
 pub use scatterback_keyspace::glob;
+pub use scatterback_workers::Lendable;
 pub use shared::Config;
 pub use table::{Command, Keys, reference};
 pub use timer::TimeLimit;

@@ -186,6 +186,15 @@ pub fn run_once<'a, 'log>(
     Ok(())
 }
 
+/// Refuses a reply that is far too large for a receipt, before it is copied. The log has the exact limit.
+pub fn check_reply_size(keys: &View, bytes: usize) -> Outcome {
+    let most = keys.value_bytes_max();
+    let why = || format!("ERR the reply is too large for ONCE, which keeps about {most} bytes");
+    (bytes <= 3 * most)
+        .then_some(())
+        .ok_or_else(|| Stop::Refused(why().into()))
+}
+
 /// An array of the request's saved reply, or an empty one if it has not run and never will. No
 /// refusal can pass for either.
 fn answer_settling(call: &mut Call, saved: &[u8]) {

@@ -5,6 +5,7 @@ use crate::blocking::{self, Attempt};
 use crate::failovers;
 use crate::families::{auth, channels, transactions};
 use crate::host::{Access, Host, Writes};
+use crate::jobs::{self, Jobs, Reach, Task};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
 use crate::pubsub::{PubSub, Publication, Stamp};
 use crate::receipts::Ledger;
@@ -16,10 +17,10 @@ use crate::shared::Shared;
 use crate::stats::Stats;
 use crate::table::{Command, Run};
 use crate::users::Role;
-use crate::view::{Effects, FRESH_BYTE_WORK, REQUEST_WORK_MAX, STEP_WORK, View};
+use crate::view::{Effects, FRESH_BYTE_WORK, STEP_WORK, View};
 use crate::written::{Overwrites, Written};
 use bumpalo::Bump;
-use scatterback_log::{AppendError, Kind, Write};
+use scatterback_log::{AppendError, Kind, Rank, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::late;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
@@ -119,15 +120,18 @@ pub struct Call<'a: 'log, 'log> {
     /// The client knows of a death that this node's map may not show.
     pub is_map_behind: bool,
     /// For the commands that publish, or ask about subscribers.
-    pub(crate) pubsub: &'log PubSub,
+    pub(crate) pubsub: Reach<'log, PubSub>,
     /// For scripts, which count the commands that they run.
-    pub(crate) scripts: &'log mut ScriptCache,
+    pub(crate) scripts: Reach<'log, ScriptCache>,
+    pub(crate) sandbox: &'log mut Option<scatterback_lua::Sandbox>,
     pub(crate) stats: &'log mut Stats,
+    /// For `SCRIPT KILL`, unless this is a job itself.
+    pub(crate) jobs: Option<&'log Jobs>,
     /// For `ONCE`.
     pub(crate) ledger: &'log mut Ledger,
     pub(crate) receipts_kept: Duration,
-    written: &'log mut Written,
-    stamp: late::Stamp,
+    pub(crate) written: &'log mut Written,
+    pub(crate) stamp: late::Stamp,
 }
 
 impl<'a> Request<'a> {
@@ -144,7 +148,6 @@ impl<'a> Request<'a> {
             return outcome;
         }
         match self.dispatch(command) {
-            Err(Stop::Held(_, Cause::NoSlot)) if !self.can_afford_second_run() => Err(TOO_MUCH),
             Err(Stop::Held(slot, Cause::NoSlot)) => {
                 self.reply.rewind(0);
                 self.tally.found_slot = Some(slot);
@@ -164,10 +167,16 @@ impl<'a> Request<'a> {
                 if command.may_block(args) {
                     return blocking::run(self, command, args, slot, None);
                 }
-                self.on_slot(slot, |call| call.run(command, args))?;
+                let is_short = self.session.job.is_none();
+                jobs::perform(
+                    self,
+                    slot,
+                    None,
+                    Task::Command(command, args, Attempt::default()),
+                )?;
                 if !command.writes
                     && self.is_first_in_line
-                    && self.can_afford_second_run()
+                    && is_short
                     && !self.host.log().is_saved(self.tally.shown)
                     && self.host.log().may_read_saved(self.clock.wall_ms)
                 {
@@ -293,8 +302,10 @@ impl<'a> Request<'a> {
             keys,
             reply: self.reply,
             attempt: Attempt::default(),
-            pubsub: &self.shared.pubsub,
-            scripts: &mut self.shared.scripts,
+            pubsub: Reach::Here(&mut self.shared.pubsub),
+            scripts: Reach::Here(&mut self.shared.scripts),
+            sandbox: &mut self.shared.sandbox,
+            jobs: Some(&self.shared.jobs),
             stats: &mut self.shared.stats,
             ledger: &mut self.shared.ledger,
             receipts_kept: self.shared.config.receipts_kept,
@@ -329,11 +340,6 @@ impl<'a> Request<'a> {
         }
         self.shared.pubsub.publish(publication, self.tally.shown);
         self.shared.pubsub.release_saved(self.host.log());
-    }
-
-    /// Each run has the whole limit of work to itself, so a second one follows only a short first.
-    fn can_afford_second_run(&self) -> bool {
-        self.tally.work < REQUEST_WORK_MAX / 4
     }
 
     /// For scans and counts, which read the log without a view: all of the slot must be here, and
@@ -527,6 +533,26 @@ impl<'a> Request<'a> {
         Err(Stop::Held(slot.unwrap_or_default(), cause))
     }
 
+    /// A write waits for the older jobs that have its keys, and breaks the younger
+    /// (rule: reserved-keys-stay).
+    fn await_jobs(&mut self, slot: Slot, writes: &[Write]) -> Outcome {
+        let rank = self.session.job.as_ref().map_or(
+            Rank {
+                began: self.session.began.unwrap_or(self.clock.now),
+                number: u64::MAX,
+            },
+            |it| it.rank(),
+        );
+        let keys = writes.iter().map(|it| it.key);
+        match self.host.log().reservations.admit(rank, slot, keys) {
+            Err(holder) if !Mutant::WriteIgnoresReservation.is_on() => {
+                Mark::WriteHeldForJob.hit();
+                Err(self.shared.jobs.wait_for(holder, self.session, slot))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn append(
         &mut self,
         slot: Slot,
@@ -539,6 +565,9 @@ impl<'a> Request<'a> {
             Writes::Refused(why) => return Err(try_again(why)),
             Writes::Open | Writes::OnlyRemovals(_) => {}
             Writes::Backlogged => return Err(Stop::Held(slot, Cause::Backlog)),
+        }
+        if !self.host.log().reservations.is_empty() {
+            self.await_jobs(slot, writes)?;
         }
         let log = self.host.log();
         let unsaved_before = log.unsaved_bytes();
@@ -566,7 +595,7 @@ impl<'a> Request<'a> {
         self.session.freshness.note_write();
         self.shared.watches.note(writes);
         self.shared.waiters.note(writes);
-        self.shared.new_keys.note(writes, self.clock.now);
+        self.shared.new_keys.note(slot, writes, self.clock.now);
         self.shared.pages_written += writes.iter().filter(|it| it.kind == Kind::Page).count();
         Ok(seq)
     }

@@ -3,6 +3,7 @@
 //! It is only a cache, as in Redis: it is not saved, and does not follow a slot to another node. A
 //! client that gets `-NOSCRIPT` sends the text again.
 
+use crate::jobs::Reach;
 use crate::outcome::{Outcome, TOO_MUCH, error, error_from};
 use crate::view::View;
 use scatterback_lua::{CompileError, Digest, Script};
@@ -20,8 +21,6 @@ pub struct ScriptCache {
     /// its origin is in both.
     queues: [VecDeque<(Digest, usize)>; 2],
     bytes: [usize; 2],
-    /// It is made for the first script, and taken while one runs.
-    pub sandbox: Option<scatterback_lua::Sandbox>,
 }
 
 /// A client that makes up a new script for every `EVAL` must not push out those that were loaded.
@@ -54,23 +53,28 @@ impl ScriptCache {
 
     /// Compiles a script unless it is here already, and charges that to the request.
     pub fn add(
-        &mut self,
+        cache: &mut Reach<ScriptCache>,
         source: &[u8],
         origin: Origin,
         keys: &mut View,
     ) -> Outcome<(Digest, Arc<Compiled>)> {
         keys.charge(Digest::work(source.len()))?;
         let digest = Digest::of(source);
-        let compiled = match self.scripts.get(&digest) {
-            Some((known, since)) if *since >= origin => return Ok((digest, known.clone())),
-            Some((known, _)) => known.clone(),
+        let compiled = match cache.with(|it| it.scripts.get(&digest).cloned())? {
+            Some((known, since)) if since >= origin => return Ok((digest, known)),
+            Some((known, _)) => known,
             None => Arc::new(compile(source, keys)?),
         };
+        cache.with(|it| it.insert(digest, compiled.clone(), origin))?;
+        Ok((digest, compiled))
+    }
+
+    fn insert(&mut self, digest: Digest, compiled: Arc<Compiled>, origin: Origin) {
         let (queue, total) = (
             &mut self.queues[origin as usize],
             &mut self.bytes[origin as usize],
         );
-        let bytes = OVERHEAD_BYTES + source.len() + 2 * compiled.script.footprint();
+        let bytes = OVERHEAD_BYTES + compiled.source.len() + 2 * compiled.script.footprint();
         *total += bytes;
         while let Some((oldest, bytes)) = queue.pop_front_if(|_| *total > BYTES_MAX) {
             *total -= bytes;
@@ -79,8 +83,7 @@ impl ScriptCache {
             }
         }
         queue.push_back((digest, bytes));
-        self.scripts.insert(digest, (compiled.clone(), origin));
-        Ok((digest, compiled))
+        self.scripts.insert(digest, (compiled, origin));
     }
 
     pub fn len(&self) -> usize {

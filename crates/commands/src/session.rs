@@ -5,8 +5,9 @@ pub mod refusals;
 
 use crate::blocking::Wait;
 use crate::families::client::{Generation, Inquiry};
-use crate::families::scans::Listing;
+use crate::families::listing::Listing;
 use crate::families::transactions::Transaction;
+use crate::jobs::Ticket;
 use crate::pubsub::Subscribed;
 use crate::shared::{Config, Shared};
 use crate::table::Command;
@@ -15,6 +16,7 @@ use crate::watches::Watched;
 use freshness::Freshness;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{Addr, Time};
+use std::sync::Arc;
 
 #[derive(Default)]
 pub struct Session {
@@ -32,13 +34,17 @@ pub struct Session {
     pub was_seen_as_unauthenticated: bool,
     /// The client would rather retry than have a request held.
     pub no_hold: bool,
+    /// It has sent `CLIENT SHARED ON`, since it carries many clients' requests.
+    pub is_shared: bool,
     /// It has sent `CLIENT ORDERED ON`.
     pub is_ordered: bool,
     /// The version that it gave with that. A node with an older map does not publish for it.
     pub map_version_min: u64,
     /// What it last gave to `CLIENT FENCE`.
     pub fence: Option<Box<Generation>>,
-    pub transaction: Option<Box<Transaction>>,
+    pub transaction: Option<Arc<Transaction>>,
+    /// If the front request has become a job.
+    pub job: Option<Ticket>,
     pub watched: Watched,
     pub subscribed: Subscribed,
     /// Since when a subscription has been waiting for other nodes to know of it.

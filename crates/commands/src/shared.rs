@@ -5,6 +5,7 @@ use crate::departed::Departed;
 use crate::failovers::Failovers;
 use crate::families::cluster::MapReplies;
 use crate::families::slowlog::Slowlog;
+use crate::jobs::{self, Jobs};
 use crate::new_keys::NewKeys;
 use crate::next_map::EncodedMap;
 use crate::pubsub::{PubSub, Subscribed};
@@ -19,6 +20,7 @@ use crate::written::Written;
 use scatterback_keyspace::read_ahead::Hint;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{FeatureLevel, Time};
+use scatterback_workers::Lendable;
 use std::time::Duration;
 
 /// What an operator can set about the client port.
@@ -37,6 +39,7 @@ pub struct Config {
     pub users: Vec<User>,
     /// Without it, only the work that a request is charged limits it, and every run repeats exactly.
     pub time_limit: Option<TimeLimit>,
+    pub jobs: jobs::Config,
 }
 
 /// What lasts from one request to the next, on any connection. Only commands about the node or the
@@ -52,7 +55,8 @@ pub struct Shared {
     pub waiters: Waiters,
     pub departed: Departed,
     pub walks: Walks,
-    pub pubsub: PubSub,
+    pub jobs: Jobs,
+    pub pubsub: Lendable<PubSub>,
     /// The subscriptions of closed connections, which `pubsub` still has.
     pub ended_subscriptions: Vec<(ClientId, Subscribed)>,
     /// What was last found by reading ahead.
@@ -61,7 +65,9 @@ pub struct Shared {
     pub feature_level: Option<FeatureLevel>,
     pub(crate) map_replies: MapReplies,
     pub(crate) encoded_map: EncodedMap,
-    pub scripts: ScriptCache,
+    pub scripts: Lendable<ScriptCache>,
+    /// It is made for the first script, and taken while one runs.
+    pub(crate) sandbox: Option<scatterback_lua::Sandbox>,
     pub(crate) failovers: Failovers,
     pub(crate) ledger: Ledger,
     pub(crate) written: Written,
@@ -87,6 +93,7 @@ impl Shared {
     pub fn new(config: Config) -> Shared {
         Shared {
             timer: Timer::new(config.time_limit),
+            jobs: Jobs::new(&config.jobs),
             config,
             ..Shared::default()
         }
@@ -102,6 +109,7 @@ impl Default for Config {
             confirms_lease: false,
             users: Vec::new(),
             time_limit: None,
+            jobs: jobs::Config::default(),
         }
     }
 }

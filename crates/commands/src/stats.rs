@@ -45,6 +45,18 @@ impl Stats {
         stats.failed += u64::from(reply.starts_with(b"-"));
     }
 
+    /// A job of this command has done so much work, and its scripts have counted their own commands.
+    pub fn add_job(&mut self, command: Option<&Command>, work: usize, of_scripts: &Stats) {
+        if let Some(command) = command {
+            self.of(command).work += work as u64;
+        }
+        for (command, more) in Command::all().zip(&of_scripts.commands) {
+            let stats = self.of(command);
+            stats.calls += more.calls;
+            stats.failed += more.failed;
+        }
+    }
+
     /// A command was refused, and had no effect.
     pub fn count_rejected(&mut self, command: &Command) {
         self.of(command).rejected += 1;

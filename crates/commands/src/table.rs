@@ -3,8 +3,8 @@
 use crate::arguments::{Args, Keyword, excerpt};
 use crate::families::{
     algebra, auth, bits, capture, channels, client, cluster, dump, expiry, hashes, info, keys, lcs,
-    lists, once, ranges, scans, scripts, server, session, sets, slowlog, sort, sorted_sets,
-    streams, strings, transactions,
+    listing, lists, once, ranges, scans, scripts, server, session, sets, slowlog, sort,
+    sorted_sets, streams, strings, transactions,
 };
 use crate::outcome::{CROSS_SLOT, Outcome, Stop, error_from, wrong_arity};
 use crate::request::{Call, Request};
@@ -296,7 +296,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         server(-1, scans::flushall, "FLUSHALL [ASYNC | SYNC]").writing().for_admins(&[]),
         server(-1, scans::flushall, "FLUSHDB [ASYNC | SYNC]").writing().for_admins(&[]),
         server(-4, scans::inslots, "INSLOTS first-slot last-slot [LOG log-id] DBSIZE | FLUSHALL | KEYS ... | RANDOMKEY | SCAN ..."),
-        server(2, scans::keys, "KEYS pattern"),
+        server(2, listing::keys, "KEYS pattern"),
         server(1, scans::randomkey, "RANDOMKEY"),
         server(-2, scans::scan, "SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]"),
     ]),
@@ -304,7 +304,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         read(1, Keys::None, session::accept, "ASKING"),
         server(-2, auth::auth, "AUTH [user] password").for_unauthenticated(),
         server(-2, client::client,
-            "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | STAMP boot-id now-us until-us | MAINT_NOTIFICATIONS ON|OFF | NO-HOLD ON|OFF | ORDERED ON|OFF [map-version] | FENCE name generation log-id | WITHDRAW client seq | CLOCK | ROLE | INFO | LIST [filter ...] | KILL filter [filter ...] | UNBLOCK id [TIMEOUT | ERROR]"),
+            "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | STAMP boot-id now-us until-us | MAINT_NOTIFICATIONS ON|OFF | NO-HOLD ON|OFF | SHARED ON|OFF | ORDERED ON|OFF [map-version] | FENCE name generation log-id | WITHDRAW client seq | CLOCK | ROLE | INFO | LIST [filter ...] | KILL filter [filter ...] | UNBLOCK id [TIMEOUT | ERROR]"),
         read(2, Keys::None, session::echo, "ECHO message"),
         server(-1, session::hello, "HELLO [2 | 3 [AUTH user password] [SETNAME name]]").for_unauthenticated(),
         read(-1, Keys::None, session::ping, "PING [message]"),
@@ -419,6 +419,11 @@ impl Command {
     /// Whether it can be part of a transaction, and so be wrapped in `ONCE` if it has keys.
     pub fn fits_transaction(&self) -> bool {
         matches!(self.run, Run::Keys(_))
+    }
+
+    /// Whether it runs a script.
+    pub fn is_script(&self) -> bool {
+        self.usage.starts_with("EVAL")
     }
 
     /// Whether these arguments ask it to wait for a key.

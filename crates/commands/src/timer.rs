@@ -1,8 +1,8 @@
 //! The limits on processor time, which hold even if some work has been priced too low.
 //!
-//! A request that passes its deadline is refused at its next charge, and has had no effect. A turn
+//! A request that passes its deadline is stopped at its next charge, and becomes a job. A turn
 //! that has taken long ends after the request that is running. Time for which the thread did not run
-//! counts for neither, so a busy machine or a pause refuses nothing.
+//! counts for neither.
 
 use scatterback_cost::{Deadline, ProcessorClock};
 use std::time::Duration;
@@ -52,6 +52,6 @@ impl Timer {
     #[inline]
     pub fn deadline(&self) -> Deadline {
         let at = |limit: TimeLimit| self.request_began.saturating_add(limit.per_request);
-        (self.limit).map_or_else(Deadline::default, |it| Deadline::new(it.clock, at(it)))
+        (self.limit).map_or_else(Deadline::default, |it| Deadline::At(it.clock, at(it)))
     }
 }

@@ -25,6 +25,9 @@ const OVERWRITTEN: u64 = 1;
 /// Whatever a sender claims, a reading of the clock still fits a reply.
 const LOST_NS_MAX: u64 = 1 << 60;
 
+/// The keys and the members that a job has named.
+pub struct Named([Vec<u64>; 2]);
+
 #[derive(Default)]
 pub struct Written {
     keys: Ring,
@@ -173,6 +176,22 @@ impl Written {
             let (key, members) = (hash(args[1]), args[2 + it.name..].iter().step_by(it.stride));
             (self.members.named).extend(members.map(|member| hash((key, member))));
         }
+    }
+
+    /// Ends a job's own, in which keys are only named. A script may name one a million times.
+    pub fn into_named(self) -> Named {
+        Named([self.keys.named, self.members.named].map(|mut named| {
+            named.sort_unstable();
+            named.dedup();
+            named
+        }))
+    }
+
+    /// The running request names all that its job has.
+    pub fn adopt_named(&mut self, Named([keys, members]): &Named) {
+        self.keys.named.extend_from_slice(keys);
+        // More would only pass through the ring.
+        (self.members.named).extend(members.iter().take(ENTRIES_MAX));
     }
 
     /// Whether the running request is a write.

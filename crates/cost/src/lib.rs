@@ -22,17 +22,24 @@ pub type ProcessorClock = fn() -> Duration;
 /// The processor time at which a request is to be stopped. The default is never, and reads no
 /// clock, as a simulation needs.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Deadline(Option<(ProcessorClock, Duration)>);
+pub enum Deadline {
+    /// It never passes.
+    #[default]
+    Never,
+    /// When this clock shows this time.
+    At(ProcessorClock, Duration),
+    /// When this says so. A job's thread also takes its turns there.
+    Asking(fn() -> bool),
+}
 
 impl Deadline {
-    /// When this clock shows this time.
-    pub fn new(clock: ProcessorClock, at: Duration) -> Deadline {
-        Deadline(Some((clock, at)))
-    }
-
-    /// Reads the clock.
+    /// Reads the clock, or asks.
     pub fn has_passed(self) -> bool {
-        self.0.is_some_and(|(clock, at)| clock() >= at)
+        match self {
+            Deadline::Never => false,
+            Deadline::At(clock, at) => clock() >= at,
+            Deadline::Asking(must_stop) => must_stop(),
+        }
     }
 }
 

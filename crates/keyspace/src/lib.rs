@@ -8,6 +8,7 @@
 //! | file | concept |
 //! |---|---|
 //! | `view`, `outcome` | one request's reads and writes, and how it can end |
+//! | `reader`, `loan` | finding the entry that counts, and copying it for a job |
 //! | `collection` | the container under every type: start here |
 //! | `types` | how each type uses it |
 //! | `item`, `order` | what a collection holds, and how it is sorted |
@@ -30,11 +31,13 @@ pub mod collection;
 pub mod contents;
 pub mod glob;
 mod item;
+pub mod loan;
 mod order;
 pub mod outcome;
 mod pages;
 pub mod plan;
 pub mod read_ahead;
+mod reader;
 pub mod sorted_set;
 pub mod stream;
 mod ties;

@@ -9,7 +9,7 @@ use std::time::Duration;
 pub type Outcome<T = ()> = Result<T, Stop>;
 
 /// Why a command did not run to its end.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Stop {
     /// The command ran, and this is its answer. The rest of its transaction goes on.
     Error(Cow<'static, str>),
@@ -53,6 +53,10 @@ pub enum Cause {
     Departed,
     /// Such a client takes long, and has yet to write this slot.
     Claimed,
+    /// It has become a job, which has not finished.
+    OwnJob,
+    /// An older job has a key that it writes.
+    Reserved,
     /// A scan or flush is to begin, and the map may lack slots that this node has got.
     OldMap,
     /// `CLUSTER NEXTMAP` waits for the map to change.
@@ -76,7 +80,7 @@ pub const WRONG_TYPE: Stop =
 pub const CROSS_SLOT: Stop = error("CROSSSLOT Keys in request don't hash to the same slot");
 /// The node has no lease, or has not joined.
 pub const NO_MAP: Stop = refused("TRYAGAIN this node has no current map of the cluster");
-/// The request is beyond the limit on one request's work, or on one record's size.
+/// The request is beyond a limit on work or size. Most then run again as a job.
 pub const TOO_MUCH: Stop = refused("ERR the request reads or writes too much at once");
 /// The request has had more processor time than one request may.
 pub const TOO_SLOW: Stop = refused("ERR the request ran for too long, and has had no effect");
@@ -89,6 +93,22 @@ pub const TORN: Stop = refused(
     "TORN the key may hold half of a transaction, since a loss was accepted: overwrite it, delete \
      it, or rename it to itself to keep its value",
 );
+
+const TOO_LARGE: &str = "ERR key, value or request too large";
+
+impl Stop {
+    /// Whether it is [`TOO_MUCH`] or [`TOO_SLOW`].
+    pub fn is_too_much(&self) -> bool {
+        let is_same =
+            |it| matches!((self, it), (Stop::Refused(own), Stop::Refused(its)) if *own == its);
+        [TOO_MUCH, TOO_SLOW].into_iter().any(is_same)
+    }
+
+    /// Whether a job might get further.
+    pub fn is_for_size(&self) -> bool {
+        self.is_too_much() || matches!(self, Stop::Refused(text) if text.starts_with(TOO_LARGE))
+    }
+}
 
 /// Makes a [`Stop::Error`]. The text begins with the error's code, and has no leading `-`.
 pub const fn error(text: &'static str) -> Stop {
@@ -111,7 +131,7 @@ pub fn too_large(value_bytes_max: usize) -> Stop {
         "a value may have {value_bytes_max} bytes, and so may an element together with its \
          header of a few bytes. One request's writes must fit a segment"
     );
-    Stop::Refused(format!("ERR key, value or request too large: {limits}").into())
+    Stop::Refused(format!("{TOO_LARGE}: {limits}").into())
 }
 
 /// The error for too few or too many arguments, in Redis's words.

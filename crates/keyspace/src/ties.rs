@@ -69,13 +69,13 @@ pub(crate) fn pass<'v>(inherited: &mut ArenaVec<Inherited<'v>>, from: &[u8], to:
 }
 
 /// Gives the writes of one request their ties. If it `may_tie`, the keys that it writes together
-/// become each other's partners. Ties never make a record too large for the log. Returns the work
-/// that this took.
+/// become each other's partners. All of them will be numbered above `after`. If the log is given, ties
+/// never make the record too large for it. Returns the work that this took.
 pub(crate) fn tie<'a>(
     writes: &mut [Write<'a>],
     inherited: &mut ArenaVec<Inherited>,
     may_tie: bool,
-    (log, slot): (&Log, Slot),
+    (log, slot, after): (Option<&Log>, Slot, Seq),
     arena: &'a Bump,
 ) -> usize {
     let is_visible = |write: &Write| !write.key.starts_with(&hidden_tag(slot));
@@ -89,7 +89,7 @@ pub(crate) fn tie<'a>(
         |it: &&Write| is_transaction && is_visible(it) || needs_pages && it.kind == Kind::Page;
     let partners = writes.iter().filter(is_partner).map(|write| Tie {
         key: [write.key, &[], &[]],
-        after: log.last_seq(),
+        after,
         was_deleted: write.kind == Kind::Tombstone,
     });
     let partners = ArenaVec::from_iter_in(partners.take(PARTNERS_MAX + 1), arena);
@@ -115,7 +115,8 @@ pub(crate) fn tie<'a>(
             (partners, inherited) => list(write.key, partners, inherited, arena, &mut work),
         };
     }
-    if !log.has_room_for_record(slot, writes.iter().map(Write::encoded_bytes).sum())
+    if let Some(log) = log
+        && !log.has_room_for_record(slot, writes.iter().map(Write::encoded_bytes).sum())
         && !keeps_its_size(writes, log, slot)
     {
         for write in writes.iter_mut().filter(|it| it.ties != Ties::None) {
@@ -126,9 +127,9 @@ pub(crate) fn tie<'a>(
         let mut bytes: usize = writes.iter().map(Write::encoded_bytes).sum();
         for write in (writes.iter_mut()).filter(|it| it.kind == Kind::Tombstone && is_visible(it)) {
             if let Ties::Listed(list) = list(write.key, &partners, &[], arena, &mut work)
-                && log.has_room_for_record(slot, bytes + list.len())
+                && log.is_none_or(|log| log.has_room_for_record(slot, bytes + list.len()))
                 // That leaves out tombstones, which a takeover counts as staying.
-                && log.has_room_beside_replays(bytes + list.len())
+                && log.is_none_or(|log| log.has_room_beside_replays(bytes + list.len()))
             {
                 (write.value, bytes) = (list, bytes + list.len());
             }

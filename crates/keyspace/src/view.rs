@@ -3,18 +3,20 @@
 //! A view changes nothing in the log. It notes the newest entry that was looked at, which the reply
 //! must wait for, and collects the writes, which become one record or are dropped together.
 
+use crate::loan::{self, Copies, Loan};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN, WRONG_TYPE};
+use crate::plan::{Plan, Sizes};
 use crate::read_ahead::Hint;
+use crate::reader::Reader;
 use crate::ties::{self, Inherited};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
 use scatterback_cost::Deadline;
-use scatterback_log::{
-    Entry, Gap, Intent, Kind, Log, Superseded, Ties, Write, decision_key, hidden_tag,
-};
+use scatterback_log::{Entry, Gap, Kind, Log, Ties, Write, hidden_tag};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{AssignmentId, Seq, Slot};
+use scatterback_workers as workers;
 use siphasher::sip::SipHasher13;
 use std::cell::Cell;
 use std::mem::ManuallyDrop;
@@ -25,18 +27,21 @@ pub const LOOKUP_WORK: usize = 2048;
 pub const STEP_WORK: usize = 256;
 /// For a byte copied to memory that may have to be faulted in first, as a large reply's is.
 pub const FRESH_BYTE_WORK: usize = 2;
-/// Some tens of milliseconds: one request may not keep the node from its lease, nor fill its
-/// memory.
+/// Some tens of milliseconds. It bounds one step of what cannot become a job, such as a scan.
 pub const REQUEST_WORK_MAX: usize = 64 << 20;
+/// What a script may allocate on the serving thread.
+const SHORT_BYTES_MAX: usize = 32 << 20;
 /// The deadline is looked at after this much work, which a plain `GET` does not reach.
 const UNCHECKED_WORK: usize = 4096;
-/// For each unsaved version of a key that a read of what is saved has to step back through.
-const UNDO_WORK: usize = 128;
 /// The price of a step covers hashing and comparing a key of this length.
 const SHORT_KEY_BYTES: usize = 128;
 const SMALL_COPY_BYTES: usize = 16 << 10;
 /// So many writes are searched one by one, which spares most requests an index.
 const UNINDEXED_WRITES: usize = 16;
+/// A job borrows the log while it ties at most so many writes, to see whether the lists have room.
+const TIED_IN_LOG_MAX: usize = 1024;
+/// A job has at most so many keys fetched after each run.
+const AWAITED_MAX: usize = 8192;
 /// Most pages that a request reads are branches, which are in the cache.
 const PAGE_READ_WORK: usize = 640;
 /// A page that is written has just been read, or is new.
@@ -63,7 +68,7 @@ pub struct View<'a: 'log, 'log> {
     has_used_time: Cell<bool>,
     slot: Slot,
     seed: u64,
-    log: &'log Log,
+    source: Source<'a, 'log>,
     /// Set while the slot is being replayed.
     final_above: Option<Seq>,
     /// It shows the keys as they were before all unsaved writes.
@@ -72,7 +77,11 @@ pub struct View<'a: 'log, 'log> {
     pub may_tie: bool,
     /// Guesses from [`crate::read_ahead`], which may spare the request a descent through a tree.
     pub hints: &'a [Hint],
-    /// It stops a request whose work has been priced too low.
+    /// The request is stopped once it has been charged more.
+    pub work_max: usize,
+    /// The most that a script may allocate.
+    pub bytes_max: usize,
+    /// It stops a request whose work has been priced too low, and keeps a job to its limits.
     pub deadline: Deadline,
     /// What has been charged since the deadline was last looked at.
     unchecked_work: usize,
@@ -88,6 +97,28 @@ pub struct View<'a: 'log, 'log> {
     /// Whether the entry that was last looked up has [`Ties::Broken`].
     has_met_torn: bool,
     togetherness: Togetherness<'a>,
+}
+
+/// Where entries come from.
+enum Source<'a, 'log> {
+    Log(&'log Log),
+    Loan(Box<(Loan, Copies<'a>)>),
+}
+
+/// A job's [`Effects`] other than its writes, away from its thread.
+pub struct Summary {
+    /// See [`Effects::only_removes`].
+    pub only_removes: bool,
+    /// See [`View::has_used_time`].
+    pub has_used_time: bool,
+    /// See [`Effects::work`].
+    pub work: usize,
+    only_expiries: Option<u64>,
+    newest_seen: Seq,
+    first_expiry_ms: Option<u64>,
+    awaited: Vec<Vec<u8>>,
+    /// Hits, misses and expired keys.
+    counts: [u32; 3],
 }
 
 /// Whether the keys that a request writes must survive a loss together.
@@ -145,6 +176,35 @@ impl<'a, 'log> View<'a, 'log> {
         seed: u64,
         arena: &'a Bump,
     ) -> Self {
+        View::of(Source::Log(log), slot, final_above, wall_ms, seed, arena)
+    }
+
+    /// The same on a job's thread, whose limits are on time and memory.
+    pub fn on_loan(
+        loan: Loan,
+        slot: Slot,
+        final_above: Option<Seq>,
+        wall_ms: u64,
+        seed: u64,
+        arena: &'a Bump,
+    ) -> Self {
+        let source = Source::Loan(Box::new((loan, Copies::default())));
+        View {
+            work_max: usize::MAX / 256,
+            deadline: Deadline::Asking(workers::must_stop),
+            ..View::of(source, slot, final_above, wall_ms, seed, arena)
+        }
+    }
+
+    #[inline]
+    fn of(
+        source: Source<'a, 'log>,
+        slot: Slot,
+        final_above: Option<Seq>,
+        wall_ms: u64,
+        seed: u64,
+        arena: &'a Bump,
+    ) -> Self {
         let effects = Effects {
             writes: ArenaVec::new_in(arena),
             only_expiries: None,
@@ -162,7 +222,9 @@ impl<'a, 'log> View<'a, 'log> {
             wall_ms,
             has_used_time: Cell::new(false),
             seed,
-            log,
+            source,
+            work_max: REQUEST_WORK_MAX,
+            bytes_max: SHORT_BYTES_MAX,
             final_above,
             is_of_saved: false,
             may_tie: false,
@@ -283,8 +345,8 @@ impl<'a, 'log> View<'a, 'log> {
     /// Whether a collection lacks this page, if that is known without asking the slot's sources.
     pub(crate) fn is_known_to_lack(&self, collection: u64, page: &[u8]) -> bool {
         self.is_recovering()
-            && self.log.has_made_collection(self.slot, collection)
-            && self.log.seq_of(self.slot, page).is_none()
+            && matches!(self.source, Source::Log(log)
+                if log.has_made_collection(self.slot, collection) && log.seq_of(self.slot, page).is_none())
     }
 
     /// The page in which a name probably is. A wrong guess must not hold the request, so there is
@@ -454,10 +516,13 @@ impl<'a, 'log> View<'a, 'log> {
         self.seed.wrapping_add(self.effects.work as u64)
     }
 
-    /// The sequence number that the next new key of this request will be written with. No other
-    /// entry of the slot has had it or will have, under any owner.
-    pub(crate) fn next_seq(&self) -> Seq {
-        Seq(self.log.last_seq().0 + 1 + self.effects.writes.len() as u64)
+    /// The sequence number that the next new key of this request will be written with, or in a job
+    /// a lower one. No other entry of the slot has had it or will have, under any owner.
+    pub(crate) fn next_seq(&mut self) -> Seq {
+        match &mut self.source {
+            Source::Log(log) => Seq(log.last_seq().0 + 1 + self.effects.writes.len() as u64),
+            Source::Loan(loan) => loan.0.take_id(),
+        }
     }
 
     /// Counts work that is done. The next [`Self::charge`] sees whether it was too much.
@@ -476,8 +541,8 @@ impl<'a, 'log> View<'a, 'log> {
             .effects
             .work
             .saturating_add(work)
-            .min(2 * REQUEST_WORK_MAX);
-        if self.effects.work > REQUEST_WORK_MAX {
+            .min(2 * self.work_max + 1);
+        if self.effects.work > self.work_max {
             return Err(TOO_MUCH);
         }
         // Each call counts as a step, since the price that it was given may be far too low.
@@ -490,6 +555,9 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// Refuses the request if it has had its processor time, and then so does every later charge.
     pub fn check_deadline(&mut self) -> Outcome {
+        if let Source::Loan(_) = self.source {
+            workers::note_bytes(self.arena.allocated_bytes() - self.arena.chunk_capacity());
+        }
         if self.deadline.has_passed() {
             self.unchecked_work = UNCHECKED_WORK;
             return Err(TOO_SLOW);
@@ -500,7 +568,23 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// How much more work the request may do before it is refused.
     pub fn work_left(&self) -> usize {
-        REQUEST_WORK_MAX.saturating_sub(self.effects.work)
+        self.work_max.saturating_sub(self.effects.work)
+    }
+
+    /// What the request has been charged.
+    pub fn work(&self) -> usize {
+        self.effects.work
+    }
+
+    /// Goes before one allocation that may be far larger than what the request has read, once that is
+    /// charged. A job's other allocations are counted afterwards.
+    pub fn set_aside(&self, bytes: usize) -> Outcome {
+        workers::will_allocate(bytes).then_some(()).ok_or(TOO_MUCH)
+    }
+
+    /// What is put there lasts until the request is appended.
+    pub fn arena(&self) -> &'a Bump {
+        self.arena
     }
 
     /// Refuses the request if a value of this size could not be stored.
@@ -524,7 +608,10 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     pub(crate) fn record_bytes_max(&self) -> usize {
-        self.log.record_bytes_max()
+        match self.source {
+            Source::Log(log) => log.record_bytes_max(),
+            Source::Loan(_) => self.bytes_max,
+        }
     }
 
     /// The slot that all its keys are in.
@@ -534,7 +621,10 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// The epoch of the slot, which changes when the slot comes back from another owner.
     pub fn assignment(&self) -> Option<AssignmentId> {
-        self.log.assignment(self.slot)
+        match &self.source {
+            Source::Log(log) => log.assignment(self.slot),
+            Source::Loan(loan) => loan.0.terms.assignment,
+        }
     }
 
     /// Whether a key with this time of expiry has expired.
@@ -563,24 +653,104 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// The longest value that one entry of the log may have.
     pub fn value_bytes_max(&self) -> usize {
-        self.log.value_bytes_max()
+        match &self.source {
+            Source::Log(log) => log.value_bytes_max(),
+            Source::Loan(loan) => loan.0.value_bytes_max,
+        }
     }
 
     /// Gives the writes their ties, once the request has run (rule: no-torn-transactions).
     #[inline]
     pub fn tie_writes(&mut self) {
         let writes = &mut self.effects.writes;
-        if writes.len() > 1 || !writes.is_empty() && !self.inherited.is_empty() {
-            let place = (self.log, self.slot);
+        if let Source::Log(log) = self.source
+            && (writes.len() > 1 || !writes.is_empty() && !self.inherited.is_empty())
+        {
+            let place = (Some(log), self.slot, log.last_seq());
             let may_tie = self.may_tie && self.togetherness == Togetherness::Needed;
             // It is too late to refuse the request for this, but it shortens the turn.
             self.effects.work += ties::tie(writes, &mut self.inherited, may_tie, place, self.arena);
         }
     }
 
+    /// Ends a job's run: reserves the keys that it writes, ties them, and puts them in order.
+    pub fn plan(&mut self, sizes: Sizes) -> Outcome<Plan> {
+        self.check_deadline()?;
+        let Source::Loan(source) = &self.source else {
+            unreachable!("only a job has a plan")
+        };
+        let (loan, writes) = (&source.0, &mut self.effects.writes);
+        for write in (writes.iter()).filter(|it| !it.key.starts_with(&hidden_tag(self.slot))) {
+            loan.with_log(Some(write.key), |_| ())?;
+        }
+        let may_tie = self.may_tie && self.togetherness == Togetherness::Needed;
+        let is_quick = writes.len() + self.inherited.len() <= TIED_IN_LOG_MAX;
+        let mut tie = |log: Option<&Log>, after| {
+            ties::tie(
+                writes,
+                &mut self.inherited,
+                may_tie,
+                (log, self.slot, after),
+                self.arena,
+            )
+        };
+        match is_quick {
+            true => loan.with_log(None, |log| tie(Some(log), log.last_seq()))?,
+            false => tie(None, loan.with_log(None, |log| log.last_seq())?),
+        };
+        self.check_gap()?;
+        let writes = &self.effects.writes;
+        self.set_aside(writes.iter().map(Write::encoded_bytes).sum())?;
+        Plan::new(self.slot, writes, &loan.new_ids, sizes)
+    }
+
+    /// Takes on what a job has done, with the writes of its last record. Those have their ties.
+    pub fn adopt<'w>(&mut self, job: &Summary, writes: impl Iterator<Item = Write<'w>>) {
+        let (effects, arena) = (&mut self.effects, self.arena);
+        for write in writes {
+            effects.work += LOOKUP_WORK / 2 + write.encoded_bytes();
+            effects.writes.push(Write {
+                kind: write.kind,
+                expires_at_ms: write.expires_at_ms,
+                key: arena.alloc_slice_copy(write.key),
+                value: arena.alloc_slice_copy(write.value),
+                ties: loan::copy_ties(write.ties, arena),
+            });
+        }
+        (effects.awaited).extend(job.awaited.iter().map(|it| &*arena.alloc_slice_copy(it)));
+        (effects.only_removes, effects.only_expiries) = (job.only_removes, job.only_expiries);
+        effects.newest_seen = effects.newest_seen.max(job.newest_seen);
+        effects.hits += job.counts[0];
+        effects.misses += job.counts[1];
+        effects.expired += job.counts[2];
+        self.has_used_time.update(|it| it || job.has_used_time);
+        self.rely_on(job.first_expiry_ms);
+        self.may_tie = false;
+    }
+
+    /// Ends a job's view.
+    pub fn into_summary(self) -> Summary {
+        let effects = self.effects;
+        let awaited = effects.awaited.iter().take(AWAITED_MAX);
+        Summary {
+            only_removes: effects.only_removes,
+            has_used_time: self.has_used_time.get(),
+            work: effects.work,
+            only_expiries: effects.only_expiries,
+            newest_seen: effects.newest_seen,
+            first_expiry_ms: effects.first_expiry_ms,
+            awaited: awaited.map(|it| it.to_vec()).collect(),
+            counts: [effects.hits, effects.misses, effects.expired],
+        }
+    }
+
     /// Holds a request whose writes a check after a loss could yet undo, or be misled by.
     pub fn check_gap(&self) -> Outcome {
-        let Some(gap) = self.log.gap(self.slot) else {
+        let gap = match &self.source {
+            Source::Log(log) => log.gap(self.slot),
+            Source::Loan(loan) => loan.0.terms.gap,
+        };
+        let Some(gap) = gap else {
             return Ok(());
         };
         // A write that is made from a lost or older value would pass for its successor, and one with
@@ -624,70 +794,17 @@ impl<'a, 'log> View<'a, 'log> {
         self.effects.first_expiry_ms = both.min();
     }
 
-    /// The key's entry as it is stored, which may be an intent.
-    #[inline]
-    fn settled_entry(&mut self, key: &'a [u8]) -> Outcome<Option<Entry<'log>>> {
-        scatterback_probes::lag();
-        let entry = match self.is_of_saved {
-            true => {
-                let mut steps = 0;
-                let entry = self.log.get_saved(self.slot, key, &mut steps);
-                self.effects.work += steps * UNDO_WORK;
-                entry.map_err(|Superseded| Stop::Held(self.slot, Cause::NotReady))?
-            }
-            false => self.log.get(self.slot, key),
-        };
-        let entry = match self
-            .final_above
-            .filter(|_| !Mutant::ServeBeforeFinal.is_on())
-        {
-            None => entry,
-            Some(final_above) => {
-                let Ok(entry) = self.log.settled((self.slot, key), entry, final_above) else {
-                    self.effects.awaited.push(key);
-                    return Err(Stop::Held(self.slot, Cause::NotReady));
-                };
-                // (rule: no-torn-collections) (rule: no-torn-transactions)
-                if entry.is_some_and(|it| {
-                    matches!(it.kind, Kind::Root | Kind::Intent)
-                        || it.ties != Ties::None
-                        || ties::is_tied_tombstone(&it)
-                }) && self.log.gap(self.slot) == Some(Gap::Accepted)
-                {
-                    return Err(Stop::Held(self.slot, Cause::NotReady));
-                }
-                Mark::ServedWhileRestoring.hit();
-                entry
-            }
-        };
-        self.effects.work += entry.as_ref().map_or(0, check_work);
-        Ok(entry)
-    }
-
-    /// The decision is read like any key, so it is fetched in a recovery, and the reply waits until
-    /// it is saved (rule: one-record-decides).
-    #[cold]
-    fn current_version(&mut self, intent: Intent<'log>) -> Outcome<Entry<'log>> {
-        self.effects.work += LOOKUP_WORK;
-        let key = self.keep(&decision_key(self.slot, intent.commit));
-        let decision = self.look_up(key)?;
-        Ok(intent.current(decision.is_some_and(|it| it.kind == Kind::Decision)))
-    }
-
     fn look_up(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
-        let mut entry = self.settled_entry(key)?;
-        if let Some(intent) = entry.as_ref().and_then(Intent::of) {
-            entry = Some(self.current_version(intent)?);
-        }
-        let seq = entry.as_ref().map_or(Seq(0), |entry| entry.seq);
-        // A page is reached only through its collection's key, which is written with every change.
-        if !self.log.is_saved(seq)
-            && entry.is_some_and(|entry| entry.kind != Kind::Page)
-            && self.log.is_unsaved(self.slot, key)
-            && !Mutant::ReadShowsUnsaved.is_on()
-        {
-            self.effects.newest_seen = self.effects.newest_seen.max(seq);
-        }
+        let mut reader = Reader {
+            slot: self.slot,
+            final_above: self.final_above,
+            is_of_saved: self.is_of_saved,
+            effects: &mut self.effects,
+        };
+        let entry = match &mut self.source {
+            Source::Log(log) => reader.find(log, key)?,
+            Source::Loan(it) => it.1.find(&it.0, reader, self.seed, key)?,
+        };
         match entry.map_or(Ties::None, |entry| entry.ties) {
             Ties::None => {}
             Ties::Broken => self.has_met_torn = true,

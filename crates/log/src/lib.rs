@@ -25,6 +25,7 @@
 //! | `cleaner` | compaction of memory, merging on disk, and the choice of victims |
 //! | `sweeper` | finding expired keys, and dropping tombstones |
 //! | `observers` | snapshots of a slot, orphaned collections, and the indexes of receipts and commits |
+//! | `reservations` | the keys that long requests are using |
 //! | `turn` | the time limit on one step of background work |
 
 #![warn(missing_docs)]
@@ -38,6 +39,7 @@ mod memory;
 mod observers;
 mod remains;
 mod replay;
+mod reservations;
 mod store;
 mod sweeper;
 mod tail;
@@ -49,6 +51,7 @@ pub use memory::{AppendError, Usage};
 pub use observers::{CaptureStep, OrphanCandidate, OrphanCandidates, ReceiptCursor, decision_key};
 pub use remains::Remains;
 pub use replay::{ReplayError, ReplayNeeds, Unsettled};
+pub use reservations::{Denial, Rank, Reservations};
 pub use scatterback_format::entry::{
     Entry, KEY_BYTES_MAX, Kind, Ties, Write, entries, whole_records,
 };

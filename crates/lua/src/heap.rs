@@ -1,6 +1,6 @@
 //! All strings, tables and closures.
 //!
-//! There is no garbage collector. A script has too little time to allocate much, and all that it
+//! There is no garbage collector. A script has a limit on what it allocates, and all that it
 //! has allocated is dropped when it ends. Only the libraries stay, and scripts cannot change them.
 
 use crate::library::Native;

@@ -1,7 +1,7 @@
 //! A Lua 5.1 interpreter for clients' scripts, with the libraries that Valkey gives them.
 //!
-//! A script runs on the thread that also renews the node's lease, so it must be stopped within tens
-//! of milliseconds, whatever it does. Lua's own interpreter cannot promise that: it can be stopped
+//! A script begins on the thread that also renews the node's lease, so it must be stopped within
+//! milliseconds, whatever it does. Lua's own interpreter cannot promise that: it can be stopped
 //! only between instructions, and one instruction or library call may take minutes. This one counts
 //! all of its work and memory, and running out of either is not an error that a script can catch.
 //! It compares no addresses, and reads no clock but that of a deadline which it may be given. So
@@ -72,6 +72,8 @@ pub struct Invocation<'i> {
     pub seed: u64,
     /// Includes the work of the commands that it runs.
     pub work_max: usize,
+    /// For all that it ever allocates.
+    pub bytes_max: usize,
     pub deadline: Deadline,
 }
 
@@ -168,7 +170,8 @@ impl Sandbox {
         server: &mut dyn Server,
         out: &mut Vec<u8>,
     ) -> (Result<(), Halt>, usize) {
-        self.heap.meter = Meter::new(invocation.work_max, invocation.deadline);
+        let meter = Meter::new(invocation.work_max, invocation.deadline);
+        self.heap.meter = meter.with_memory(invocation.bytes_max);
         let outcome = self.run_metered(script, invocation, server, out);
         self.heap.reset();
         (outcome, self.heap.meter.work())

@@ -5,8 +5,10 @@
 
 use scatterback_cost::Deadline;
 
-/// Memory is not reused while a script runs, so this limits all that it ever allocates.
+/// What a compilation may allocate, and a run that is not given another limit.
 pub const MEMORY_BYTES_MAX: usize = 32 << 20;
+/// Positions in the heap have 32 bits.
+const HEAP_BYTES_MAX: usize = 3 << 30;
 
 /// The price of one instruction, or of one round of a simple loop in a library function.
 pub const STEP: usize = 8;
@@ -34,7 +36,8 @@ pub struct Meter {
     deadline: Deadline,
     /// Up to this much work, neither limit needs a look.
     checked_work: usize,
-    memory_bytes: usize,
+    /// Memory is not reused while a script runs, so this only falls.
+    bytes_left: usize,
 }
 
 impl Meter {
@@ -43,7 +46,15 @@ impl Meter {
             work_max,
             deadline,
             checked_work: work_max.min(UNCHECKED_WORK),
-            ..Meter::default()
+            bytes_left: MEMORY_BYTES_MAX,
+            work: 0,
+        }
+    }
+
+    pub fn with_memory(self, bytes: usize) -> Meter {
+        Meter {
+            bytes_left: bytes.min(HEAP_BYTES_MAX),
+            ..self
         }
     }
 
@@ -80,14 +91,14 @@ impl Meter {
     #[inline]
     pub fn allocate(&mut self, bytes: usize) -> Result<(), Halt> {
         self.check_room(bytes)?;
-        self.memory_bytes += bytes;
+        self.bytes_left -= bytes;
         self.charge(bytes * NEW_BYTE)
     }
 
     /// Checks the size of a temporary buffer.
     #[inline]
     pub fn check_room(&self, bytes: usize) -> Result<(), Halt> {
-        if bytes > MEMORY_BYTES_MAX - self.memory_bytes {
+        if bytes > self.bytes_left {
             return Err(Halt::TooMuchMemory);
         }
         Ok(())

@@ -32,6 +32,7 @@ use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{ToCoordinator, ToMaster};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::{Addr, Clock, LogId, NodeId, Slot, Time, Timing};
+use scatterback_workers::Lendable;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -49,7 +50,7 @@ pub struct Config {
 pub struct Master {
     me: Member,
     timing: Timing,
-    log: Log,
+    log: Lendable<Log>,
     replication: replication::Replication,
     slots: slots::Slots,
     migrating: migrating::MigrationsOut,
@@ -100,11 +101,11 @@ impl Master {
         let hash_seed = map.hash_secret().unwrap_or([rng.u64(..), rng.u64(..)]);
         Master {
             timing: config.timing,
-            log: Log::new(scatterback_log::Config {
+            log: Lendable::new(Log::new(scatterback_log::Config {
                 memory_bytes,
                 segment_bytes: config.segment_bytes,
                 hash_seed,
-            }),
+            })),
             replication: replication::Replication::new(config, &me, rng, now),
             slots: Default::default(),
             migrating: Default::default(),
@@ -135,6 +136,11 @@ impl Master {
         &mut self.log
     }
 
+    /// Jobs borrow the log between the node's turns.
+    pub fn lendable_log(&mut self) -> &mut Lendable<Log> {
+        &mut self.log
+    }
+
     /// The earlier owners of the slots that it serves wrote nothing after this (rule: no-late-writes).
     pub fn inherited_until(&self) -> Time {
         self.inherited_until
@@ -142,10 +148,11 @@ impl Master {
 
     /// Ends the master.
     pub fn into_estate(mut self, map: &ClusterMap) -> Estate {
+        self.log.reservations.clear();
         Estate {
             earlier: self.me.log,
             segments: self.replication.into_segments(&mut self.log, map),
-            log: self.log,
+            log: self.log.into_inner(),
         }
     }
 
@@ -156,7 +163,7 @@ impl Master {
             return Some(estate);
         }
         tracing::info!(log = %estate.earlier, "keeping its keys, in case their slots return");
-        self.log = estate.log;
+        *self.log = estate.log;
         let (prefix, revision) = Prefix::roll_back(&mut self.log, &slots);
         self.takeovers.set_kept(prefix);
         (self.replication).inherit(estate.segments, revision, &mut self.log, now);

@@ -14,6 +14,7 @@ use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::lease::Grant;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::{Addr, Slot, Time, Timing};
+use scatterback_workers::Lendable;
 use std::time::Duration;
 
 const DISKS_FULL: &str = "a write needs three other machines whose disks are not nearly full";
@@ -61,6 +62,10 @@ impl NodeHost<'_> {
 impl Host for NodeHost<'_> {
     fn log(&mut self) -> &mut Log {
         self.master.as_deref_mut().map_or(self.no_log, Master::log)
+    }
+
+    fn lendable_log(&mut self) -> Option<&mut Lendable<Log>> {
+        self.master.as_deref_mut().map(Master::lendable_log)
     }
 
     fn map(&self) -> Option<&ClusterMap> {

@@ -11,6 +11,7 @@ use bumpalo::collections::Vec as ArenaVec;
 use scatterback_commands::User;
 use scatterback_commands::blocking;
 use scatterback_commands::families::client::{self, Action, Inquiry};
+use scatterback_commands::jobs;
 use scatterback_commands::next_map::MapWaiters;
 use scatterback_commands::session::{Origin, Session};
 use scatterback_commands::shared::{Census, Config, Shared};
@@ -79,6 +80,12 @@ pub struct ClientStats {
     pub work: u64,
     /// The memory that counts against [`Config::buffer_bytes_max`].
     pub buffer_bytes: usize,
+    /// How many long requests are running, or wait for their turn.
+    pub jobs: usize,
+    /// The memory that those have set aside.
+    pub job_bytes: usize,
+    /// What has become of all long requests.
+    pub job_counts: jobs::Counts,
 }
 
 impl Clients {
@@ -137,6 +144,13 @@ impl Clients {
         for client in self.shared.waiters.take_due(clock.now, host) {
             self.schedule(client);
         }
+        wake = wake.min(jobs::poll(clock.now, host, &mut self.shared));
+        while let Some(client) = self.shared.jobs.next_woken() {
+            if self.scheduler.held_until(client).is_some() {
+                self.shared.waiters.offer_reserved(client);
+                self.scheduler.schedule(client);
+            }
+        }
         self.shared.timer.begin_turn();
         // The sweeper goes first, or clients could keep the log too backlogged for its deletions.
         let mut context = sweeper::Context {
@@ -162,6 +176,7 @@ impl Clients {
             && !self.shared.pubsub.has_deliveries()
             && !ended::are_left(&self.shared)
             && self.moved_shards.is_empty()
+            && !self.shared.jobs.has_news()
         {
             wake.min(self.connections.overdue_at())
         } else {
@@ -171,7 +186,12 @@ impl Clients {
 
     /// Whether [`Self::serve`] must be called before the time that it last returned.
     pub fn has_news(&self) -> bool {
-        self.has_news
+        self.has_news || self.shared.jobs.has_news()
+    }
+
+    /// Ends the node's turn, for the jobs that borrow from the port.
+    pub fn lend(&mut self) {
+        jobs::lend(&mut self.shared);
     }
 
     /// Takes in what another node says about subscribers and messages.
@@ -227,6 +247,9 @@ impl Clients {
             requests,
             slow_requests,
             work: self.work,
+            jobs: self.shared.jobs.count(),
+            job_bytes: self.shared.jobs.bytes(),
+            job_counts: self.shared.jobs.counts,
             buffer_bytes,
         }
     }
@@ -403,7 +426,7 @@ impl Clients {
             }
         }
         // What the fenced connections have published must not be overtaken either.
-        let pubsub = &mut self.shared.pubsub;
+        let pubsub = &mut *self.shared.pubsub;
         let ticket = (inquiry.action == Action::Fence)
             .then(|| pubsub.await_delivery(asker, pubsub.last_awaited(), host.log()));
         self.update(asker, |it| {

@@ -234,6 +234,16 @@ impl Connection {
             {
                 self.refuse(&request::late(now), tally, context)
             }
+            // Otherwise all later writes to its slot would wait for a client that has timed out.
+            Stop::Held(_, Cause::OwnJob | Cause::Reserved)
+                if self
+                    .session
+                    .began
+                    .is_some_and(|it| it + hold::JOB_PATIENCE <= now)
+                    && self.sender.has_given_up(now) =>
+            {
+                self.refuse(&request::late(now), tally, context)
+            }
             Stop::Held(slot, cause) => {
                 if let Some(until) = self.hold_until(cause, now) {
                     Mark::RequestHeld.hit();
@@ -292,7 +302,7 @@ impl Connection {
                 .consider(args, &self.session, began, context.clock);
         }
         (self.session.requests, self.session.wait) = (self.session.requests + 1, None);
-        self.session.listing = None;
+        (self.session.listing, self.session.job) = (None, None);
         self.input.pop()
     }
 
@@ -335,7 +345,7 @@ impl Connection {
         (self.input, self.refusals) = (Input::default(), None);
         (self.session.transaction, self.session.flush_cursor) = (None, None);
         (self.session.wait, self.session.inquiry) = (None, None);
-        self.session.listing = None;
+        (self.session.listing, self.session.job) = (None, None);
         self.session.quitting = true;
     }
 
@@ -631,6 +641,11 @@ impl Connection {
     fn hold_until(&mut self, cause: Cause, now: Time) -> Option<Time> {
         if cause == Cause::Announcing {
             return Some(self.session.subscribing_since.unwrap_or(now) + ANNOUNCING_MAX);
+        }
+        if matches!(cause, Cause::OwnJob | Cause::Reserved) {
+            // A job uses up none of the time for which a request may be held.
+            self.input.forget_arrivals();
+            return hold::retry_at(cause, now, &self.session, now);
         }
         hold::retry_at(cause, self.input.waiting(now), &self.session, now)
     }

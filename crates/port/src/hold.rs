@@ -13,6 +13,8 @@ pub const HOLD_MAX: Duration = Duration::from_secs(2);
 /// Waiting for the backups or the cleaner is backpressure, which a refusal would only turn into
 /// retries.
 const FOR_BACKLOG: Duration = Duration::from_secs(30);
+/// A client that hangs up sooner than this has not timed out on a job.
+pub const JOB_PATIENCE: Duration = Duration::from_millis(100);
 /// Nothing announces that the cleaner has made room, that a reply is acknowledged, or that a scan may begin.
 const POLL: Duration = Duration::from_millis(1);
 
@@ -26,6 +28,8 @@ pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Opti
         }
         // Within a lease it is confirmed, or the slot is not served any more.
         Cause::Unconfirmed => Time::NEVER,
+        // It waits only for itself and for older jobs, which have limits of their own.
+        Cause::OwnJob | Cause::Reserved => Time::NEVER,
         Cause::Claimed if session.has_hung_up => since + FOR_BACKLOG,
         Cause::NotReady | Cause::Claimed if session.no_hold => now,
         _ => since + HOLD_MAX,

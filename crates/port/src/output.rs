@@ -160,7 +160,8 @@ impl Output {
             "the driver sent more than was released"
         );
         self.sent += sent;
-        if self.sent >= self.len() {
+        // Moving the rest of a very long reply to the front would take too long.
+        if self.sent >= self.len() * if self.is_full() { 8 } else { 1 } {
             self.reply.bytes.drain(..self.sent);
             self.offset += std::mem::take(&mut self.sent);
         }

@@ -4,6 +4,7 @@
 use crate::connection::Hold;
 use crate::queue::ClientQueue;
 use scatterback_commands::Conditions;
+use scatterback_keyspace::outcome::Cause;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{Slot, Time};
 use std::collections::BTreeMap;
@@ -87,7 +88,9 @@ impl Scheduler {
             return wake;
         }
         self.held.retain(|&client, hold| {
-            let is_due = hold.until <= now || hold.conditions != conditions_of(hold.slot);
+            let is_due = hold.until <= now
+                || !matches!(hold.cause, Cause::OwnJob | Cause::Reserved)
+                    && hold.conditions != conditions_of(hold.slot);
             match is_due {
                 true => {
                     self.runnable.push(client);

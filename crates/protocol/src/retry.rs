@@ -4,6 +4,9 @@ use crate::Time;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// What a request gets after `CLIENT SHARED ON`, if it would hold up those behind it for long.
+pub const ALONE: &str = "TRYAGAIN alone: this request needs a connection of its own";
+
 /// The pauses between the tries of a request: each is twice the one before, up to the longest. A
 /// plain [`Duration`] converts to a backoff that does not grow.
 #[derive(Clone, Copy, Debug)]

@@ -56,8 +56,12 @@ pub struct Cluster {
     pub last_loss_at: Cell<Option<Instant>>,
     pub loss_told_to_all: tokio::sync::Mutex<Option<Instant>>,
     shared: RefCell<HashMap<(Node, Caller, Lane), Rc<Link>>>,
+    /// The links of [`Lane::Alone`]. One is in use for as long as anybody else has it.
+    alone: RefCell<HashMap<(Node, Caller), Pool>>,
     spares: RefCell<HashMap<(Node, Caller), Vec<Link>>>,
 }
+
+type Pool = Vec<Rc<Link>>;
 
 /// Clients share a link only if they are the same in this. So the nodes check each request against
 /// its own user, and answer in its own protocol.
@@ -84,6 +88,8 @@ pub enum Lane {
     BulkReads,
     /// Their replies wait until the log is saved.
     Writes,
+    /// Long requests, and writes that wait for one. No two are on one link at a time.
+    Alone,
     /// Scans, counts and questions about a node.
     Other,
     /// Commands with an effect that cannot go inside `ONCE`.
@@ -203,6 +209,7 @@ impl Cluster {
             last_loss_at: Cell::new(None),
             loss_told_to_all: Default::default(),
             shared: RefCell::default(),
+            alone: RefCell::default(),
             spares: RefCell::default(),
         })
     }
@@ -249,6 +256,7 @@ impl Cluster {
         self.spares
             .borrow_mut()
             .retain(|&(node, _), _| !map.has_lost(node));
+        (self.alone.borrow_mut()).retain(|&(node, _), _| !map.has_lost(node));
         self.maps.send_replace(map);
     }
 
@@ -302,8 +310,19 @@ impl Cluster {
         };
         let open = || match lane {
             Lane::Logins => Rc::new(self.open_own(node)),
-            _ => Rc::new(Link::open(self.dial(node, caller))),
+            _ => Rc::new(Link::open(Dial {
+                lane: Some(lane),
+                ..self.dial(node, caller)
+            })),
         };
+        if lane == Lane::Alone {
+            let (mut alone, mut spares) = (self.alone.borrow_mut(), 0..SPARES_MAX);
+            let pool = alone.entry((node, caller)).or_default();
+            let is_free = |link: &Rc<Link>| Rc::strong_count(link) == 1;
+            pool.retain(|it| !is_free(it) || it.is_idle() && spares.next().is_some());
+            let free = pool.iter().find(|it| is_free(it)).cloned();
+            return free.unwrap_or_else(|| pool.push_mut(open()).clone());
+        }
         let mut shared = self.shared.borrow_mut();
         let link = shared.entry((node, caller, lane)).or_insert_with(open);
         if link.is_closed() {
@@ -366,6 +385,7 @@ impl Cluster {
             last_loss: self.last_loss.clone(),
             silence_max: SILENCE_MAX.min(self.timeout),
             clients: self.clients.clone(),
+            lane: None,
             take_unasked: None,
         }
     }

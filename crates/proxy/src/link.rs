@@ -4,6 +4,7 @@
 //! read which succeeds costs no task, no channel and no timer.
 
 use crate::clients::{Clients, Latch};
+use crate::cluster::Lane;
 use crate::machine::{self, Link as _, LinkClock, Outcome};
 use crate::map::{Map, Node};
 use scatterback_client::routing::{Home, Stamps, Stream, dial, is_denial};
@@ -18,7 +19,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// A reply is slow if it comes this long after the one before it, with so many more still owed.
 const SLOW_REPLY: Duration = Duration::from_millis(2);
@@ -46,6 +47,8 @@ pub struct Dial {
     /// A link that owes replies and says nothing for this long is closed, and its requests go on a new
     /// one. Failover does not wait for that: a link closes as soon as its node leaves the map.
     pub silence_max: Duration,
+    /// None for a link that is not asked for by its lane.
+    pub lane: Option<Lane>,
     /// They are told how much the link has yet to send.
     pub clients: Rc<Clients>,
     /// For a link with subscriptions, whose requests must have one reply each.
@@ -108,6 +111,11 @@ impl Link {
 
     pub fn is_closed(&self) -> bool {
         self.0.closed.is_set()
+    }
+
+    /// Whether it is open, and owes nothing.
+    pub fn is_idle(&self) -> bool {
+        !self.is_closed() && self.0.owed.borrow().is_empty()
     }
 
     /// All that it owes fails. No further reply is handed out, even if a callback calls this.
@@ -240,6 +248,10 @@ impl Dial {
             // node refuses this.
             ordered(),
         ];
+        if let Some(Lane::Reads | Lane::BulkReads | Lane::Writes) = self.lane {
+            // A long request is then refused too, and goes again on a link of its own.
+            greetings.push(Command::keyless("CLIENT").arg("SHARED").arg("ON"));
+        }
         greetings.extend(self.resp3.then(|| Command::keyless("HELLO").arg("3")));
         greetings
     }
@@ -253,6 +265,17 @@ impl Dial {
             self.silence_max,
         )
         .await
+    }
+
+    /// Whether the node says anything on a new connection.
+    async fn is_answered(&self) -> bool {
+        let ask = async {
+            let mut stream = self.connect().await?;
+            stream.write_all(b"*1\r\n$4\r\nPING\r\n").await?;
+            stream.flush().await?;
+            stream.read_u8().await
+        };
+        matches!(timeout(self.silence_max, ask).await, Ok(Ok(_)))
     }
 
     /// Returns when the node has left the map.
@@ -271,7 +294,7 @@ impl Shared {
             biased;
             Err(error) = self.serve(&dial) => error,
             () = dial.outlive() => io::Error::other("it has left the cluster"),
-            () = self.await_silence(dial.silence_max) => io::Error::other("it is silent"),
+            () = self.await_silence(&dial) => io::Error::other("it is silent"),
             () = self.closed.wait() => io::Error::other("we have closed the connection"),
             () = self.dropped.notified() => io::Error::other("we have closed the connection"),
         };
@@ -351,7 +374,15 @@ impl Shared {
         }
     }
 
-    async fn await_silence(&self, silence_max: Duration) {
+    /// A link may be silent for as long as its long request runs, if its node is not.
+    async fn await_silence(&self, dial: &Dial) {
+        self.await_own_silence(dial.silence_max).await;
+        while dial.lane == Some(Lane::Alone) && dial.is_answered().await {
+            self.await_own_silence(dial.silence_max).await;
+        }
+    }
+
+    async fn await_own_silence(&self, silence_max: Duration) {
         let (step, mut silence, mut seen) = (silence_max / 4, Duration::ZERO, 0);
         while silence < silence_max + self.grace.get() {
             sleep(step).await;

@@ -117,9 +117,10 @@ impl<'c> Attempts<'c> {
         let Origin {
             caller, arrived, ..
         } = self.origin;
+        self.retries.note_size(request.commands());
         loop {
             let node = self.next_node().await?;
-            let link = self.cluster.link(node, caller, request.kind.lane());
+            let link = self.cluster.link(node, caller, self.lane(request.kind));
             let mut outcome = match self.clear(node, &link).await? {
                 Ok(()) => self.in_time(self.send(request, &link)).await,
                 Err(failure) => Err(failure),

@@ -382,7 +382,7 @@ fn play_node(
                 std::thread::sleep(Duration::from_secs(1));
                 "$-1".into()
             }
-            ("CLIENT NO-HOLD ON" | "HELLO 3" | "UNWATCH", _) => "+OK".into(),
+            ("CLIENT NO-HOLD ON" | "CLIENT SHARED ON" | "HELLO 3" | "UNWATCH", _) => "+OK".into(),
             ("CLIENT ORDERED ON" | "CLIENT CLUSTER", _) => "+OK".into(),
             ("CLIENT CLOCK" | "CLIENT CLOCK 2", _) => "+OK".into(),
             (stamp, None) if stamp.starts_with("CLIENT STAMP ") => "+OK".into(),

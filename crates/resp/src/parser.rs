@@ -6,7 +6,8 @@
 use crate::words::parse_integer;
 use std::ops::Range;
 
-pub const REQUEST_BYTES_MAX: usize = 8 << 20;
+/// It has room for the longest string, or for a transaction of some hundred thousand commands.
+pub const REQUEST_BYTES_MAX: usize = 72 << 20;
 pub const ARGUMENTS_MAX: usize = 1 << 17;
 const COMMON_ARGUMENTS_MAX: usize = 16;
 const INLINE_BYTES_MAX: usize = 64 << 10;

@@ -1,18 +1,43 @@
 //! Writes replies in RESP2 or RESP3.
 
-/// A longer reply is refused, since one request could otherwise ask for the same value without end.
+/// A longer reply needs a job, since one request could otherwise ask for the same value without end.
 const REPLY_BYTES_MAX: usize = 16 << 20;
 
-#[derive(Default)]
 pub struct Reply {
     pub resp3: bool,
     /// Earlier replies, and from `start` on the one being written.
     pub bytes: Vec<u8>,
     start: usize,
     overflowed: bool,
+    bytes_max: u32,
+}
+
+impl Default for Reply {
+    fn default() -> Reply {
+        Reply::of_at_most(REPLY_BYTES_MAX)
+    }
 }
 
 impl Reply {
+    /// Each reply may have so many bytes.
+    pub fn of_at_most(bytes_max: usize) -> Reply {
+        Reply {
+            resp3: false,
+            bytes: Vec::new(),
+            start: 0,
+            overflowed: false,
+            bytes_max: bytes_max.try_into().unwrap_or(u32::MAX),
+        }
+    }
+
+    /// As [`Self::encoded`], but without a copy if all earlier replies are gone.
+    pub fn adopt(&mut self, bytes: Vec<u8>) {
+        match self.bytes.is_empty() {
+            true => self.bytes = bytes,
+            false => self.encoded(&bytes),
+        }
+    }
+
     pub fn begin(&mut self) {
         (self.start, self.overflowed) = (self.bytes.len(), false);
     }
@@ -70,7 +95,7 @@ impl Reply {
 
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
         let bytes = bytes.as_ref();
-        self.overflowed |= self.written().len() + bytes.len() > REPLY_BYTES_MAX;
+        self.overflowed |= self.written().len() + bytes.len() > self.bytes_max as usize;
         if !self.overflowed {
             self.unlimited_bulk(bytes);
         }

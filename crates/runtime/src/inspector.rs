@@ -18,6 +18,11 @@ impl<M> Inspector<M> {
         (Inspector { questions, waker }, receiver)
     }
 
+    /// Gives the machine a turn.
+    pub fn wake(&self) {
+        self.waker.wake().expect("an eventfd can be written");
+    }
+
     /// Runs `look` on the serving thread. None if that thread is stuck.
     pub fn ask<T: Send + 'static>(
         &self,

@@ -5,6 +5,7 @@
 //! spare has a second driver, on its [`ReplicationThread`], for its backup half and its peers.
 
 pub mod admin;
+pub mod allocator;
 mod arrivals;
 mod clients;
 pub mod clock;

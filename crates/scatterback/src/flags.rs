@@ -150,6 +150,12 @@ pub fn segment_size(text: &str) -> Result<u64, String> {
         .ok_or_else(|| "a segment has from 4KiB to 16MiB".into())
 }
 
+pub fn job_memory(text: &str) -> Result<u64, String> {
+    Some(size(text)?)
+        .filter(|bytes| (16 << 20..=1 << 40).contains(bytes))
+        .ok_or_else(|| "it must be from 16MiB to 1024GiB".into())
+}
+
 pub fn disk_seek(text: &str) -> anyhow::Result<Duration> {
     let seek = humantime::parse_duration(text)?;
     anyhow::ensure!(

@@ -340,6 +340,10 @@ listed_enum! {
         /// An inherited segment's directory is searched with the hash of another log
         /// (rule: every-entry-has-a-cell).
         IgnoreAuthor,
+        /// A write does not wait for the job that has its key (rule: reserved-keys-stay).
+        WriteIgnoresReservation,
+        /// The log expires a key that a job has (rule: reserved-keys-stay).
+        ExpireReserved,
         /// The scrubber leaves a missing or wrong directory as it is
         /// (rule: directories-are-scrubbed).
         NoDirectoryScrubbing,

@@ -1,4 +1,4 @@
-//! Five more stories, which some seeds tell in a cluster of their own. In the first story every
+//! More stories, which some seeds tell in a cluster of their own. In the first story every
 //! victim is restarted before recovery is demanded, and at most one master is full. That would hide
 //! a recovery that waits for the dead, or one that needs more memory than a real cluster has.
 
@@ -7,7 +7,7 @@ use crate::dice::Dice;
 use crate::failure::Promise;
 use crate::nemesis::Nemesis;
 use crate::proxies::storm_through_proxies;
-use crate::run::add_clients;
+use crate::run::{add_clients, storms};
 use crate::setup::{FULL_NODES, Setup};
 use crate::world::World;
 use crate::world::disk::DiskTrouble;
@@ -51,6 +51,19 @@ pub fn of(seed: u64) -> Option<Sequel> {
             Setup {
                 forgetful: false,
                 ..Setup::with_spare_machines(seed)
+            },
+            storm_through_proxies,
+        )),
+        4 | 16 => Some((
+            "with long requests",
+            Setup::with_spare_machines(seed).with_long_requests(),
+            storms,
+        )),
+        10 => Some((
+            "with long requests through proxies",
+            Setup {
+                forgetful: false,
+                ..Setup::with_spare_machines(seed).with_long_requests()
             },
             storm_through_proxies,
         )),

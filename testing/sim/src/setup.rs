@@ -68,6 +68,8 @@ pub struct Setup {
     /// Clients also shut down their sending sides, and settle requests that got no answer. Nodes
     /// differ in their settings, and there are more kinds of fault.
     pub wide: bool,
+    /// All but the smallest requests become jobs, and those take long.
+    pub long_requests: bool,
 }
 
 /// So many nodes that are 90% full have room for the data of one of them.
@@ -133,6 +135,15 @@ impl Setup {
             crowded: false,
             mixed_builds: false,
             ..setup
+        }
+    }
+
+    /// The same cluster, in which most requests become jobs.
+    pub fn with_long_requests(self) -> Setup {
+        Setup {
+            long_requests: true,
+            collections: true,
+            ..self
         }
     }
 
@@ -212,6 +223,7 @@ impl Setup {
             drifting_clocks: seed % 7 < 4,
             confirm_lease: seed % 13 == 6,
             blocks_datagrams: seed % 19 < 3,
+            long_requests: false,
             wide: false,
         }
     }
@@ -255,6 +267,7 @@ impl Setup {
             drifting_clocks: false,
             confirm_lease: false,
             blocks_datagrams: false,
+            long_requests: false,
             wide: false,
         }
     }

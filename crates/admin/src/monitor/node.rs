@@ -15,6 +15,13 @@ impl Snapshot for Report {
         let latencies = self.latencies.iter().map(|(command, it)| (command.name().as_str().into(), it.histogram, it.total));
         metrics.histograms(("node_request_seconds", "command"), latencies, "From a request's first run until its reply may be sent");
         metrics.counter("node_slow_requests", clients.slow_requests, "Requests that went into SLOWLOG");
+        metrics.gauge("node_jobs_under_way", clients.jobs, "Long requests that are running, or wait for their turn");
+        metrics.gauge("node_job_bytes", clients.job_bytes, "Memory that counts against --job-memory");
+        metrics.counter("node_jobs", clients.job_counts.begun, "Requests that were too long for the serving thread");
+        metrics.counter("node_job_repeats", clients.job_counts.repeated, "Runs of long requests that had to be made again");
+        metrics.counter("node_jobs_over_time", clients.job_counts.over_time, "Requests that --job-time has refused");
+        metrics.counter("node_jobs_over_memory", clients.job_counts.over_memory, "Requests that --job-memory has refused");
+        metrics.counter("node_writes_held_for_jobs", clients.job_counts.writes_held, "Waits of writes for a long request that had their key");
         metrics.gauge("clock_ahead_seconds", self.clock_ahead_ms as f64 / 1000.0, "How far its wall clock is ahead of the cluster's time, or 0 if they agree");
         metrics.gauge("node_replicas", disk.replicas, "Files that it keeps as a backup");
         metrics.gauge("node_disk_nearly_full", disk.is_disk_low, "Whether masters are asked to use other backups");

@@ -257,6 +257,7 @@ fn unite<'a, 'log>(
     let last = sources.len() - 1;
     let capacity = sources[..last].last().map_or(0, |it| it.len as usize);
     call.keys.charge(capacity * 64)?;
+    call.keys.set_aside(capacity * 16)?;
     let (mut members, mut positions) = (Vec::<Member>::new(), NameIndex::new(&call.keys, capacity));
     for (index, source) in sources.iter().enumerate() {
         for (name, score) in source.read(call, 0..u64::MAX)? {

@@ -68,7 +68,7 @@ pub fn pubsub(call: &mut Call) -> Outcome {
             _ => {}
         }
     }
-    let (subscriptions, subcommand) = (call.pubsub.subscriptions(), Keyword::new(call.args[1]));
+    let subcommand = Keyword::new(call.args[1]);
     let (scope, question) = match subcommand.as_str().strip_prefix("shard") {
         Some(question) => (Scope::Shard, question),
         None => (Scope::Channel, subcommand.as_str()),
@@ -76,30 +76,33 @@ pub fn pubsub(call: &mut Call) -> Outcome {
     match (question, &call.args[2..]) {
         ("channels", pattern @ ([] | [_])) => {
             let pattern = pattern.first().copied().unwrap_or(b"*");
-            let (mut budget, mut names) = (Budget::new(REQUEST_WORK_MAX), Vec::new());
-            for name in subscriptions.names(scope) {
-                names.extend(
-                    budget
-                        .matches(pattern, name)
-                        .ok_or(TOO_MUCH)?
-                        .then_some(name),
-                );
-            }
+            // The node waits for this even if it runs in a job.
+            let mut budget = Budget::new(call.keys.work_left().min(REQUEST_WORK_MAX));
+            call.pubsub.with(|it| {
+                let mut names = Vec::new();
+                for name in it.subscriptions().names(scope) {
+                    let is_match = budget.matches(pattern, name).ok_or(TOO_MUCH)?;
+                    names.extend(is_match.then_some(name));
+                }
+                call.reply.bulks(&names);
+                Ok(())
+            })??;
             call.keys.charge(budget.spent())?;
-            call.reply.bulks(&names);
         }
         ("numsub", names) => {
             call.keys.charge(names.len() * LOOKUP_WORK)?;
             call.reply.array(2 * names.len());
             for name in names {
                 call.reply.bulk(name);
-                call.reply
-                    .integer(subscriptions.subscribers(scope, name).len());
+                let count =
+                    (call.pubsub).with(|it| it.subscriptions().subscribers(scope, name).len());
+                call.reply.integer(count?);
             }
         }
-        ("numpat", []) if scope == Scope::Channel => call
-            .reply
-            .integer(subscriptions.names(Scope::Pattern).len()),
+        ("numpat", []) if scope == Scope::Channel => call.reply.integer(
+            call.pubsub
+                .with(|it| it.subscriptions().names(Scope::Pattern).len())?,
+        ),
         ("numpat", _) if scope == Scope::Channel => return Err(wrong_arity("pubsub|numpat")),
         _ => return Err(unknown_subcommand(call.args)),
     }
@@ -157,7 +160,7 @@ fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
     if channel.len() > CHANNEL_BYTES_MAX {
         return Err(NAME_TOO_LONG);
     }
-    if !call.pubsub.has_room() {
+    if !call.pubsub.with(|it| it.has_room())? {
         return Err(refused(
             "TRYAGAIN too many messages are waiting to be delivered",
         ));
@@ -167,7 +170,7 @@ fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
         return Err(refused("TRYAGAIN this node does not have that map yet"));
     }
     let publication = Publication::new(channel, payload, is_sharded);
-    let (receivers, work) = call.pubsub.subscriptions().count(&publication);
+    let (receivers, work) = (call.pubsub).with(|it| it.subscriptions().count(&publication))?;
     call.keys.charge(work + 4 * publication.footprint())?;
     call.publications.push(publication);
     call.reply.integer(receivers);

@@ -96,6 +96,10 @@ pub fn client(request: &mut Request) -> Outcome {
             reply.ok();
             crate::failovers::subscribe(request, is_on);
         }
+        ("shared", [switch]) => {
+            session.is_shared = is_on(switch)?;
+            reply.ok();
+        }
         ("no-hold", [switch]) => {
             session.no_hold = is_on(switch)?;
             reply.ok();

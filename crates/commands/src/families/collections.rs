@@ -203,6 +203,8 @@ pub fn draw<'a, 'log>(
     let wanted = count.unsigned_abs();
     call.keys
         .charge((wanted as usize).saturating_mul(DRAW_WORK))?;
+    call.keys
+        .set_aside(wanted as usize * 2 * size_of::<Item>())?;
     let mut ranks = Vec::new();
     if count < 0 {
         ranks.extend((0..wanted).map(|_| random.u64(..len)));

@@ -50,7 +50,7 @@ pub fn restore(call: &mut Call) -> Outcome {
     };
     let payload = call.args[3];
     call.keys.charge(payload.len())?;
-    let granted = call.keys.work_left() / DECODING_WORK;
+    let granted = (call.keys.work_left() / DECODING_WORK).min(call.keys.bytes_max / 2);
     let mut budget = granted;
     let value = rdb::restore(payload, &mut budget);
     call.keys.charge((granted - budget) * DECODING_WORK)?;

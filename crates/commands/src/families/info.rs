@@ -105,11 +105,7 @@ fn memory(request: &mut Request) -> Lines {
         ("used_memory_dataset", &usage.live_bytes),
         (
             "used_memory_lua",
-            &shared
-                .scripts
-                .sandbox
-                .as_ref()
-                .map_or(0, |it| it.footprint()),
+            &shared.sandbox.as_ref().map_or(0, |it| it.footprint()),
         ),
         ("used_memory_scripts", &shared.scripts.footprint()),
         ("number_of_cached_scripts", &shared.scripts.len()),

@@ -35,6 +35,8 @@ pub fn lcs(call: &mut Call) -> Outcome {
     let options = parse_options(call)?;
     call.keys
         .charge((one.len() + 1) * (other.len() + 1) * CELL_WORK)?;
+    call.keys
+        .set_aside((one.len() + 1) * (other.len() + 1) * size_of::<u32>())?;
     let mut runs = common_runs(one, other);
     let length: usize = runs.iter().map(|run| run.length).sum();
     if options.length_only {

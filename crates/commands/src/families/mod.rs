@@ -14,6 +14,7 @@ pub(crate) mod hashes;
 pub(crate) mod info;
 pub(crate) mod keys;
 pub(crate) mod lcs;
+pub(crate) mod listing;
 pub(crate) mod lists;
 pub mod once;
 pub(crate) mod ranges;

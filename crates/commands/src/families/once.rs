@@ -2,9 +2,10 @@
 
 use super::transactions;
 use crate::arguments::parse_integer;
-use crate::blocking;
+use crate::blocking::{self, Attempt};
+use crate::jobs::{self, Task};
 use crate::outcome::{Outcome, Stop, refused};
-use crate::receipts::{self, RequestId};
+use crate::receipts::RequestId;
 use crate::request::Request;
 use crate::table::Command;
 use scatterback_protocol::late::Stamp;
@@ -42,9 +43,12 @@ fn run(request: &mut Request) -> Outcome {
     if command.may_block(args) {
         return blocking::run(request, command, args, slot, id);
     }
-    request.on_slot(slot, |call| {
-        receipts::run_once(call, id, |call| call.run(command, args))
-    })
+    jobs::perform(
+        request,
+        slot,
+        id,
+        Task::Command(command, args, Attempt::default()),
+    )
 }
 
 /// A stamp that comes with the id takes the place of the node's own.

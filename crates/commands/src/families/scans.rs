@@ -15,12 +15,9 @@ use bumpalo::Bump;
 use scatterback_keyspace::collection::Type;
 use scatterback_log::{Entry, Kind, PLACE_STEP};
 use scatterback_protocol::{Slot, SlotRange};
-use std::collections::BTreeSet;
 
 /// `COUNT` is a hint, and no more than this is taken.
 const COUNT_MAX: usize = 10_000;
-/// `KEYS` looks at so many entries in a turn. On a node with more keys, it is refused.
-const KEYS_ENTRIES_MAX: usize = 30_000;
 /// For the names that one request finds.
 const KEY_BYTES_MAX: usize = REQUEST_WORK_MAX / 8;
 /// So many hidden entries, such as the pages of collections, count as one.
@@ -34,8 +31,7 @@ const MATCH_WORK: usize = 4;
 /// A scan goes no further once matching what it has found may cost this much.
 pub const MATCHING_WORK_MAX: usize = REQUEST_WORK_MAX / 4;
 
-const TOO_MANY_KEYS: Stop = error("ERR this node has too many keys for KEYS: use SCAN");
-const SCAN_OUTRUN: Stop =
+pub(super) const SCAN_OUTRUN: Stop =
     error("ERR this node's slots have changed during the scan: begin again, on every master");
 const FLUSH_OUTRUN: Stop = error(
     "ERR this node's slots have changed during the flush, and some keys are left: \
@@ -69,20 +65,7 @@ pub enum Subject {
     Items(Type),
 }
 
-/// How far an unfinished `KEYS` has come.
-#[derive(Default)]
-pub struct Listing {
-    /// None once the walk has ended.
-    cursor: Option<u64>,
-    /// How often the node's slots had changed. After another change it begins again.
-    changes: u64,
-    new_keys_from: u64,
-    /// Of the keys that the walk has met, and those that were written meanwhile.
-    names: BTreeSet<Box<[u8]>>,
-    name_bytes: usize,
-}
-
-struct Found<'a> {
+pub(super) struct Found<'a> {
     slot: Slot,
     key: &'a [u8],
     type_name: &'static str,
@@ -225,36 +208,6 @@ pub fn randomkey(request: &mut Request) -> Outcome {
     Ok(())
 }
 
-/// It takes one turn, unless it has to pass very many tombstones or hidden entries. Then it first
-/// collects names, and its last turn looks them all up. So it always shows one instant.
-pub fn keys(request: &mut Request) -> Outcome {
-    begin_step(request, 0)?.ok_or(SCAN_OUTRUN)?;
-    let changes = request.shared.walks.changes;
-    let earlier = request.session.listing.take();
-    let found = match earlier.filter(|it| it.changes == changes) {
-        None => match walk(request, 0, KEYS_ENTRIES_MAX, None)? {
-            (found, None) => found,
-            (found, next) => return Listing::default().go_on(request, found, next),
-        },
-        Some(mut listing) => {
-            let new_keys = request.shared.new_keys.since(listing.new_keys_from);
-            listing.add(new_keys.ok_or(TOO_MANY_KEYS)?)?;
-            if let Some(cursor) = listing.cursor {
-                let (found, next) = walk(request, cursor, KEYS_ENTRIES_MAX, None)?;
-                return listing.go_on(request, found, next);
-            }
-            listing.look_up(request)?
-        }
-    };
-    let scan = Scan {
-        pattern: Some(Pattern::new(request.args[1])),
-        ..Scan::parse(&[], Subject::Keys)?
-    };
-    let keys = select(request, found, &scan)?;
-    request.reply.bulks(&keys);
-    Ok(())
-}
-
 /// Deletes key by key, over many turns. It is not atomic, so once it has begun it cannot be
 /// refused: the connection is closed instead. Its own error says that it has had an effect.
 pub fn flushall(request: &mut Request) -> Outcome {
@@ -302,6 +255,16 @@ pub fn flushall(request: &mut Request) -> Outcome {
 }
 
 impl<'a> Scan<'a> {
+    pub(super) fn matching(pattern: &'a [u8]) -> Scan<'a> {
+        Scan {
+            count: 0,
+            with_values: false,
+            pattern: Some(Pattern::new(pattern)),
+            type_name: None,
+            slot: None,
+        }
+    }
+
     pub fn cursor(argument: &[u8]) -> Outcome<u64> {
         str::from_utf8(argument)
             .ok()
@@ -371,67 +334,6 @@ impl<'a> Scan<'a> {
     }
 }
 
-impl Listing {
-    pub fn footprint(&self) -> usize {
-        self.name_bytes + self.names.len() * 2 * size_of::<Box<[u8]>>()
-    }
-
-    fn add<'n>(&mut self, names: impl Iterator<Item = &'n [u8]>) -> Outcome {
-        for name in names {
-            if self.names.insert(name.into()) {
-                self.name_bytes += name.len();
-            }
-            if self.names.len() > KEYS_ENTRIES_MAX || self.name_bytes > KEY_BYTES_MAX {
-                return Err(TOO_MANY_KEYS);
-            }
-        }
-        Ok(())
-    }
-
-    /// Keeps what a step has found for the next turn.
-    fn go_on(mut self, request: &mut Request, found: Vec<Found>, next: Option<u64>) -> Outcome {
-        let bytes: usize = found.iter().map(|it| it.key.len()).sum();
-        if found.len() >= KEYS_ENTRIES_MAX || bytes > KEY_BYTES_MAX {
-            return Err(TOO_MANY_KEYS);
-        }
-        self.add(found.iter().map(|it| it.key))?;
-        (self.cursor, self.changes) = (next, request.shared.walks.changes);
-        self.new_keys_from = request.shared.new_keys.follow(request.clock.now);
-        request.session.listing = Some(Box::new(self));
-        Err(Stop::Unfinished)
-    }
-
-    /// Those of its keys that are there now.
-    fn look_up<'a>(&self, request: &mut Request<'a>) -> Outcome<Vec<Found<'a>>> {
-        let ranges = my_slots(request)?;
-        for slot in ranges.iter().flat_map(|slots| slots.iter()) {
-            request.admit_whole_slot(slot)?;
-        }
-        let (mut found, mut checking) = (Vec::new(), 0);
-        for name in &self.names {
-            let slot = Slot::of(name);
-            let range = ranges.get(ranges.partition_point(|it| it.last < slot));
-            if range.is_some_and(|it| it.first <= slot)
-                && let Some(entry) = request.host.log().get_current(slot, name)
-                && entry.kind.is_key()
-            {
-                checking += check_work(&entry);
-                found.push(Found::of(
-                    slot,
-                    &entry,
-                    request.arena,
-                    request.clock.wall_ms,
-                ));
-            }
-            if checking > REQUEST_WORK_MAX / 2 {
-                return Err(TOO_MANY_KEYS);
-            }
-        }
-        request.tally.work += checking + self.names.len() * LOOKUP_WORK;
-        Ok(found)
-    }
-}
-
 impl<'a> Found<'a> {
     fn of(slot: Slot, entry: &Entry, arena: &'a Bump, wall_ms: u64) -> Found<'a> {
         Found {
@@ -478,7 +380,7 @@ fn known_type(name: &[u8]) -> Outcome<Keyword> {
 
 /// Returns where to go on from a client's cursor, or None if the client must begin again. Within
 /// `INSLOTS` the client follows the slots itself, so moves do it no harm.
-fn begin_step(request: &mut Request, cursor: u64) -> Outcome<Option<u64>> {
+pub(super) fn begin_step(request: &mut Request, cursor: u64) -> Outcome<Option<u64>> {
     if request.scope.is_some() {
         let mark = cursor % u64::from(PLACE_STEP);
         let is_foreign = mark != 0 && mark != mark_of_log(request);
@@ -511,7 +413,7 @@ fn give_out(request: &mut Request, cursor: u64) -> Outcome<u64> {
 
 /// The keys among about `count` entries from `cursor` on, and the cursor to go on from. They are
 /// fewer if matching them for a `scan` could cost too much.
-fn walk<'a>(
+pub(super) fn walk<'a>(
     request: &mut Request<'a>,
     cursor: u64,
     count: usize,
@@ -573,7 +475,7 @@ fn walk<'a>(
 }
 
 /// The keys that have not expired, and match the scan's pattern and type.
-fn select<'a>(
+pub(super) fn select<'a>(
     request: &mut Request<'a>,
     mut found: Vec<Found<'a>>,
     scan: &Scan,

@@ -5,13 +5,14 @@
 //! effect, and a held one is run again from its start.
 
 use crate::arguments::{Args, Keyword, integer, unknown_subcommand};
+use crate::jobs::Jobs;
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error, refused, wrong_arity};
 use crate::request::Call;
 use crate::script_cache::{Compiled, Origin, ScriptCache};
 use crate::table::Command;
 use crate::users::Role;
 use crate::view::STEP_WORK;
-use scatterback_lua::{Answer, Halt, Invocation, Server};
+use scatterback_lua::{Answer, Invocation, Server};
 use scatterback_probes::{Mark, Mutant};
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script.";
@@ -81,22 +82,27 @@ pub fn evalsha_ro(call: &mut Call) -> Outcome {
 }
 
 pub fn script(call: &mut Call) -> Outcome {
-    let cache = &mut *call.scripts;
+    let cache = &mut call.scripts;
     match (Keyword::new(call.args[1]).as_str(), &call.args[2..]) {
-        ("load", [source]) => call
-            .reply
-            .bulk(cache.add(source, Origin::Loaded, &mut call.keys)?.0.0),
+        ("load", [source]) => call.reply.bulk(
+            ScriptCache::add(cache, source, Origin::Loaded, &mut call.keys)?
+                .0
+                .0,
+        ),
         ("exists", digests @ [_, ..]) => {
             call.keys.charge(digests.len() * STEP_WORK)?;
             call.reply.array(digests.len());
-            digests
-                .iter()
-                .for_each(|it| call.reply.flag(cache.get(it).is_some()));
+            for digest in digests {
+                call.reply.flag(cache.with(|it| it.get(digest))?.is_some());
+            }
         }
-        ("show", [digest]) => call
-            .reply
-            .bulk(&cache.get(digest).ok_or(error(NO_SCRIPT))?.source),
-        ("flush", _) if call.role < Role::ReadWrite => {
+        ("show", [digest]) => call.reply.bulk(
+            &cache
+                .with(|it| it.get(digest))?
+                .ok_or(error(NO_SCRIPT))?
+                .source,
+        ),
+        ("flush" | "kill", _) if call.role < Role::ReadWrite => {
             return Err(error(
                 "NOPERM a read-only user has no permissions to run this 'script' command",
             ));
@@ -106,12 +112,10 @@ pub fn script(call: &mut Call) -> Outcome {
             if mode.len() > 1 || !mode.iter().all(|it| is_mode(it)) {
                 return Err(error("ERR SCRIPT FLUSH only support SYNC|ASYNC option"));
             }
-            let sandbox = cache.sandbox.take();
-            *cache = ScriptCache::default();
-            cache.sandbox = sandbox;
+            cache.with(std::mem::take)?;
             call.reply.ok();
         }
-        // A script that takes too long is ended without being asked.
+        ("kill", []) if call.jobs.is_some_and(Jobs::kill_scripts) => call.reply.ok(),
         ("kill", []) => return Err(error("NOTBUSY No scripts in execution right now.")),
         (name @ ("load" | "exists" | "show" | "kill"), _) => {
             return Err(wrong_arity(&format!("script|{name}")));
@@ -123,9 +127,12 @@ pub fn script(call: &mut Call) -> Outcome {
 
 fn run_text(call: &mut Call, may_write: bool) -> Outcome {
     let lists = split_arguments(call.args)?;
-    let (_, compiled) = call
-        .scripts
-        .add(call.args[1], Origin::Evaluated, &mut call.keys)?;
+    let (_, compiled) = ScriptCache::add(
+        &mut call.scripts,
+        call.args[1],
+        Origin::Evaluated,
+        &mut call.keys,
+    )?;
     run(call, &compiled, lists, may_write)
 }
 
@@ -134,7 +141,7 @@ fn run_cached(call: &mut Call, may_write: bool) -> Outcome {
     if call.args[1].len() == 40 {
         split_arguments(call.args)?;
     }
-    match call.scripts.get(call.args[1]) {
+    match call.scripts.with(|it| it.get(call.args[1]))? {
         Some(compiled) => run(call, &compiled, split_arguments(call.args)?, may_write),
         // This answer must not be kept as the request's, which is to be sent again with the text.
         None if call.first_sent_ms.is_some() => Err(refused(NO_SCRIPT)),
@@ -163,10 +170,11 @@ fn run(
         resp3: call.reply.resp3,
         seed: call.script_seed.unwrap_or(call.keys.fresh_number()),
         work_max: call.keys.work_left(),
+        bytes_max: call.keys.bytes_max,
         deadline: call.keys.deadline,
     };
     call.script_seed = call.script_seed.map(|seed| seed.wrapping_add(1));
-    let (mut sandbox, mut reply) = (call.scripts.sandbox.take().unwrap_or_default(), Vec::new());
+    let (mut sandbox, mut reply) = (call.sandbox.take().unwrap_or_default(), Vec::new());
     call.is_scripted = true;
     let mut gateway = Gateway {
         replied: call.reply.written().len(),
@@ -183,20 +191,14 @@ fn run(
         stop,
         ..
     } = gateway;
-    (call.scripts.sandbox, call.is_scripted) = (Some(sandbox), false);
+    (*call.sandbox, call.is_scripted) = (Some(sandbox), false);
     call.reply.rewind(replied);
     call.reply.resp3 = invocation.resp3;
     let paid = call.keys.charge(work.saturating_sub(charged));
     disown_reserved_code(&mut reply);
     match outcome {
         Ok(()) => paid.map(|()| call.reply.encoded(&reply)),
-        Err(Halt::TooMuchMemory) => Err(refused(
-            "ERR the script took too much memory, and has had no effect",
-        )),
-        Err(Halt::ByServer) if call.keys.work_left() > 0 => Err(stop.unwrap_or(TOO_MUCH)),
-        Err(_) => Err(refused(
-            "ERR the script ran for too long, and has had no effect",
-        )),
+        Err(_) => Err(stop.unwrap_or(TOO_MUCH)),
     }
 }
 

@@ -414,7 +414,7 @@ impl Options {
         }
         // What this request cannot afford is left to the next. Each step ends where a trim may.
         let mut removed = 0;
-        while removed < excess && keys.work_left() > REQUEST_WORK_MAX / 2 {
+        while removed < excess && keys.work() < REQUEST_WORK_MAX / 2 {
             let step = (excess - removed - 1) % TRIM_STEP + 1;
             items.remove_range(keys, 0..step)?;
             removed += step;

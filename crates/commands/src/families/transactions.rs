@@ -2,11 +2,12 @@
 
 use super::once::PREFIX_ARGS;
 use crate::arguments::{Args, Keyword};
+use crate::jobs::{self, Task};
 use crate::lookahead::{self, DRY_RUN_WORK};
 use crate::outcome::{Outcome, Stop, error, error_from};
 use crate::parser::REQUEST_BYTES_MAX;
 use crate::receipts::{self, RequestId};
-use crate::request::Request;
+use crate::request::{Call, Request};
 use crate::session::Session;
 use crate::shared::Shared;
 use crate::table::{Command, common_slot};
@@ -14,6 +15,7 @@ use bumpalo::Bump;
 use scatterback_probes::Mark;
 use scatterback_protocol::Slot;
 use std::ops::Range;
+use std::sync::Arc;
 
 /// What queueing a command or an argument costs beyond its bytes.
 const OVERHEAD_BYTES: usize = 48;
@@ -21,7 +23,7 @@ const OVERHEAD_BYTES: usize = 48;
 /// (rule: no-torn-transactions). Nodes of every release accept it.
 pub const END_OF_BATCH: [&[u8]; 2] = [b"PING", b"batched-writes"];
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Transaction {
     queued: Vec<Queued>,
     /// The arguments of all commands, one after another. Millions of allocations would take too long
@@ -33,6 +35,7 @@ pub struct Transaction {
     spoiled: bool,
 }
 
+#[derive(Clone)]
 struct Queued {
     command: &'static Command,
     slot: Option<Slot>,
@@ -42,7 +45,7 @@ struct Queued {
 
 pub fn multi(request: &mut Request) -> Outcome {
     forbid_in_transaction(request)?;
-    request.session.transaction = Some(Box::default());
+    request.session.transaction = Some(Arc::default());
     request.reply.ok();
     Ok(())
 }
@@ -126,7 +129,7 @@ pub fn execute(request: &mut Request, id: Option<RequestId>) -> Outcome {
         transaction.dry_run(request);
     }
     match outcome {
-        Err(Stop::Held(..)) => request.session.transaction = Some(transaction),
+        Err(Stop::Held(..) | Stop::Unfinished) => request.session.transaction = Some(transaction),
         _ => end(request.session, request.shared),
     }
     outcome
@@ -136,10 +139,10 @@ pub fn execute(request: &mut Request, id: Option<RequestId>) -> Outcome {
 /// it.
 pub fn spoil(session: &mut Session) {
     if let Some(transaction) = &mut session.transaction {
-        **transaction = Transaction {
+        *transaction = Arc::new(Transaction {
             spoiled: true,
             ..Transaction::default()
-        };
+        });
     }
 }
 
@@ -210,7 +213,7 @@ impl Transaction {
         }
     }
 
-    fn run(&self, request: &mut Request, id: Option<RequestId>) -> Outcome {
+    fn run(self: &Arc<Self>, request: &mut Request, id: Option<RequestId>) -> Outcome {
         if self.spoiled {
             return Err(error(
                 "EXECABORT Transaction discarded because of previous errors.",
@@ -224,40 +227,70 @@ impl Transaction {
                 .chain(watched.slots()),
         )?;
         let assignment = slot.and_then(|slot| request.host.log().assignment(slot));
-        let mut untouched = watched.is_untouched(&request.shared.watches, assignment);
-        let keys: Vec<_> = watched
+        let untouched = watched.is_untouched(&request.shared.watches, assignment);
+        let (keys, existed): (Vec<_>, Vec<_>) = watched
             .keys()
             .map(|(key, existed)| (&*arena.alloc_slice_copy(key), existed))
-            .collect();
+            .unzip();
+        let keys = &*arena.alloc_slice_copy(&keys);
         request.tally.work += self.bytes;
+        if untouched {
+            return jobs::perform(request, slot, id, Task::Transaction(self, keys, &existed));
+        }
         request.on_slot(slot, |call| {
             receipts::run_once(call, id, |call| {
-                // Looking at them also makes a failure wait until the write that caused it is
-                // saved.
-                for (key, existed) in keys {
-                    untouched &= call.keys.get(key)?.is_some() == existed;
-                }
-                if !untouched {
-                    Mark::WatchFailed.hit();
-                    call.reply.null_array();
-                    return Ok(());
-                }
-                call.reply.array(self.queued.len());
-                if self.is_batch() {
-                    call.keys.begin_batch();
-                }
-                self.queued.iter().try_for_each(|queued| {
-                    call.keys.check_deadline()?;
-                    call.keys.begin_command();
-                    call.run(queued.command, self.args(queued, arena))
-                })
+                // That makes the failure wait until the write that caused it is saved.
+                are_as_before(call, keys, &existed).map(|_| fail(call))
             })
+        })
+    }
+
+    pub(crate) fn has_script(&self) -> bool {
+        self.queued.iter().any(|it| it.command.is_script())
+    }
+
+    /// Runs the commands, unless a watched key has come or gone.
+    pub(crate) fn run_on<'a>(
+        &self,
+        call: &mut Call<'a, '_>,
+        watched: Args<'a>,
+        existed: &[bool],
+    ) -> Outcome {
+        if !are_as_before(call, watched, existed)? {
+            fail(call);
+            return Ok(());
+        }
+        call.reply.array(self.queued.len());
+        if self.is_batch() {
+            call.keys.begin_batch();
+        }
+        self.queued.iter().try_for_each(|queued| {
+            call.keys.check_deadline()?;
+            call.keys.begin_command();
+            call.run(queued.command, self.args(queued, call.keys.arena()))
         })
     }
 }
 
+fn are_as_before<'a>(
+    call: &mut Call<'a, '_>,
+    watched: Args<'a>,
+    existed: &[bool],
+) -> Outcome<bool> {
+    let mut are_same = true;
+    for (key, &existed) in watched.iter().zip(existed) {
+        are_same &= call.keys.get(key)?.is_some() == existed;
+    }
+    Ok(are_same)
+}
+
+fn fail(call: &mut Call) {
+    Mark::WatchFailed.hit();
+    call.reply.null_array();
+}
+
 fn push(request: &mut Request, command: &'static Command, slot: Option<Slot>) -> Outcome {
-    let transaction = request.session.transaction.get_or_insert_default();
+    let transaction = Arc::make_mut(request.session.transaction.get_or_insert_default());
     if !transaction.spoiled {
         transaction.bytes += request
             .args

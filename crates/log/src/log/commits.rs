@@ -74,6 +74,16 @@ impl Log {
         first
     }
 
+    /// The id for a collection that a job makes, before any of it is appended.
+    pub fn new_collection_id(&mut self, slot: Slot) -> Seq {
+        let id = self.reserve_numbers(1);
+        let has_sources = self.store.index().state(slot) != Some(SlotState::Owned);
+        if has_sources && !self.forbidden.iter().any(|it| it.contains(slot)) {
+            self.observers.orphans.note_written(slot, id);
+        }
+        id
+    }
+
     /// Begins a commit, which writes the collections with these ids ahead of their keys.
     pub fn begin_commit(&mut self, slot: Slot, collections: Vec<u64>) -> RunningCommit {
         assert!(collections.is_sorted());

@@ -14,6 +14,7 @@ use crate::memory::{AppendError, Backpressure, Budget, Memory, Purpose, Record, 
 use crate::observers::{Observers, OrphanCandidates, ReceiptCursor};
 use crate::remains::Remains;
 use crate::replay::{Replay, ReplayError, ReplayNeeds, Shedder, Target, Unsettled};
+use crate::reservations::Reservations;
 use crate::store::{BufferId, ENTRY_BYTES_AVERAGE, SlotState, Store, damage};
 use crate::sweeper::Sweeper;
 use crate::tail::{Appended, Superseded, Tail};
@@ -50,6 +51,8 @@ pub enum Gap {
 
 /// All the data of one master. The [crate's documentation](crate) describes its parts.
 pub struct Log {
+    /// The log itself only keeps these keys from expiring.
+    pub reservations: Reservations,
     store: Store,
     tail: Tail,
     /// See [`Log::forbid_writes`].
@@ -72,6 +75,7 @@ impl Log {
     /// An empty log without slots. It takes memory only as it fills.
     pub fn new(config: Config) -> Log {
         Log {
+            reservations: Reservations::new(config.hash_seed),
             store: Store::new(config),
             tail: Tail::default(),
             forbidden: Vec::new(),
@@ -850,6 +854,8 @@ impl Log {
                 turn,
             )
         {
+            let is_free = self.reservations.holder(slot, &key).is_none();
+            let may_append = may_append && (is_free || Mutant::ExpireReserved.is_on());
             if may_append {
                 turn.append();
             }

@@ -33,6 +33,7 @@ pub fn run(sandbox: &mut Sandbox, source: &[u8], work_max: usize) -> (Result<Str
         args: &[b"1"],
         resp3: false,
         seed: 1,
+        bytes_max: scatterback_lua::MEMORY_BYTES_MAX,
         work_max,
         deadline: Deadline::default(),
     };

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// With small segments pages are small too, so a few thousand items make a deep tree.
 fn rig_with(segment_bytes: usize, memory_bytes: usize) -> Rig {
     let mut rig = Rig::new();
-    rig.host.log = Log::new(Config {
+    *rig.host.log = Log::new(Config {
         memory_bytes,
         segment_bytes,
         hash_seed: [1, 2],
@@ -404,10 +404,9 @@ fn members_with_huge_prefixes_keep_their_order() {
     }
 }
 
-/// A split writes a branch with such a prefix at every level, and all must fit one record.
+/// A split writes a branch with such a prefix at every level, which is more than one record holds.
 #[test]
-#[should_panic(expected = "request too large")]
-fn known_bug_a_sorted_set_takes_only_so_many_members_that_share_a_score_and_a_huge_prefix() {
+fn a_sorted_set_takes_many_members_that_share_a_score_and_a_huge_prefix() {
     let mut rig = rig_with(64 << 10, 256 << 20);
     for last in 0..100 {
         let member = format!("{}{last:02}", "m".repeat(10_000));
@@ -438,7 +437,7 @@ fn a_sorted_set_allows_every_removal_among_members_with_huge_prefixes() {
 
 #[test]
 fn a_command_that_is_too_large_for_one_turn_has_no_effect() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::without_jobs();
     for batch in 0..300 {
         let members: String = (batch * 1000..(batch + 1) * 1000)
             .map(|it| format!(" {it} m{it}"))

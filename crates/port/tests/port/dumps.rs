@@ -78,7 +78,7 @@ fn a_damaged_payload_has_no_effect_or_makes_a_value_that_works() {
 
 #[test]
 fn a_value_is_restored_whole_or_not_at_all() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::with_brief_jobs();
     let set = |count: u32| {
         dump(&Value::Set(
             (0..count)

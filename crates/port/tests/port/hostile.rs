@@ -98,11 +98,11 @@ fn garbage_ends_only_its_own_connection_and_after_the_earlier_replies() {
 
 #[test]
 fn an_oversized_request_is_skipped_without_being_stored() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::without_jobs();
     for (length, answer) in [
         (1 << 20, "+OK"),
         ((1 << 20) + 1, "-ERR key, value"),
-        (50 << 20, "-ERR the request is"),
+        (80 << 20, "-ERR the request is"),
     ] {
         let request = encode(&["SET", "k", &"v".repeat(length)]);
         let used = measure(|| {
@@ -125,7 +125,7 @@ fn an_oversized_request_is_skipped_without_being_stored() {
 
 #[test]
 fn a_request_that_would_run_for_seconds_is_refused_without_effect() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::without_jobs();
     let long = "a".repeat(30_000);
     rig.ask(&format!("SET {{t}}long {long}; HSET {{t}}h {long} v"));
     for request in [

@@ -10,6 +10,7 @@ mod expensive;
 mod hashes;
 mod holding;
 mod hostile;
+mod jobs;
 mod known_bugs;
 mod late;
 mod leaving;

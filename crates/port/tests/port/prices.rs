@@ -45,7 +45,7 @@ fn run_in_one_turn(rig: &mut Rig, request: &[u8], times: usize) -> u64 {
 #[test]
 fn numbers_that_are_hard_to_parse_are_charged() {
     let answers = |number: &str| {
-        let mut rig = Rig::new();
+        let mut rig = Rig::without_jobs();
         ask(&mut rig, &request("RPUSH list", &[number], 3000));
         let script = |body: &str| {
             let script = format!("for i = 1, 3000 do {body} end return 1");
@@ -88,13 +88,13 @@ fn no_score_is_much_harder_to_print_than_another() {
 #[test]
 fn a_script_is_charged_for_printing_the_numbers_that_it_passes_on() {
     let script = format!("for i = 1, 20000 do redis.pcall('x', {HARD_TO_PRINT}) end");
-    let reply = ask(&mut Rig::new(), &encode(&["EVAL", &script, "0"]));
-    assert!(reply.contains("ran for too long"), "{reply}");
+    let reply = ask(&mut Rig::without_jobs(), &encode(&["EVAL", &script, "0"]));
+    assert!(reply.contains("too much at once"), "{reply}");
 }
 
 #[test]
 fn a_payload_that_is_too_large_is_not_built() {
-    let (mut rig, body) = (Rig::new(), "v".repeat(1_000_000));
+    let (mut rig, body) = (Rig::without_jobs(), "v".repeat(1_000_000));
     for _ in 0..40 {
         ask(&mut rig, &encode(&["XADD", "events", "*", "body", &body]));
     }
@@ -107,7 +107,7 @@ fn a_long_key_is_charged_each_time_that_it_is_written() {
     let add = |key_bytes| {
         let mut words = vec!["ZADD".to_owned(), "k".repeat(key_bytes), "NX".to_owned()];
         words.extend((0..2000).flat_map(|it| [it.to_string(), format!("m{it}")]));
-        ask(&mut Rig::new(), &encode(&words))
+        ask(&mut Rig::without_jobs(), &encode(&words))
     };
     assert_eq!([add(1000), add(60_000)], [":2000", TOO_MUCH]);
 }
@@ -126,7 +126,7 @@ fn repeats_of_members_whose_hashes_collide_cost_no_more_than_others() {
 fn a_read_of_what_is_saved_does_not_pay_for_the_unsaved_versions() {
     let exists = request("EXISTS", &["k"], 2000);
     let [large, small] = [1_000_000, 1].map(|bytes| {
-        let mut rig = Rig::new();
+        let mut rig = Rig::without_jobs();
         for client in 1..=3 {
             rig.send_bytes(client, &encode(&["SET", "k", &"v".repeat(bytes)]));
         }
@@ -142,7 +142,7 @@ fn a_read_of_what_is_saved_does_not_pay_for_the_unsaved_versions() {
 
 #[test]
 fn a_read_that_steps_back_through_too_many_versions_waits_instead() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::without_jobs();
     rig.send(1, &["SET k v"; 250].join(";"));
     rig.send_bytes(0, &request("EXISTS", &["k"], 6000));
     assert_eq!(rig.read(0), "");
@@ -222,11 +222,11 @@ fn keys_is_answered_after_very_many_keys_of_a_slot_were_deleted() {
 }
 
 #[test]
-fn keys_that_takes_several_turns_gives_each_key_once_and_keeps_its_limit() {
+fn keys_that_takes_several_turns_gives_each_key_once() {
     let (mut rig, names) = (Rig::new(), session_keys(0..400_000));
     for_all(&mut rig, "MSET", &names, &["1"]);
     for_all(&mut rig, "DEL", &names[70_000..], &[]);
-    assert!(rig.ask("KEYS *").starts_with("-ERR this node has too many"));
+    assert!(rig.ask("KEYS *").starts_with("*70000 "));
     for_all(&mut rig, "DEL", &names[10_000..70_000], &[]);
     let reply = rig.ask("KEYS *");
     let mut found = Vec::from_iter(reply.split(' ').filter(|it| it.contains("tenant")));
@@ -265,7 +265,7 @@ fn an_approximate_trim_removes_only_as_much_as_it_can_afford() {
 
 #[test]
 fn a_request_may_do_as_much_during_a_recovery_as_at_other_times() {
-    let (mut rig, mut random) = (Rig::new(), fastrand::Rng::with_seed(1));
+    let (mut rig, mut random) = (Rig::without_jobs(), fastrand::Rng::with_seed(1));
     let mut add = |members: &mut dyn Iterator<Item = usize>| {
         let mut words = vec!["ZADD".to_owned(), "z".to_owned()];
         for member in members {

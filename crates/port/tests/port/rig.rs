@@ -1,6 +1,6 @@
 //! A client port on a real log, with a host that does only what a test tells it to.
 
-use scatterback_commands::{Access, Config, Host, Writes};
+use scatterback_commands::{Access, Config, Host, Lendable, Writes};
 use scatterback_log::{Kind, Log, SlotState};
 use scatterback_port::Clients;
 use scatterback_probes::Mutant;
@@ -29,7 +29,7 @@ pub struct Rig {
 }
 
 pub struct Scripted {
-    pub log: Log,
+    pub log: Lendable<Log>,
     pub map: Option<ClusterMap>,
     pub access: Access<'static>,
     /// The keys that requests have waited for.
@@ -52,6 +52,26 @@ impl Rig {
             allow_flush: true,
             ..Config::default()
         })
+    }
+
+    /// No request leaves the serving thread, so its refusal shows what it was charged.
+    pub fn without_jobs() -> Rig {
+        Rig::with_jobs_of(0)
+    }
+
+    /// For requests that would keep a job busy for long.
+    pub fn with_brief_jobs() -> Rig {
+        Rig::with_jobs_of(10)
+    }
+
+    fn with_jobs_of(ms: u64) -> Rig {
+        let mut config = Config {
+            allow_flush: true,
+            ..Config::default()
+        };
+        config.jobs.limits.time = Duration::from_millis(ms);
+        config.jobs.limits.bytes = 32 << 20;
+        Rig::with(config)
     }
 
     /// It writes the entries that old disks still hold.
@@ -309,7 +329,7 @@ pub fn assignment(node: u32, first: usize, last: usize) -> MapChange {
     })
 }
 
-fn new_log(assignment: AssignmentId, segment_bytes: usize) -> Log {
+fn new_log(assignment: AssignmentId, segment_bytes: usize) -> Lendable<Log> {
     let config = scatterback_log::Config {
         memory_bytes: 256 << 20,
         segment_bytes,
@@ -317,12 +337,16 @@ fn new_log(assignment: AssignmentId, segment_bytes: usize) -> Log {
     };
     let mut log = Log::new(config);
     log.adopt(SlotRange::ALL, assignment, SlotState::Owned);
-    log
+    Lendable::new(log)
 }
 
 impl Host for Scripted {
     fn log(&mut self) -> &mut Log {
         &mut self.log
+    }
+
+    fn lendable_log(&mut self) -> Option<&mut Lendable<Log>> {
+        Some(&mut self.log)
     }
 
     fn count_request(&mut self, _: Slot) {

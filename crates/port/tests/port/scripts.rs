@@ -39,7 +39,7 @@ fn a_script_is_one_record_and_may_use_undeclared_keys_of_its_slot() {
 
 #[test]
 fn a_script_that_is_halted_has_no_effect() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::with_brief_jobs();
     rig.send(1, "SSUBSCRIBE k");
     rig.read(1);
     for (excess, complaint) in [

@@ -101,7 +101,7 @@ impl Owners {
         let assignment = log.assignment(slots().first).unwrap().next();
         self.rig.clients.abandon_log();
         let log = &mut self.rig.host.log;
-        *log = Log::new(Config {
+        **log = Log::new(Config {
             memory_bytes: 256 << 20,
             segment_bytes: 64 << 10,
             hash_seed: [1, 2],

@@ -47,7 +47,7 @@ fn run(rig: &mut Rig, requests: &[u8]) -> (String, u64) {
 }
 
 #[test]
-fn a_request_that_is_priced_too_low_gets_an_error_and_has_no_effect() {
+fn a_request_that_is_priced_too_low_leaves_the_serving_thread_in_time_and_runs_once() {
     let keys: Vec<_> = (0..2000).map(|it| format!("{{t}}{it}")).collect();
     let with_keys = |start: &str, after: &[&str]| {
         let rest = keys.iter().flat_map(|key| [&[&**key], after].concat());
@@ -61,21 +61,27 @@ fn a_request_that_is_priced_too_low_gets_an_error_and_has_no_effect() {
     };
     let increments: String = keys.iter().map(|key| format!("INCR {key}\r\n")).collect();
     let script = "for i = 1, 2000 do redis.pcall('INCR', '{t}' .. i) end";
-    for request in [
-        with_keys("MGET", &[]),
-        with_keys("MSETNX", &["1"]),
-        with_keys("ONCE client 1 0 1000000000 MSETNX", &["1"]),
-        format!("MULTI\r\n{increments}EXEC\r\n").into_bytes(),
-        encode(&["EVAL", script, "1", "{t}"]),
+    for (request, after) in [
+        (with_keys("MGET", &[]), ":0 :1"),
+        (with_keys("MSETNX", &["1"]), ":2000 :2"),
+        (
+            with_keys("ONCE client 1 0 1000000000 MSETNX", &["1"]),
+            ":2000 :2",
+        ),
+        (
+            format!("MULTI\r\n{increments}EXEC\r\n").into_bytes(),
+            ":2000 :2",
+        ),
+        (encode(&["EVAL", script, "1", "{t}"]), ":2000 :2"),
     ] {
         let mut rig = slow_rig();
         let (reply, longest) = run(&mut rig, &request);
         assert!(longest <= LIMIT_MS + 10, "a turn took {longest} ms");
         assert!(
-            reply.ends_with("ran for too long, and has had no effect"),
-            "{reply}"
+            !reply.contains("-ERR") && rig.clients.stats().job_counts.begun == 1,
+            "{reply:.100}"
         );
-        assert_eq!(rig.ask("DBSIZE; INCR {t}1"), ":0 :1");
+        assert_eq!(rig.ask("DBSIZE; INCR {t}1"), after);
     }
 }
 
@@ -88,7 +94,7 @@ fn a_pipeline_that_is_priced_too_low_is_spread_over_turns_and_none_of_it_is_refu
 
 #[test]
 fn a_script_that_runs_no_command_is_stopped_too() {
-    let script = encode(&["EVAL", "for i = 1, 1e6 do end return 1", "0"]);
+    let script = encode(&["EVAL", "for i = 1, 3e5 do end return 1", "0"]);
     assert_eq!(run(&mut slow_rig(), &script).0, ":1");
     // Here a millisecond passes between any two looks at the clock.
     let mut rig = rig_with(|| {
@@ -97,7 +103,7 @@ fn a_script_that_runs_no_command_is_stopped_too() {
     });
     let (reply, longest) = run(&mut rig, &script);
     assert!(
-        longest <= LIMIT_MS + 10 && reply.contains("ran for too long"),
+        longest <= LIMIT_MS + 10 && reply == ":1" && rig.clients.stats().job_counts.begun == 1,
         "{reply}"
     );
 }

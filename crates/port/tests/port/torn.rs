@@ -63,6 +63,10 @@ fn check(rig: &mut Rig) -> Vec<String> {
 /// Whether the check ends without a write. It begins no era after the first.
 pub fn is_found_sound(rig: &mut Rig) -> bool {
     let (first, last) = (Slot::of(b"t"), Slot::of(b"t"));
+    while rig.host.log.has_commits(SlotRange { first, last }) {
+        rig.host.log.maintain(0, true);
+        rig.save();
+    }
     let (mut check, mut work) = (LossCheck::new(SlotRange { first, last }), usize::MAX);
     let (level, log) = (
         rig.host.map.as_ref().unwrap().feature_level,

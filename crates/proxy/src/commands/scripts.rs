@@ -10,6 +10,7 @@ use crate::cluster::Cluster;
 use crate::replies::{self, unless_error};
 use crate::request::{Kind, Origin, Request};
 use foldhash::HashMap;
+use scatterback_client::routing::SILENCE_MAX;
 use scatterback_client::{Command, Error};
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
@@ -104,6 +105,11 @@ impl Scripts {
                 let reply = whole::tell_all(cluster, origin, args).await?;
                 self.0.take();
                 Ok(reply)
+            }
+            ("kill", []) => {
+                let answers = whole::ask_all(cluster, origin, args, SILENCE_MAX).await;
+                let best = (answers.into_iter()).min_by_key(|it| it.starts_with(b"-"));
+                best.ok_or_else(|| Error::NoEffect("no node has answered".into()))
             }
             _ => any_node::question(cluster, origin, command.clone()).await,
         }

@@ -288,7 +288,8 @@ async fn in_first_range(
         let reply = match effect {
             Effect::None => {
                 let request = Request::new(slots.first, Kind::Question, &command);
-                let link = cluster.link(node, origin.caller, Lane::Other);
+                attempts.retries.is_alone = words(node)[0].eq_ignore_ascii_case(b"keys");
+                let link = cluster.link(node, origin.caller, attempts.lane(Kind::Question));
                 let reply = attempts.in_time(request.send(&link, None)).await;
                 let reply = reply.inspect_err(|error| attempts.note_loss(error, node));
                 reply.map_err(|error| Kind::Question.weigh(error))

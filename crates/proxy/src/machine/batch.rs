@@ -60,6 +60,7 @@ impl Batch {
             probe: None,
         });
         batch.course.retries.ticket = kind.writes().then(|| routes.ticket(slot));
+        batch.course.retries.note_size(&batch.commands);
         batch.course.losses = first.losses;
         batch
     }

@@ -3,7 +3,7 @@
 //! The rules are the Rust client's, in [`Retries`]. A write goes inside `ONCE`, so it may be sent
 //! again even if an earlier attempt has taken effect.
 
-use super::{Node, Origin, Routes};
+use super::{Kind, Lane, Node, Origin, Routes};
 use scatterback_client::Error;
 use scatterback_client::routing::{Losses, Retries};
 use scatterback_protocol::Time;
@@ -16,6 +16,8 @@ use tokio::time::Instant;
 
 /// An attempt gets at least this long, even if its request has used up its time in a queue.
 const ATTEMPT_MIN: Duration = Duration::from_millis(500);
+/// For an attempt at a long request. Nodes keep receipts for twice as long.
+const LONG_ATTEMPT_MAX: Duration = Duration::from_secs(300);
 
 pub struct Course {
     pub slot: Slot,
@@ -37,6 +39,10 @@ pub struct Course {
     /// Where the next attempt goes, unless the slot's owner is no longer this one. A redirection never
     /// changes the map. So a node with an old map cannot send later requests to a dead one.
     redirected: Option<Box<(SocketAddr, Option<Node>)>>,
+    /// When the last attempt began, and the longest that any has taken on a link of its own. That does not
+    /// count toward the timeout.
+    attempt_began: Instant,
+    longest_alone: Duration,
     /// An error that may concern only the last attempt, while the node is asked for the receipt.
     unconfirmed: Option<Vec<u8>>,
 }
@@ -55,6 +61,8 @@ impl Course {
             has_queued: false,
             is_waiting: false,
             redirected: None,
+            attempt_began: origin.arrived,
+            longest_alone: Duration::ZERO,
             unconfirmed: None,
         }
     }
@@ -63,6 +71,9 @@ impl Course {
     pub fn next_node(&mut self, routes: &impl Routes) -> Result<Option<Node>, Error> {
         if let Some(ticket) = &mut self.retries.ticket {
             ticket.stamp = None;
+        }
+        if self.retries.is_alone {
+            self.attempt_began = routes.now();
         }
         let owner = routes.owner(self.slot);
         let redirected = self.redirected.take().filter(|it| it.1 == owner);
@@ -89,7 +100,18 @@ impl Course {
 
     /// When an attempt that begins now is given up.
     pub fn end_of_attempt(&self, now: Instant) -> Instant {
-        self.retries.deadline.max(now + ATTEMPT_MIN)
+        match self.retries.is_alone {
+            true => now + LONG_ATTEMPT_MAX,
+            false => self.retries.deadline.max(now + ATTEMPT_MIN),
+        }
+    }
+
+    /// The lane for the next attempt.
+    pub fn lane(&self, kind: Kind) -> Lane {
+        match self.retries.is_alone {
+            true => Lane::Alone,
+            false => kind.lane(),
+        }
     }
 
     /// `failure` must not have been weighed.
@@ -111,6 +133,11 @@ impl Course {
             matches!(&failure, Error::NoEffect(why) if NodeClock::reading_in(why).is_some());
         self.become_waiter(routes);
         let (now, waiters) = (routes.now(), routes.counters().waiting.get() as usize);
+        if self.retries.is_alone {
+            let longer = (now - self.attempt_began).saturating_sub(self.longest_alone);
+            self.longest_alone += longer;
+            self.retries.deadline += longer;
+        }
         let retry = (self.retries).after(failure, Some(node.addr), waiters, now)?;
         routes.counters().retries.add(1);
         if self.is_late {

@@ -682,7 +682,7 @@ impl<H: Host> Pipeline<H> {
             return Ok(self.pause_until(slot, batch.course.retries.deadline));
         };
         let caller = batch.course.origin.caller;
-        let link = self.host.link(node, caller, batch.kind.lane());
+        let link = self.host.link(node, caller, batch.course.lane(batch.kind));
         let cleared = match batch.writes() {
             true => self.clear_claims(&mut batch.course, &batch.claims, node, &link)?,
             false => Clearance::Go,

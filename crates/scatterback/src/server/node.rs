@@ -5,7 +5,7 @@ use crate::flags::{self, Choice, Durability};
 use crate::users;
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
-use scatterback_commands::{TimeLimit, User};
+use scatterback_commands::{TimeLimit, User, jobs};
 use scatterback_node::{Config, Node};
 use scatterback_probes::Stopwatch;
 use scatterback_protocol::exit::Watch;
@@ -13,17 +13,30 @@ use scatterback_protocol::map::Profile;
 use scatterback_protocol::{Addr, Time, disk};
 use scatterback_runtime::tls::Acceptor;
 use scatterback_runtime::{
-    DataDir, Driver, Inspector, Live, Notes, ReplicationThread, Spinning, clock,
+    DataDir, Driver, Inspector, Live, Notes, ReplicationThread, Spinning, allocator, clock,
 };
+use scatterback_workers::{self as workers, Limits, Pace};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
+use std::task::Wake;
 use std::time::Duration;
 
 const USERS_PAUSE: Duration = Duration::from_millis(250);
 /// Both threads wait awake, and the disk's workers and the kernel need cores too.
 const CORES_FOR_TWO_THREADS: usize = 4;
-/// The largest requests that the limit on work allows take up to a third of this.
-const REQUEST_TIME_MIN: Duration = Duration::from_millis(150);
+/// The least that `--job-memory` is by default. A union of a million members takes about half of that.
+const JOB_BYTES_MIN: u64 = 512 << 20;
+/// It is at least as much as `--memory` up to this, which is enough for five million.
+const JOB_BYTES_AMPLE: u64 = 2 << 30;
+
+/// Lets a job's thread give the node a turn.
+struct JobWaker(Arc<OnceLock<Inspector<Node>>>);
+
+impl Wake for JobWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.wait().wake();
+    }
+}
 
 #[derive(Args)]
 pub struct Flags {
@@ -73,10 +86,17 @@ pub struct Flags {
     /// copied again
     #[arg(long, value_name = "TIME", default_value = "15s", value_parser = humantime::parse_duration)]
     repair_delay: Duration,
-    /// The processor time after which a request is refused, however little work it has been charged;
-    /// 0s is no limit [default: 150ms, or 3/7 of --failure-timeout if that is more]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    request_time_limit: Option<Duration>,
+    /// The processor time after which a request must leave the serving thread, however little work it
+    /// has been charged; 0s is no limit
+    #[arg(long, value_name = "TIME", default_value = "150ms", value_parser = humantime::parse_duration)]
+    request_time_limit: Duration,
+    /// The processor time after which a long request is refused, without effect; 0s is no limit
+    #[arg(long, value_name = "TIME", default_value = "60s", value_parser = humantime::parse_duration)]
+    job_time: Duration,
+    /// The most memory for all long requests together, besides --memory. It is allocated only while
+    /// they run [default: as much as --memory, from 512MiB up to 2GiB, or 1/16 of it if that is more]
+    #[arg(long, value_name = "SIZE", value_parser = flags::job_memory)]
+    job_memory: Option<u64>,
     /// With on, no read rests on any clock: each waits for all three backups, even if it comes from
     /// a proxy or one backup is late. That is for machines that a hypervisor pauses together
     #[arg(long, default_value = "off", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
@@ -166,8 +186,22 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     } else {
         scatterback_runtime::take_short_turns();
     }
-    let per_request = (flags.request_time_limit)
-        .unwrap_or((common.timing().failure_timeout * 3 / 7).max(REQUEST_TIME_MIN));
+    let default_bytes = (flags.memory.clamp(JOB_BYTES_MIN, JOB_BYTES_AMPLE)).max(flags.memory / 16);
+    let jobs = jobs::Config {
+        limits: Limits {
+            time: Some(flags.job_time)
+                .filter(|it| !it.is_zero())
+                .unwrap_or(Duration::MAX),
+            bytes: flags.job_memory.unwrap_or(default_bytes) as usize,
+        },
+        pace: Pace::Free(workers::Driver {
+            waker: Arc::new(JobWaker(inspector.clone())).into(),
+            processor_time: clock::processor_time,
+            allocated_bytes: allocator::allocated_bytes,
+        }),
+        ..Default::default()
+    };
+    let per_request = flags.request_time_limit;
     let time_limit = (!per_request.is_zero()).then_some(TimeLimit {
         clock: clock::processor_time,
         per_request,
@@ -203,6 +237,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             confirms_lease: flags.confirm_lease,
             users: users.to_vec(),
             time_limit,
+            jobs,
             ..Default::default()
         },
     });

@@ -56,6 +56,8 @@ pub(super) struct Surroundings {
     departures: RefCell<Departures<Node>>,
     counters: Counters,
     senders: Arc<Senders>,
+    /// Otherwise no request would be refused for being long.
+    has_long_requests: bool,
     wires: RefCell<Vec<Rc<Wire>>>,
     alarms: RefCell<Vec<Weak<Alarm>>>,
 }
@@ -106,6 +108,7 @@ impl Proxy {
             departures: RefCell::default(),
             counters: Counters::default(),
             senders: Arc::new(Senders::with([index as u8; 12], || 0)),
+            has_long_requests: cx.setup.long_requests,
             wires: RefCell::default(),
             alarms: RefCell::default(),
         };
@@ -262,8 +265,11 @@ impl Surroundings {
 
     pub fn link(&self, node: Node, lane: Lane) -> Link {
         let mut wires = self.wires.borrow_mut();
-        let fits =
-            |it: &&Rc<Wire>| (it.node, it.lane) == (node, lane) && !it.state.borrow().is_broken;
+        let fits = |it: &&Rc<Wire>| {
+            (it.node, it.lane) == (node, lane)
+                && !it.state.borrow().is_broken
+                && (lane != Lane::Alone || it.state.borrow().owed.is_empty())
+        };
         if let Some(wire) = wires.iter().find(fits).cloned() {
             return Link { wire };
         }
@@ -283,6 +289,10 @@ impl Surroundings {
             1
         };
         machine::Link::send(&link, greeting, encode, |_, _| {});
+        if self.has_long_requests && lane != Lane::Alone {
+            let shared = Command::keyless("CLIENT").arg("SHARED").arg("ON");
+            machine::Link::send(&link, shared, encode, |_, _| {});
+        }
         link.wire.state.borrow_mut().silent_since = self.now.get();
         link
     }

@@ -20,6 +20,7 @@ mod halves;
 mod handovers;
 mod hidden_pauses;
 mod history;
+mod jobs;
 mod late;
 mod limits;
 mod losses;

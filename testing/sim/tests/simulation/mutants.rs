@@ -3,7 +3,7 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
 use crate::{
-    clocks, ends, events, exits, handovers, hidden_pauses, late, limits, losses, messages,
+    clocks, ends, events, exits, handovers, hidden_pauses, jobs, late, limits, losses, messages,
     old_stores, on_demand, pulses, racks, room, second_ends, stranded, torn, woken,
 };
 use scatterback_probes::Mutant;
@@ -110,6 +110,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         DropSourcesUnlinked => woken::master_dies_while_its_segments_are_not_linked,
         ReturnDespiteGap => woken::master_wakes_after_a_loss_was_accepted,
         IgnoreAuthor => woken::inherited_segments_are_searched_on_demand,
+        WriteIgnoresReservation => return Some((jobs::setup, jobs::write_meets_a_job)),
+        ExpireReserved => return Some((jobs::setup, jobs::key_expires_under_a_job)),
         KeepTornCollections => torn::collection_is_torn,
         ServeTornTransactions => torn::transactions_are_scattered_and_torn,
         ChangeDropsTies => torn::half_of_a_transfer_is_changed_and_the_other_is_lost,

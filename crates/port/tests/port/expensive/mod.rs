@@ -122,7 +122,7 @@ fn transactions_that_once_took_seconds_are_quick() {
         "0".repeat(19),
         "0".repeat(5000)
     );
-    let mut rig = Rig::new();
+    let mut rig = Rig::with_brief_jobs();
     rig.send_bytes(
         0,
         &encode(&["SET", "{t}text", &format!("1{}", "é".repeat(500_000))]),
@@ -141,7 +141,7 @@ fn transactions_that_once_took_seconds_are_quick() {
         assert!(cost.longest_turn < LIMIT, "{:?}", cost.longest_turn);
     }
     // The last digit, far beyond those that are parsed, still decides the rounding.
-    let mut rig = Rig::new();
+    let mut rig = Rig::with_brief_jobs();
     let half_way = "18446744073709551617";
     assert_eq!(
         rig.ask(&format!("INCRBYFLOAT a {half_way}.{}", "0".repeat(4000))),
@@ -208,7 +208,7 @@ fn neither_ties_nor_sums_hold_the_thread_for_long() {
             let (before, after) = (format!("{before}\r\n"), format!("{after}\r\n"));
             let bytes = [before.as_bytes(), requests, after.as_bytes()].concat();
             let once = |_| {
-                let (mut rig, mut cost) = (Rig::new(), Cost::default());
+                let (mut rig, mut cost) = (Rig::with_brief_jobs(), Cost::default());
                 rig.send_bytes(1, data);
                 rig.save();
                 send(&mut rig, 0, &bytes, &mut cost);
@@ -225,7 +225,7 @@ impl Runner<'_> {
     fn new(data: &[Data]) -> Runner<'_> {
         Runner {
             data,
-            rig: Rig::new(),
+            rig: Rig::with_brief_jobs(),
             loaded: None,
         }
     }
@@ -394,7 +394,7 @@ impl Runner<'_> {
 
     fn run(&mut self, case: &Case) -> Cost {
         if self.loaded.replace(case.data) != Some(case.data) {
-            self.rig = Rig::new();
+            self.rig = Rig::with_brief_jobs();
             let records = &self.data[case.data].records;
             assert_eq!(
                 self.rig.host.log.replay(records, usize::MAX),
@@ -402,7 +402,7 @@ impl Runner<'_> {
             );
         }
         let (rig, mut cost) = (&mut self.rig, Cost::default());
-        rig.clients = Rig::new().clients;
+        rig.clients = Rig::with_brief_jobs().clients;
         let last_seq = rig.host.log.last_seq();
         if let Some((client, before)) = &case.before {
             send(rig, *client, &before.encode(&mut 0), &mut Cost::default());
@@ -499,7 +499,7 @@ fn make_data(usages: &[Usage]) -> Vec<Data> {
     let mut add =
         |description: String, family: &str, requests: &mut dyn Iterator<Item = Vec<u8>>| {
             let is_sharp = description.starts_with("hard numbers");
-            let mut rig = Rig::new();
+            let mut rig = Rig::with_brief_jobs();
             for request in requests {
                 rig.send_bytes(0, &request);
                 rig.save();
@@ -574,7 +574,7 @@ fn make_data(usages: &[Usage]) -> Vec<Data> {
 fn makers(usages: &[Usage]) -> Vec<&Usage> {
     let mut types = BTreeSet::from(["+none".to_owned(), "+string".to_owned()]);
     let makes_new_type = |usage: &&Usage| {
-        let mut rig = Rig::new();
+        let mut rig = Rig::with_brief_jobs();
         rig.send_bytes(1, &usage.plain(KEYS[0], 0, (0, 0)).encode(&mut 0));
         rig.save();
         types.insert(rig.ask(&format!("TYPE {}", KEYS[0])))

@@ -39,7 +39,7 @@ fn settle(rig: &mut Rig, cost: &mut Cost) {
 fn no_command_is_slow_on_a_value_that_fills_the_node() {
     let (usages, mut too_slow) = (Usage::all(), Vec::new());
     for maker in makers(&usages) {
-        let (mut rig, serial) = (Rig::new(), &mut 0);
+        let (mut rig, serial) = (Rig::with_brief_jobs(), &mut 0);
         // Either of its last two arguments may be the one that can be long.
         for from_end in [0, 1].repeat(220) {
             let add = maker.plain(KEYS[0], 0, (from_end, 1_000_000));
@@ -55,7 +55,7 @@ fn no_command_is_slow_on_a_value_that_fills_the_node() {
         for usage in &usages {
             let run = || {
                 let (request, mut cost) = (usage.plain(KEYS[0], 0, (0, 0)), Cost::default());
-                rig.clients = Rig::new().clients;
+                rig.clients = Rig::with_brief_jobs().clients;
                 send(&mut rig, 0, &request.encode(&mut 0), &mut cost);
                 cost.longest_turn
             };
@@ -69,7 +69,7 @@ fn no_command_is_slow_on_a_value_that_fills_the_node() {
 fn no_command_is_slow_on_a_key_with_many_unsaved_versions() {
     let (usages, mut too_slow) = (Usage::all(), Vec::new());
     for lengths in [&[1_000_000, 1_000_000, 1_000_000, 1][..], &[1; 250]] {
-        let mut rig = Rig::new();
+        let mut rig = Rig::with_brief_jobs();
         for (client, &length) in (4..).zip(lengths) {
             rig.clients.open(ClientId(client));
             rig.send_bytes(client, &encode(&["SET", KEYS[0], &"1".repeat(length)]));
@@ -78,7 +78,7 @@ fn no_command_is_slow_on_a_key_with_many_unsaved_versions() {
         for usage in &usages {
             let run = || {
                 let (request, mut cost) = (usage.plain(KEYS[0], 6000, (0, 0)), Cost::default());
-                rig.clients = Rig::new().clients;
+                rig.clients = Rig::with_brief_jobs().clients;
                 rig.clients.receive(ClientId(0), &request.encode(&mut 0));
                 settle(&mut rig, &mut cost);
                 cost.longest_turn
@@ -96,7 +96,7 @@ fn no_event_is_slow_whatever_many_connections_have_left_behind() {
     let (mut too_slow, mut found) = (Vec::new(), Vec::new());
     for usage in Usage::all() {
         let leaves_something = |request: &[u8]| {
-            let mut rig = Rig::new();
+            let mut rig = Rig::with_brief_jobs();
             rig.host.writes = Writes::Refused("only a trial");
             rig.send_bytes(0, request);
             let is_blocked = rig.read(0).is_empty() && rig.clients.stats().connections_held == 0;
@@ -112,7 +112,7 @@ fn no_event_is_slow_whatever_many_connections_have_left_behind() {
         for (names, requests, prefix) in [(10_000, 5, 0), (500, 4, 4000)] {
             let request = usage.many_names(names, prefix).swap_remove(form);
             let crowd = || {
-                let (mut rig, serial) = (Rig::new(), &mut 0);
+                let (mut rig, serial) = (Rig::with_brief_jobs(), &mut 0);
                 for client in 0..CROWD {
                     rig.clients.open(ClientId(client));
                     for _ in 0..requests {

@@ -3,6 +3,7 @@
 
 mod answers;
 mod games;
+mod jobs;
 pub mod rig;
 
 use crate::fixture::{Fixture, Home};

@@ -1,0 +1,435 @@
+//! One request's way from its first run to its reply, by way of a job if it is long.
+
+use super::run::{Brief, Output, Report, Setting};
+use super::task::{Task, Words};
+use super::{Jobs, Ticket};
+use crate::commit::{Commit, Progress};
+use crate::host::{Access, Host};
+use crate::outcome::{Cause, Outcome, Stop, refused};
+use crate::receipts::{self, RequestId};
+use crate::request::{Call, Request};
+use crate::shared::Shared;
+use crate::view::FRESH_BYTE_WORK;
+use bytesize::ByteSize;
+use scatterback_keyspace::loan::{CALLED_IN, Loan, Terms};
+use scatterback_keyspace::plan::Sizes;
+use scatterback_log::Rank;
+use scatterback_probes::Mark;
+use scatterback_protocol::ALONE;
+use scatterback_protocol::late::LATE;
+use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
+use scatterback_workers::{Halt, Place, Status, Worker};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+/// The stamp of a long request has expired by its end, so its sender may have to vouch for it again.
+/// That must not take another run, whose stamp would expire too.
+const KEPT_FOR_NEW_STAMP: Duration = Duration::from_millis(250);
+const KILLED: Stop = refused("ERR Script killed by user with SCRIPT KILL, and has had no effect");
+
+pub struct Job {
+    /// It keeps this through all its runs, and so in the end is the oldest.
+    pub rank: Rank,
+    pub client: ClientId,
+    pub slot: Option<Slot>,
+    pub stage: Stage,
+    /// What its next run is to have set aside.
+    pub needed_bytes: usize,
+    /// The clients whose writes wait for its keys.
+    pub waiters: Vec<ClientId>,
+    ticket: Weak<Rank>,
+    /// It was refused as late. A request with this client and number may take it over until then.
+    kept_for: Option<(Vec<u8>, u64, Time)>,
+}
+
+pub enum Stage {
+    Queued,
+    /// Its arguments are being copied.
+    Starting(Place, Words),
+    Running(Run),
+    Finished(Run, Box<Finished>),
+}
+
+pub struct Run {
+    pub worker: Worker<Report>,
+    pub has_script: bool,
+    terms: Terms,
+    /// As they were when it began.
+    replay: Replay,
+    knew_time: bool,
+}
+
+pub struct Finished {
+    commit: Outcome<Commit>,
+    output: Output,
+    /// Its request has been woken, and sees to the rest.
+    is_handed_over: bool,
+}
+
+/// While a slot is being replayed: the number above which entries are final, and the progress.
+type Replay = Option<(Seq, u64)>;
+
+/// Runs a task on a slot's keys, with an id if it came in `ONCE`.
+#[inline]
+pub fn perform<'a>(
+    request: &mut Request<'a>,
+    slot: Option<Slot>,
+    id: Option<RequestId>,
+    task: Task<'a, '_>,
+) -> Outcome {
+    // The rest of a split write asks who else has written each key, which only this thread knows.
+    let config = &request.shared.config.jobs;
+    let must_stay = request.standing.stamp.finishes || config.limits.time.is_zero();
+    let short_work = config.short_work;
+    if let Some(id) = id.filter(|_| request.session.job.is_none()) {
+        request.session.job = take_over(&mut request.shared.jobs, id);
+    }
+    if request.session.job.is_none() && (must_stay || task.bytes() <= short_work / 2) {
+        let outcome = request.on_slot(slot, |call| {
+            if !must_stay {
+                call.keys.work_max = short_work;
+            }
+            receipts::run_once(call, id, |call| task.run(call))
+        });
+        if must_stay || !outcome.as_ref().is_err_and(Stop::is_for_size) {
+            return outcome;
+        }
+        request.reply.rewind(0);
+        request.reply.begin();
+    }
+    perform_as_job(request, slot, id, task)
+}
+
+/// Finds the job that an earlier attempt has left.
+#[inline]
+fn take_over(jobs: &mut Jobs, id: RequestId) -> Option<Ticket> {
+    let is_its = |it: &(Vec<u8>, u64, Time)| it.0 == id.client && it.1 == id.seq;
+    let job = (jobs.started.values_mut()).find(|it| it.kept_for.as_ref().is_some_and(is_its))?;
+    let ticket = Arc::new(job.rank);
+    (job.ticket, job.kept_for) = (Arc::downgrade(&ticket), None);
+    Some(Ticket(ticket))
+}
+
+#[cold]
+fn perform_as_job<'a>(
+    request: &mut Request<'a>,
+    slot: Option<Slot>,
+    id: Option<RequestId>,
+    task: Task<'a, '_>,
+) -> Outcome {
+    let jobs = &mut request.shared.jobs;
+    let take = |Ticket(rank): &Ticket| jobs.started.remove(rank).or(jobs.queued.remove(rank));
+    let mut job = match request.session.job.as_ref().and_then(take) {
+        Some(job) => job,
+        None if request.session.is_shared => return Err(refused(ALONE)),
+        None => Job::begin(request, slot),
+    };
+    job.client = request.session.origin.client;
+    request.tally.found_slot = job.slot.filter(|_| slot.is_none());
+    let outcome = match job.stage {
+        Stage::Queued | Stage::Starting(..) => job.start(request, id, task),
+        Stage::Running(_) => Err(job.held()),
+        Stage::Finished(..) => job.conclude(request, id),
+    };
+    let jobs = &mut request.shared.jobs;
+    match (&outcome, id, &job.stage) {
+        (Err(Stop::Held(_, cause)), ..) if *cause != Cause::NoSlot => jobs.put(job),
+        (Err(Stop::Unfinished), ..) => jobs.put(job),
+        (Err(Stop::Refused(text)), Some(id), Stage::Finished(..)) if text.starts_with(LATE) => {
+            let until = request.clock.now + KEPT_FOR_NEW_STAMP;
+            (job.kept_for, request.session.job) = (Some((id.client.into(), id.seq, until)), None);
+            jobs.put(job);
+        }
+        _ => {
+            request.session.job = None;
+            jobs.end_run(&mut job, request.host.log());
+        }
+    }
+    outcome
+}
+
+impl Job {
+    fn begin(request: &mut Request, slot: Option<Slot>) -> Job {
+        let jobs = &mut request.shared.jobs;
+        jobs.counts.begun += 1;
+        let ticket = Arc::new(Rank {
+            began: request.session.began.unwrap_or(request.clock.now),
+            number: jobs.counts.begun,
+        });
+        let mut job = Job {
+            rank: *ticket,
+            client: request.session.origin.client,
+            slot: slot.or(request.tally.found_slot),
+            stage: Stage::Queued,
+            needed_bytes: request.shared.config.jobs.least_bytes(),
+            waiters: Vec::new(),
+            ticket: Arc::downgrade(&ticket),
+            kept_for: None,
+        };
+        request.session.job = Some(Ticket(ticket));
+        jobs.has_changed = true;
+        if jobs.queued.is_empty() {
+            jobs.admit(&mut job);
+        }
+        job
+    }
+
+    pub fn worker(&self) -> Option<&Worker<Report>> {
+        self.run().map(|it| &it.worker)
+    }
+
+    pub fn needs_core(&self) -> bool {
+        match &self.stage {
+            Stage::Running(run) => run.worker.status() == Status::Running,
+            stage => matches!(stage, Stage::Starting(..)),
+        }
+    }
+
+    /// Whether no request will come for it any more.
+    pub fn is_abandoned(&self, now: Time) -> bool {
+        self.ticket.strong_count() == 0 && self.kept_for.as_ref().is_none_or(|it| it.2 <= now)
+    }
+
+    /// Whether something that it has read may have changed (rule: reserved-keys-stay).
+    pub fn is_broken(&self, host: &mut dyn Host) -> bool {
+        let Some((run, slot)) = self.run().zip(self.slot) else {
+            return false;
+        };
+        // Entries that it took for final may no longer be, if the slot has got another source.
+        let final_above = |replay: Replay| replay.map(|it| it.0);
+        let is_broken = final_above(replay_of(slot, host)) > final_above(run.replay)
+            || !run.terms.hold(host.log());
+        if is_broken {
+            Mark::JobBroken.hit();
+        }
+        is_broken
+    }
+
+    /// Takes the result of its thread, and appends what must go ahead of its last record.
+    pub fn commit(&mut self, host: &mut dyn Host, shared: &mut Shared) -> Option<Progress> {
+        self.stage = match std::mem::replace(&mut self.stage, Stage::Queued) {
+            Stage::Running(run) if run.worker.status() == Status::Done => {
+                let report = run.worker.take_result().expect("it is done");
+                let finished = self.judge(report, &run, host, shared);
+                Stage::Finished(run, Box::new(finished))
+            }
+            stage => stage,
+        };
+        match &mut self.stage {
+            Stage::Finished(_, it) if !it.is_handed_over => Some(it.prepare(host, shared)),
+            _ => None,
+        }
+    }
+
+    fn run(&self) -> Option<&Run> {
+        match &self.stage {
+            Stage::Running(run) | Stage::Finished(run, _) => Some(run),
+            Stage::Queued | Stage::Starting(..) => None,
+        }
+    }
+
+    fn held(&self) -> Stop {
+        Stop::Held(self.slot.unwrap_or_default(), Cause::OwnJob)
+    }
+
+    /// The request may still end without a thread, such as by its receipt or a redirection.
+    fn start<'a>(
+        &mut self,
+        request: &mut Request<'a>,
+        id: Option<RequestId>,
+        task: Task<'a, '_>,
+    ) -> Outcome {
+        let (slot, mut setting) = (self.slot.unwrap_or_default(), None);
+        let outcome = request.on_slot(self.slot, |call| {
+            receipts::run_once(call, id, |call| {
+                setting = Some(Setting::of(call));
+                Err(Stop::Held(slot, Cause::OwnJob))
+            })
+        });
+        let (Some(setting), Err(Stop::Held(..)), Stage::Starting(_, words)) =
+            (setting, &outcome, &mut self.stage)
+        else {
+            return outcome;
+        };
+        // It goes by this turn's time to its end, so a pause must show now (rule: clocks-are-outvoted).
+        if self.slot.is_some() && !request.session.freshness.confirm_beforehand(request.host) {
+            return Err(Stop::Held(slot, Cause::Unconfirmed));
+        }
+        let (bytes, is_whole) = task.copy_some(words);
+        request.tally.work += bytes * 2 * FRESH_BYTE_WORK;
+        if !is_whole {
+            return Err(Stop::Unfinished);
+        }
+        let Stage::Starting(place, words) = std::mem::replace(&mut self.stage, Stage::Queued)
+        else {
+            unreachable!("it has a place")
+        };
+        let replay = self.slot.and_then(|slot| replay_of(slot, request.host));
+        let (seed, knew_time) = (request.seed(), request.host.knows_time());
+        let not_joined = refused("TRYAGAIN this node has not joined the cluster");
+        let (log, shared) = (
+            request.host.lendable_log().ok_or(not_joined)?,
+            &mut *request.shared,
+        );
+        let (loan, terms) = Loan::open(log, self.rank, slot);
+        let brief = Brief {
+            task: task.with_copy(words),
+            setting,
+            loan,
+            final_above: replay.map(|it| it.0),
+            wall_ms: request.clock.wall_ms,
+            seed,
+            sizes: Sizes::of(log, shared.feature_level >= Some(FeatureLevel::RELEASE_0_3)),
+            bytes_max: shared.config.jobs.limits.bytes_of_one(),
+            // A longer one could get its connection closed.
+            reply_bytes_max: shared.config.buffer_bytes_max / 4 * 3,
+            pubsub: shared.pubsub.borrower(),
+            scripts: shared.scripts.borrower(),
+        };
+        let worker = place.start(task.bytes(), || brief.run());
+        self.stage = Stage::Running(Run {
+            worker: worker.map_err(|_| refused("TRYAGAIN this node cannot start a thread"))?,
+            has_script: task.has_script(),
+            terms,
+            replay,
+            knew_time,
+        });
+        shared.jobs.has_changed = true;
+        outcome
+    }
+
+    fn judge(
+        &mut self,
+        it: Report,
+        run: &Run,
+        host: &mut dyn Host,
+        shared: &mut Shared,
+    ) -> Finished {
+        let (limits, counts) = (shared.config.jobs.limits, &mut shared.jobs.counts);
+        let no_effect =
+            |what: String| Stop::Refused(format!("ERR {what}, and has had no effect").into());
+        let is_too_much = it.plan.as_ref().is_err_and(Stop::is_too_much);
+        let plan = match it.halt.or(is_too_much.then_some(Halt::Memory)) {
+            Some(Halt::Told) => Err(KILLED),
+            Some(Halt::Time) => {
+                counts.over_time += 1;
+                let limit = format!("--job-time {:?}", limits.time);
+                Err(no_effect(format!("the request ran for too long ({limit})")))
+            }
+            Some(Halt::Memory) => {
+                counts.over_memory += 1;
+                let limit = format!("--job-memory {}", ByteSize(limits.bytes as u64));
+                Err(no_effect(format!(
+                    "the request needs too much memory ({limit})"
+                )))
+            }
+            Some(Halt::Crowded(bytes)) => {
+                self.needed_bytes = limits.bytes_of_one().min(4 * bytes);
+                Err(CALLED_IN)
+            }
+            // (rule: clocks-are-outvoted)
+            None if it.output.summary.has_used_time && !run.knew_time => Err(CALLED_IN),
+            None => it.plan,
+        };
+        let only_removes = it.output.summary.only_removes;
+        Finished {
+            commit: plan.map(|plan| Commit::new(plan, only_removes, host.log())),
+            output: it.output,
+            is_handed_over: false,
+        }
+    }
+
+    /// Runs the request with the job's result in place of its commands.
+    fn conclude(&mut self, request: &mut Request, id: Option<RequestId>) -> Outcome {
+        let (held, is_broken) = (self.held(), self.is_broken(request.host));
+        let Stage::Finished(run, finished) = &mut self.stage else {
+            unreachable!("it has finished")
+        };
+        if is_broken {
+            finished.commit = Err(CALLED_IN);
+        }
+        if finished.prepare(request.host, request.shared) != Progress::Ready {
+            return Err(held);
+        }
+        let mut is_adopted = false;
+        let mut outcome = request.on_slot(self.slot, |call| {
+            receipts::run_once(call, id, |call| {
+                is_adopted = true;
+                finished.stand_in(call)
+            })
+        });
+        match (&mut outcome, &finished.commit) {
+            _ if !is_adopted => {}
+            (Ok(()), _) => finished.take_effect(request, id.is_some()),
+            (Err(stop @ (Stop::Unfinished | Stop::Held(_, Cause::NotReady))), Err(_)) => {
+                // Nothing would announce the keys that have come back while it ran.
+                if self.slot.and_then(|slot| replay_of(slot, request.host)) != run.replay {
+                    *stop = Stop::Unfinished;
+                }
+                request.shared.jobs.counts.repeated += 1;
+                request.shared.jobs.end_run(self, request.host.log());
+                if matches!(stop, Stop::Held(..)) {
+                    request.session.job = None;
+                }
+            }
+            _ => {}
+        }
+        outcome
+    }
+}
+
+impl Finished {
+    /// An error is ready too.
+    fn prepare(&mut self, host: &mut dyn Host, shared: &mut Shared) -> Progress {
+        let prepared = self.commit.as_mut().map(|it| it.prepare(host, shared));
+        let progress = match prepared {
+            Ok(Ok(progress)) => progress,
+            Ok(Err(stop)) => {
+                self.commit = Err(stop);
+                Progress::Ready
+            }
+            Err(_) => Progress::Ready,
+        };
+        self.is_handed_over = progress == Progress::Ready;
+        progress
+    }
+
+    /// Does to the call what the commands would have. The request may yet be held, so nothing is used up.
+    fn stand_in(&self, call: &mut Call) -> Outcome {
+        let output = &self.output;
+        let writes = self.commit.iter().flat_map(Commit::last_record);
+        call.keys.adopt(&output.summary, writes);
+        self.commit.as_ref().map_err(Stop::clone)?;
+        call.written.adopt_named(&output.named);
+        call.publications.clone_from(&output.publications);
+        if call.first_sent_ms.is_some() {
+            receipts::check_reply_size(&call.keys, output.reply.len())?;
+            call.reply.encoded(&output.reply);
+        }
+        Ok(())
+    }
+
+    fn take_effect(&mut self, request: &mut Request, has_replied: bool) {
+        Mark::JobCommitted.hit();
+        if let Ok(commit) = std::mem::replace(&mut self.commit, Err(CALLED_IN)) {
+            commit.decided(request.host.log(), request.shared);
+        }
+        if !has_replied {
+            request.reply.adopt(std::mem::take(&mut self.output.reply));
+        }
+        let (stats, work) = (&self.output.stats, self.output.summary.work);
+        (request.shared.stats).add_job(request.tally.command, work, stats);
+    }
+}
+
+fn replay_of(slot: Slot, host: &dyn Host) -> Replay {
+    match host.access(slot) {
+        Access::Restoring {
+            final_above,
+            progress,
+            ..
+        } => Some((final_above, progress)),
+        _ => None,
+    }
+}

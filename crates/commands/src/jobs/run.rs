@@ -1,0 +1,153 @@
+//! What happens on a job's thread. Nothing that it does there has an effect on any key.
+
+use super::task::OwnedTask;
+use crate::blocking::Attempt;
+use crate::outcome::{Outcome, TOO_MUCH};
+use crate::pubsub::{PubSub, Publication};
+use crate::receipts::Ledger;
+use crate::reply::Reply;
+use crate::request::{Call, Standing};
+use crate::script_cache::ScriptCache;
+use crate::stats::Stats;
+use crate::users::Role;
+use crate::view::{Summary, View};
+use crate::written::{Named, Written};
+use bumpalo::Bump;
+use scatterback_keyspace::loan::{CALLED_IN, Loan};
+use scatterback_keyspace::plan::{Plan, Sizes};
+use scatterback_protocol::{Seq, Slot};
+use scatterback_workers::{self as workers, Borrower, Halt};
+use std::time::Duration;
+
+/// Something of the node's that a command uses, on whichever thread it runs.
+pub enum Reach<'r, T> {
+    Here(&'r mut T),
+    Borrowed(&'r Borrower<T>),
+}
+
+/// All that a job's thread is given.
+pub struct Brief {
+    pub task: OwnedTask,
+    pub setting: Setting,
+    pub loan: Loan,
+    pub final_above: Option<Seq>,
+    pub wall_ms: u64,
+    pub seed: u64,
+    pub sizes: Sizes,
+    pub bytes_max: usize,
+    pub reply_bytes_max: usize,
+    pub pubsub: Borrower<PubSub>,
+    pub scripts: Borrower<ScriptCache>,
+}
+
+/// What it takes over from the [`Call`] that the serving thread would have made.
+#[derive(Clone, Copy)]
+pub struct Setting {
+    slot: Option<Slot>,
+    names_no_key: bool,
+    script_seed: Option<u64>,
+    role: Role,
+    first_sent_ms: Option<u64>,
+    is_map_behind: bool,
+    may_tie: bool,
+    resp3: bool,
+}
+
+/// All that it hands back.
+pub struct Report {
+    pub plan: Outcome<Plan>,
+    /// If it was told to stop, the plan is an error that means nothing.
+    pub halt: Option<Halt>,
+    pub output: Output,
+}
+
+/// What counts once the writes do.
+pub struct Output {
+    pub reply: Vec<u8>,
+    pub summary: Summary,
+    pub publications: Vec<Publication>,
+    pub named: Named,
+    pub stats: Stats,
+}
+
+impl<T> Reach<'_, T> {
+    /// The node waits for `use_it`, so that must be short, and must charge nothing.
+    #[inline]
+    pub fn with<R>(&mut self, use_it: impl FnOnce(&mut T) -> R) -> Outcome<R> {
+        match self {
+            Reach::Here(it) => Ok(use_it(it)),
+            Reach::Borrowed(it) => it.with(use_it).ok_or(CALLED_IN),
+        }
+    }
+}
+
+impl Setting {
+    pub fn of(call: &Call) -> Setting {
+        Setting {
+            slot: call.slot,
+            names_no_key: call.names_no_key,
+            script_seed: call.script_seed,
+            role: call.role,
+            first_sent_ms: call.first_sent_ms,
+            is_map_behind: call.is_map_behind,
+            may_tie: call.keys.may_tie,
+            resp3: call.reply.resp3,
+        }
+    }
+}
+
+impl Brief {
+    pub fn run(self) -> Report {
+        let (arena, setting) = (Bump::new(), self.setting);
+        let slot = setting.slot.unwrap_or_default();
+        let (wall_ms, seed) = (self.wall_ms, self.seed);
+        let mut keys = View::on_loan(self.loan, slot, self.final_above, wall_ms, seed, &arena);
+        (keys.may_tie, keys.bytes_max) = (setting.may_tie, self.bytes_max);
+        let mut reply = Reply::of_at_most(self.reply_bytes_max);
+        reply.resp3 = setting.resp3;
+        let (mut stats, mut written) = (Stats::default(), Written::default());
+        let (mut sandbox, mut ledger) = (None, Ledger::default());
+        let mut call = Call {
+            args: &[],
+            keys,
+            reply: &mut reply,
+            attempt: Attempt::default(),
+            slot: setting.slot,
+            names_no_key: setting.names_no_key,
+            script_seed: setting.script_seed,
+            role: setting.role,
+            first_sent_ms: setting.first_sent_ms,
+            is_scripted: false,
+            publications: Vec::new(),
+            is_repeated: false,
+            is_map_behind: setting.is_map_behind,
+            pubsub: Reach::Borrowed(&self.pubsub),
+            scripts: Reach::Borrowed(&self.scripts),
+            sandbox: &mut sandbox,
+            jobs: None,
+            stats: &mut stats,
+            // The serving thread sees to the receipt and the stamp.
+            ledger: &mut ledger,
+            receipts_kept: Duration::ZERO,
+            written: &mut written,
+            stamp: Standing::default().stamp,
+        };
+        let plan = (self.task.borrow(&arena).run(&mut call))
+            .and_then(|()| (!call.reply.overflowed()).then_some(()).ok_or(TOO_MUCH))
+            .and_then(|()| call.keys.plan(self.sizes));
+        let (summary, publications) = (call.keys.into_summary(), call.publications);
+        reply.bytes.shrink_to_fit();
+        let output = Output {
+            reply: reply.bytes,
+            summary,
+            publications,
+            named: written.into_named(),
+            stats,
+        };
+        Report {
+            plan,
+            halt: workers::halt(),
+            output,
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! What a request is to do with its keys, in a form for each thread.
+
+use crate::arguments::Args;
+use crate::blocking::Attempt;
+use crate::families::transactions::Transaction;
+use crate::outcome::Outcome;
+use crate::request::Call;
+use crate::table::Command;
+use bumpalo::Bump;
+use scatterback_keyspace::stream::StreamId;
+use std::sync::Arc;
+
+/// How much of a large request is copied in one turn.
+const TURN_BYTES: usize = 512 << 10;
+
+/// It borrows from the request.
+#[derive(Clone, Copy)]
+pub enum Task<'a, 't> {
+    Command(&'static Command, Args<'a>, Attempt<'a>),
+    /// With the watched keys, and whether each existed.
+    Transaction(&'t Arc<Transaction>, Args<'a>, &'t [bool]),
+}
+
+/// The same for another thread.
+pub enum OwnedTask {
+    Command(&'static Command, Words, Attempt<'static>, Vec<StreamId>),
+    Transaction(Arc<Transaction>, Words, Vec<bool>),
+}
+
+/// A copy of some arguments.
+#[derive(Default)]
+pub struct Words {
+    text: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl<'a> Task<'a, '_> {
+    /// Writes the whole reply.
+    #[inline]
+    pub(super) fn run(self, call: &mut Call<'a, '_>) -> Outcome {
+        match self {
+            Task::Command(command, args, attempt) => {
+                call.attempt = attempt;
+                call.run(command, args)
+            }
+            Task::Transaction(queued, watched, existed) => queued.run_on(call, watched, existed),
+        }
+    }
+
+    /// The size of its arguments.
+    #[inline]
+    pub(super) fn bytes(self) -> usize {
+        let words: usize = self.words().iter().map(|it| it.len()).sum();
+        match self {
+            Task::Command(..) => words,
+            Task::Transaction(queued, ..) => words + queued.footprint(),
+        }
+    }
+
+    pub(super) fn has_script(self) -> bool {
+        match self {
+            Task::Command(command, ..) => command.is_script(),
+            Task::Transaction(queued, ..) => queued.has_script(),
+        }
+    }
+
+    /// Goes on copying its arguments. Returns how many bytes that took, and whether they are whole.
+    pub(super) fn copy_some(self, Words { text, ends }: &mut Words) -> (usize, bool) {
+        let (words, before) = (self.words(), text.len());
+        text.reserve_exact(words.iter().map(|it| it.len()).sum::<usize>() - before);
+        for word in &words[ends.len()..] {
+            let rest = &word[text.len() - ends.last().unwrap_or(&0)..];
+            let room = before + TURN_BYTES - text.len();
+            text.extend_from_slice(&rest[..rest.len().min(room)]);
+            if rest.len() > room {
+                break;
+            }
+            ends.push(text.len());
+        }
+        (text.len() - before, ends.len() == words.len())
+    }
+
+    /// `words` is the whole copy of its arguments.
+    pub(super) fn with_copy(self, words: Words) -> OwnedTask {
+        match self {
+            Task::Command(command, _, attempt) => {
+                let ids = attempt.last_ids.to_vec();
+                OwnedTask::Command(command, words, attempt.with_ids(&[]), ids)
+            }
+            Task::Transaction(queued, _, existed) => {
+                OwnedTask::Transaction(queued.clone(), words, existed.to_vec())
+            }
+        }
+    }
+
+    #[inline]
+    fn words(self) -> Args<'a> {
+        let (Task::Command(_, words, _) | Task::Transaction(_, words, _)) = self;
+        words
+    }
+}
+
+impl OwnedTask {
+    pub fn borrow<'a>(&'a self, arena: &'a Bump) -> Task<'a, 'a> {
+        match self {
+            OwnedTask::Command(command, words, attempt, ids) => {
+                Task::Command(command, words.args(arena), attempt.with_ids(ids))
+            }
+            OwnedTask::Transaction(queued, words, existed) => {
+                Task::Transaction(queued, words.args(arena), existed)
+            }
+        }
+    }
+}
+
+impl Words {
+    fn args<'a>(&'a self, arena: &'a Bump) -> Args<'a> {
+        let mut start = 0;
+        let word = |&end: &usize| &self.text[std::mem::replace(&mut start, end)..end];
+        arena.alloc_slice_fill_iter(self.ends.iter().map(word))
+    }
+}

@@ -1,0 +1,147 @@
+//! What a job's view reads in place of the log: copies, each made when its key is first read.
+//!
+//! The job's thread borrows the log between the node's turns. It reserves a key in the same step in which
+//! it copies it, so all its copies stay true until it commits (rule: reserved-keys-stay).
+
+use crate::outcome::{Outcome, Stop};
+use crate::reader::Reader;
+use bumpalo::Bump;
+use hashbrown::HashTable;
+use scatterback_log::{Denial, Entry, Gap, Log, Rank, Ties, hidden_tag};
+use scatterback_protocol::{AssignmentId, Seq, Slot};
+use scatterback_workers::{self as workers, Borrower, Lendable};
+use siphasher::sip::SipHasher13;
+
+/// The job has lost its keys or its slot, or has been told to stop.
+pub const CALLED_IN: Stop = Stop::Unfinished;
+
+/// One run of a job on one slot.
+pub struct Loan {
+    log: Borrower<Log>,
+    pub(crate) terms: Terms,
+    pub(crate) value_bytes_max: usize,
+    /// Of the collections that it has made, in order.
+    pub(crate) new_ids: Vec<u64>,
+}
+
+/// What must stay true for a job's copies to be right.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    rank: Rank,
+    slot: Slot,
+    pub(crate) assignment: Option<AssignmentId>,
+    pub(crate) gap: Option<Gap>,
+}
+
+/// By their keys' hashes. A key without an entry has a copy too.
+#[derive(Default)]
+pub(crate) struct Copies<'a>(HashTable<(u64, &'a [u8], Option<&'a Entry<'a>>)>);
+
+impl Terms {
+    /// Whether all that the job has read so far is still so.
+    pub fn hold(self, log: &Log) -> bool {
+        log.reservations.is_open(self.rank)
+            && log.assignment(self.slot) == self.assignment
+            && log.gap(self.slot) == self.gap
+    }
+}
+
+impl Loan {
+    /// Opens the job's reservations, which the caller must close.
+    pub fn open(log: &mut Lendable<Log>, rank: Rank, slot: Slot) -> (Loan, Terms) {
+        log.reservations.open(rank, slot);
+        let terms = Terms {
+            rank,
+            slot,
+            assignment: log.assignment(slot),
+            gap: log.gap(slot),
+        };
+        let loan = Loan {
+            log: log.borrower(),
+            terms,
+            value_bytes_max: log.value_bytes_max(),
+            new_ids: Vec::new(),
+        };
+        (loan, terms)
+    }
+
+    /// The node waits for `use_it`, which must be short. With a key, that is reserved first.
+    pub(crate) fn with_log<T>(
+        &self,
+        key: Option<&[u8]>,
+        mut use_it: impl FnMut(&mut Log) -> T,
+    ) -> Outcome<T> {
+        let Terms { rank, slot, .. } = self.terms;
+        loop {
+            let attempt = self.log.with(|log| {
+                if !self.terms.hold(log) {
+                    return Err(Denial::Broken);
+                }
+                key.map_or(Ok(()), |key| log.reservations.reserve(rank, slot, key))?;
+                Ok(use_it(log))
+            });
+            match attempt {
+                Some(Ok(result)) => return Ok(result),
+                Some(Err(Denial::Taken)) => workers::park(),
+                Some(Err(Denial::Broken)) | None => return Err(CALLED_IN),
+            }
+        }
+    }
+
+    /// A sequence number that no entry gets. All that the job writes will have higher ones.
+    pub(crate) fn take_id(&mut self) -> Seq {
+        let taken = self.with_log(None, |log| log.new_collection_id(self.terms.slot));
+        // Without the log it cannot commit, and needs only a number that it does not use otherwise.
+        let id = taken.unwrap_or(Seq((1 << 56) - 1 - self.new_ids.len() as u64));
+        self.new_ids.push(id.0);
+        id
+    }
+}
+
+impl<'a> Copies<'a> {
+    /// Makes the copy if there is none yet. `seed` must be unknown to clients.
+    #[inline(never)]
+    pub fn find(
+        &mut self,
+        loan: &Loan,
+        mut reader: Reader<'_, 'a>,
+        seed: u64,
+        key: &'a [u8],
+    ) -> Outcome<Option<Entry<'a>>> {
+        let hash = SipHasher13::new_with_keys(seed, 0).hash(key);
+        if let Some((_, _, copy)) = self.0.find(hash, |it| it.1 == key) {
+            return Ok(copy.copied());
+        }
+        let arena = reader.effects.writes.bump();
+        // A page is reached only through its collection's key, which is written with every change.
+        let reserved = Some(key).filter(|it| !it.starts_with(&hidden_tag(reader.slot)));
+        let copy = loan.with_log(reserved, |log| {
+            Ok(reader.find(log, key)?.map(|it| copy(it, key, arena)))
+        })??;
+        self.0.insert_unique(hash, (hash, key, copy), |it| it.0);
+        Ok(copy.copied())
+    }
+}
+
+/// `key` is the entry's.
+fn copy<'a>(entry: Entry, key: &'a [u8], arena: &'a Bump) -> &'a Entry<'a> {
+    arena.alloc(Entry {
+        slot: entry.slot,
+        assignment: entry.assignment,
+        seq: entry.seq,
+        kind: entry.kind,
+        expires_at_ms: entry.expires_at_ms,
+        key,
+        value: arena.alloc_slice_copy(entry.value),
+        ties: copy_ties(entry.ties, arena),
+    })
+}
+
+pub(crate) fn copy_ties<'a>(ties: Ties, arena: &'a Bump) -> Ties<'a> {
+    match ties {
+        Ties::Listed(list) => Ties::Listed(arena.alloc_slice_copy(list)),
+        Ties::None => Ties::None,
+        Ties::Unlisted => Ties::Unlisted,
+        Ties::Broken => Ties::Broken,
+    }
+}

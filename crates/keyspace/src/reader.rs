@@ -1,0 +1,89 @@
+//! Finds the entry that counts for a key, or what has to be fetched first.
+
+use crate::outcome::{Cause, Outcome, Stop};
+use crate::ties;
+use crate::view::{Effects, LOOKUP_WORK, check_work};
+use scatterback_log::{Entry, Gap, Intent, Kind, Log, Superseded, Ties, decision_key};
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::{Seq, Slot};
+
+/// For each unsaved version of a key that a read of what is saved has to step back through.
+const UNDO_WORK: usize = 128;
+
+/// The parts of a [`View`](crate::view::View) that have these names.
+pub(crate) struct Reader<'v, 'a> {
+    pub slot: Slot,
+    pub final_above: Option<Seq>,
+    pub is_of_saved: bool,
+    pub effects: &'v mut Effects<'a>,
+}
+
+impl<'a> Reader<'_, 'a> {
+    /// Also notes what the reply must wait for.
+    #[inline]
+    pub fn find<'l>(&mut self, log: &'l Log, key: &'a [u8]) -> Outcome<Option<Entry<'l>>> {
+        let mut entry = self.settled_entry(log, key)?;
+        if let Some(intent) = entry.as_ref().and_then(Intent::of) {
+            entry = Some(self.current_version(log, intent)?);
+        }
+        // A page is reached only through its collection's key, which is written with every change.
+        if let Some(entry) = entry
+            && !log.is_saved(entry.seq)
+            && entry.kind != Kind::Page
+            && log.is_unsaved(self.slot, key)
+            && !Mutant::ReadShowsUnsaved.is_on()
+        {
+            self.effects.newest_seen = self.effects.newest_seen.max(entry.seq);
+        }
+        Ok(entry)
+    }
+
+    /// The key's entry as it is stored, which may be an intent.
+    #[inline]
+    fn settled_entry<'l>(&mut self, log: &'l Log, key: &'a [u8]) -> Outcome<Option<Entry<'l>>> {
+        scatterback_probes::lag();
+        let (slot, not_ready) = (self.slot, Stop::Held(self.slot, Cause::NotReady));
+        let mut entry = match self.is_of_saved {
+            true => {
+                let mut steps = 0;
+                let entry = log.get_saved(slot, key, &mut steps);
+                self.effects.work += steps * UNDO_WORK;
+                entry.map_err(|Superseded| not_ready.clone())?
+            }
+            false => log.get(slot, key),
+        };
+        if let Some(final_above) = self
+            .final_above
+            .filter(|_| !Mutant::ServeBeforeFinal.is_on())
+        {
+            let Ok(settled) = log.settled((slot, key), entry, final_above) else {
+                self.effects.awaited.push(key);
+                return Err(not_ready);
+            };
+            // (rule: no-torn-collections) (rule: no-torn-transactions)
+            let may_be_torn = |it: Entry| {
+                matches!(it.kind, Kind::Root | Kind::Intent)
+                    || it.ties != Ties::None
+                    || ties::is_tied_tombstone(&it)
+            };
+            if settled.is_some_and(may_be_torn) && log.gap(slot) == Some(Gap::Accepted) {
+                return Err(not_ready);
+            }
+            Mark::ServedWhileRestoring.hit();
+            entry = settled;
+        }
+        self.effects.work += entry.as_ref().map_or(0, check_work);
+        Ok(entry)
+    }
+
+    /// The decision is read like any key, so it is fetched in a recovery, and the reply waits until
+    /// it is saved (rule: one-record-decides).
+    #[cold]
+    fn current_version<'l>(&mut self, log: &'l Log, intent: Intent<'l>) -> Outcome<Entry<'l>> {
+        self.effects.work += LOOKUP_WORK;
+        let arena = self.effects.awaited.bump();
+        let key = arena.alloc_slice_copy(&decision_key(self.slot, intent.commit));
+        let decision = self.find(log, key)?;
+        Ok(intent.current(decision.is_some_and(|it| it.kind == Kind::Decision)))
+    }
+}

@@ -1,0 +1,82 @@
+//! Long requests on real threads, through the proxy and the Rust client.
+
+use super::rig::Proxy;
+use crate::fixture::Fixture;
+use crate::harness::eventually;
+use scatterback::local::Settings;
+use scatterback_client::{Client, Command, Error, Options};
+use std::time::Duration;
+
+const ENDLESS: &str = "redis.call('INCR', KEYS[1]) while true do end";
+
+fn start() -> (Proxy, Fixture) {
+    let fixture = Fixture::start_with_fixed_slots(Settings {
+        nodes: 4,
+        ..Settings::default()
+    });
+    (Proxy::start(&fixture, "--timeout 2s"), fixture)
+}
+
+fn kill_script(proxy: &Proxy) {
+    eventually("a script is running", || {
+        let reply = proxy.connect().ask("SCRIPT KILL");
+        (reply == "+OK").then_some(()).ok_or(reply)
+    });
+}
+
+#[test]
+fn a_script_outlasts_the_proxys_timeout_and_holds_up_only_the_writers_of_its_keys() {
+    let (proxy, _fixture) = start();
+    let [mut script, mut writer, mut other] = [(); 3].map(|()| proxy.connect());
+    script.send(&format!("EVAL \"{ENDLESS}\" 1 {{t}}a"));
+    for count in 1..=60 {
+        std::thread::sleep(Duration::from_millis(100));
+        assert_eq!(other.ask("INCR {t}b;GET {t}a"), format!(":{count} $-1"));
+        if count == 30 {
+            writer.send("INCR {t}a");
+        }
+    }
+    kill_script(&proxy);
+    assert!(script.read(1).contains("SCRIPT KILL"));
+    assert_eq!(writer.read(1), ":1");
+}
+
+#[test]
+fn a_script_writes_a_hundred_thousand_keys_and_keys_lists_them() {
+    let (proxy, _fixture) = start();
+    let mut line = proxy.connect();
+    let script = "for i = 0, 99999 do redis.call('INCR', KEYS[1] .. i) end";
+    assert_eq!(line.ask(&format!("EVAL \"{script}\" 1 {{t}}")), "$-1");
+    assert!(line.ask("KEYS {t}*").starts_with("*100000 "));
+    assert_eq!(line.ask("KEYS *99999"), "*1 {t}99999");
+}
+
+#[test]
+fn a_long_request_holds_up_no_other_of_a_rust_client() {
+    let (proxy, fixture) = start();
+    let mut options = Options::default();
+    options.timeout *= 12;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build();
+    runtime.unwrap().block_on(async {
+        let client = Client::connect(&fixture.cluster.client_addrs(), options)
+            .await
+            .unwrap();
+        let script = Command::write("EVAL", ENDLESS)
+            .number(1)
+            .arg("{t}a")
+            .routed_by("{t}");
+        let others = async {
+            for count in 1..=1000 {
+                assert_eq!(client.incr_by("{t}b", 1).await, Ok(count));
+            }
+            kill_script(&proxy);
+        };
+        let (reply, ()) = tokio::join!(client.call(script), others);
+        assert!(
+            matches!(&reply, Err(Error::Server(why)) if why.contains("SCRIPT KILL")),
+            "{reply:?}"
+        );
+    });
+}

@@ -1,0 +1,51 @@
+//! What meets a long request while it runs (rule: reserved-keys-stay). Some random seeds make most
+//! requests long, and so bring them together with every fault.
+
+use crate::stage::{SECOND, Stage, play_with};
+use scatterback_protocol::Slot;
+use scatterback_sim::clients::Reply;
+use scatterback_sim::{Promise, Setup, World};
+
+/// It takes about three seconds.
+const ADD_SLOWLY: &str = "local n = redis.call('GET', KEYS[1]) \
+    for i = 1, 8e5 do end redis.call('SET', KEYS[1], n + 10) return n + 10";
+
+/// Its jobs take the longest pauses between their steps.
+pub fn setup(seed: u64) -> Setup {
+    Setup::plain(3 * seed, 5).with_long_requests()
+}
+
+#[test]
+fn a_write_is_not_lost_under_a_job() {
+    play_with(setup, write_meets_a_job);
+}
+
+#[test]
+fn a_job_does_not_bring_back_a_key_that_was_seen_to_expire() {
+    play_with(setup, key_expires_under_a_job);
+}
+
+pub fn write_meets_a_job(world: &mut World) {
+    meet_a_job(world, "1000000", "INCR", 12);
+}
+
+pub fn key_expires_under_a_job(world: &mut World) {
+    meet_a_job(world, "200", "EXISTS", 1);
+}
+
+fn meet_a_job(world: &mut World, lifetime_ms: &str, command: &str, expected: i64) {
+    let key = world.subject().key;
+    let key = world.workload.keys[key].name.clone() + ":n";
+    let owner = world.observer.owner(Slot::of(key.as_bytes()));
+    let owner = owner.expect("the slot is served");
+    let job = world.listen(owner, &format!("SET {key} 1 PX {lifetime_ms}"));
+    world.say_words(job, &[b"EVAL", ADD_SLOWLY.as_bytes(), b"1", key.as_bytes()]);
+    world.run_for(SECOND * 5 / 4);
+    assert_eq!(world.heard(job).len(), 1, "the job is over too soon");
+    let other = world.listen(owner, &format!("{command} {key}"));
+    world.run_for(SECOND * 5);
+    match (world.heard(job), world.heard(other)) {
+        ([_, Reply::Integer(11)], &[Reply::Integer(found)]) if found == expected => {}
+        replies => Promise::RightAnswers.fail(format!("{command} has passed a job: {replies:?}")),
+    }
+}
