@@ -190,6 +190,10 @@ impl Client {
         self.all.bytes() <= self.all.bytes_max / 2
     }
 
+    pub fn is_memory_idle(&self) -> bool {
+        self.all.bytes() <= self.all.bytes_max / 4
+    }
+
     /// No other client is evicted for its memory from now on, since that will be freed.
     pub fn kill(&self) {
         if !self.killed.is_set() {

@@ -3,9 +3,11 @@
 use crate::machine::Ask;
 use crate::pipeline::Pipeline;
 use foldhash::{HashMap, HashSet};
+use scatterback_protocol::Time;
 use scatterback_protocol::late::Verdict;
-use scatterback_runtime::has_hung_up;
+use scatterback_runtime::{Calendar, has_gone, has_hung_up};
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::RawFd;
 use std::rc::{Rc, Weak};
@@ -14,7 +16,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::time::sleep;
 
-/// How often the clients that have hung up are looked at, for any that must be dismissed.
+/// How often the clients that have hung up are looked at, for any that must give way or be dismissed.
 const BETWEEN_DISMISSALS: Duration = Duration::from_millis(250);
 /// One that holds up others may stand still for so many looks.
 const STALLS_MAX: u32 = 4;
@@ -29,9 +31,13 @@ pub struct HangUps {
     /// By id, all clients that are connected or have a request under way.
     pipelines: RefCell<HashMap<u64, Weak<Pipeline>>>,
     listeners: RefCell<Vec<Weak<Accept>>>,
-    /// The connections that have come since the last look, and had closed already. With [`LISTENER`],
-    /// some have yet to be accepted.
+    /// The connections that have come since the last look, and had closed already.
     new: RefCell<HashSet<u64>>,
+    /// What was reported during the last look, from a [`LISTENER`] on.
+    deferred: RefCell<Vec<u64>>,
+    /// The closes that this look has yet to tell. Telling one may begin another look.
+    untold: RefCell<VecDeque<u64>>,
+    calendar: RefCell<Calendar>,
 }
 
 impl HangUps {
@@ -44,6 +50,9 @@ impl HangUps {
             pipelines: RefCell::default(),
             listeners: RefCell::default(),
             new: RefCell::default(),
+            deferred: RefCell::default(),
+            untold: RefCell::default(),
+            calendar: RefCell::default(),
         })
     }
 
@@ -69,16 +78,21 @@ impl HangUps {
     }
 
     pub fn pipeline_of(&self, Ask { client, .. }: Ask) -> Option<Rc<Pipeline>> {
-        self.pipelines.borrow().get(&client)?.upgrade()
+        self.pipeline(client)
+    }
+
+    fn pipeline(&self, id: u64) -> Option<Rc<Pipeline>> {
+        self.pipelines.borrow().get(&id)?.upgrade()
     }
 
     /// Notes the closes that came before a write, which must go behind those clients' own. If the write
     /// `was_polled`, it came before the runtime last polled its sockets, and this seldom takes a system call.
     pub fn look(&self, was_polled: bool) {
-        let _ = match was_polled && self.new.borrow().is_empty() {
-            true => self.sockets.try_io(Interest::READABLE, |_| self.drain()),
-            false => self.drain(),
-        };
+        let _ =
+            match was_polled && self.new.borrow().is_empty() && self.deferred.borrow().is_empty() {
+                true => self.sockets.try_io(Interest::READABLE, |_| self.drain()),
+                false => self.drain(),
+            };
     }
 
     /// It never returns.
@@ -98,27 +112,61 @@ impl HangUps {
 
     /// It always ends with the error that has the runtime wait for more.
     fn drain(&self) -> io::Result<()> {
-        let mut closed = Vec::new();
+        let mut closed = self.deferred.take();
         self.sockets.get_ref().take(|id| closed.push(id));
-        let has_arrivals =
-            |closed: &mut Vec<u64>| closed.extract_if(.., |it| *it == LISTENER).count() > 0;
-        if has_arrivals(&mut closed) || self.new.borrow().contains(&LISTENER) {
+        if closed.contains(&LISTENER) {
             let listeners = self.listeners.borrow();
             (listeners.iter().filter_map(Weak::upgrade)).for_each(|accept| accept());
-            self.sockets.get_ref().take(|id| closed.push(id));
+            let (new, mut deferred) = (self.new.borrow(), self.deferred.borrow_mut());
+            self.sockets.get_ref().take(|id| {
+                match id == LISTENER || !deferred.is_empty() && !new.contains(&id) {
+                    true => deferred.push(id),
+                    false => closed.push(id),
+                }
+            });
         }
-        // The set reports a socket when it is added, however long ago it closed. So those go first.
         let new = self.new.take();
-        closed.sort_by_key(|id| !new.contains(id));
-        (self.new.borrow_mut()).extend(has_arrivals(&mut closed).then_some(LISTENER));
-        for id in closed {
-            let pipeline = self.pipelines.borrow().get(&id).and_then(Weak::upgrade);
-            if let Some(pipeline) = pipeline {
-                pipeline.look();
-                pipeline.host.has_hung_up.set();
-            }
+        if !new.is_empty() && closed.iter().filter(|&&id| id != LISTENER).count() > 1 {
+            closed = self.put_in_order(closed, &new);
+        }
+        self.untold.borrow_mut().extend(closed);
+        let untold = std::iter::from_fn(|| self.untold.borrow_mut().pop_front());
+        for pipeline in untold.filter_map(|id| self.pipeline(id)) {
+            pipeline.host.has_hung_up.set();
+            pipeline.host.output.note_hang_up();
+            pipeline.look();
         }
         Err(io::ErrorKind::WouldBlock.into())
+    }
+
+    /// The set reports a `new` socket when it is added, however long ago it closed. So those go by the dates of
+    /// their last data, and the others keep their order.
+    fn put_in_order(&self, closed: Vec<u64>, new: &HashSet<u64>) -> Vec<u64> {
+        let (mut latest, mut connected, mut places) = (Time(0), None, Vec::new());
+        for (position, id) in closed.into_iter().enumerate() {
+            if id == LISTENER {
+                connected.get_or_insert((latest, position));
+            }
+            let Some(pipeline) = self.pipeline(id) else {
+                continue;
+            };
+            let (socket, arrival) = (pipeline.host.socket.get(), pipeline.host.arrival.as_ref());
+            let date = (socket.zip(arrival))
+                .and_then(|it| self.calendar.borrow_mut().date_close(it.0, it.1.get()).ok());
+            let place = match (new.contains(&id), date) {
+                (false, _) => {
+                    latest = latest.max(date.unwrap_or(latest));
+                    Some((latest, position))
+                }
+                (true, Some(date)) => Some((date, position)),
+                // Without a date, one that will get no reply goes as early as it can have come.
+                (true, None) if socket.is_none_or(has_gone) => connected,
+                (true, None) => Some((Time::NEVER, position)),
+            };
+            places.push((place, id));
+        }
+        places.sort_by_key(|it| it.0);
+        Vec::from_iter(places.into_iter().map(|it| it.1))
     }
 
     fn dismiss_the_harmful(&self) {
@@ -128,28 +176,31 @@ impl HangUps {
         drop(pipelines);
         for pipeline in departed {
             pipeline.host.stalls.update(|it| it.saturating_add(1));
-            if is_harmful(&pipeline) {
-                let client = pipeline.host.output.client();
-                client.is_dismissed.set();
-                client.ending.set();
-                pipeline.dismiss();
-            }
+            keep_from_harm(&pipeline);
         }
     }
 }
 
-/// The requests of a client that has hung up go on, since it may still be reading, with three exceptions.
-fn is_harmful(pipeline: &Pipeline) -> bool {
+/// The requests of a client that has hung up go on, but they must not stop everyone else's.
+fn keep_from_harm(pipeline: &Rc<Pipeline>) {
     let (seat, output) = (&pipeline.host, &pipeline.host.output);
-    let has_stalled = seat.stalls.get() > STALLS_MAX;
+    let (client, has_stalled) = (output.client(), seat.stalls.get() > STALLS_MAX);
+    let is_stuck = has_stalled && seat.is_held_up.get();
     // It could keep its keys from others for ever.
     let does_not_read = has_stalled && output.is_left_unread() && pipeline.is_waited_for(false);
-    // One master's outage would stop all writes. A client that would not learn of its end is spared.
-    let spreads_outage = has_stalled
-        && seat.is_held_up.get()
-        && !output.has_declined_replies()
-        && pipeline.is_waited_for(true);
+    // One master's outage would stop all writes. A client that would not learn of a refusal is spared.
+    let spreads_outage = is_stuck && !output.has_declined_replies() && pipeline.is_waited_for(true);
+    if does_not_read || spreads_outage {
+        seat.has_given_way.set();
+        pipeline.give_way(output.next_place());
+    }
+    pipeline.set_stuck(is_stuck && client.is_one_of_too_many());
     // In a long outage, clients that time out would take every seat.
-    let has_given_up = || pipeline.judge(pipeline.ask(output.oldest(), false)) == Verdict::GivenUp;
-    does_not_read || spreads_outage || output.client().is_one_of_too_many() && has_given_up()
+    if client.is_one_of_too_many()
+        && pipeline.judge(pipeline.ask(output.oldest(), false)) == Verdict::GivenUp
+    {
+        client.is_dismissed.set();
+        client.ending.set();
+        pipeline.dismiss();
+    }
 }

@@ -16,12 +16,14 @@ use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use tokio::io::AsyncRead;
 use tokio::task::{JoinHandle, spawn_local};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// A smaller chunk is joined by the next.
 const CHUNK_BYTES_MIN: usize = 4 << 10;
 /// One read takes at least this much if the socket has it, even through TLS.
 const LITTLE_BYTES: usize = 1 << 10;
+/// Linux lets a socket hold 4 MiB that it cannot send, unless told otherwise.
+const EARLY_BYTES: usize = READ_ON_BYTES / 2;
 
 pub struct Input {
     pipeline: Rc<Pipeline>,
@@ -175,19 +177,33 @@ impl Input {
         .await
     }
 
-    /// It never returns.
+    /// It never returns. A session that stands still reads on unasked, since a close that it kept stuck would
+    /// come late, and look like a timeout. That must leave room for the search after a late write.
     async fn read_on(&self) {
         let (seat, client) = (&self.pipeline.host, self.pipeline.host.output.client());
+        let ahead_bytes = || self.state.borrow().charge.bytes();
+        let early = async {
+            sleep(GRACE).await;
+            while ahead_bytes() < EARLY_BYTES && client.is_memory_idle() && self.read_ahead().await
+            {
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = seat.must_read_on.notified() => {}
+            () = early => {}
+        }
         loop {
-            seat.must_read_on.notified().await;
             loop {
                 let has_room =
-                    self.state.borrow().charge.bytes() < READ_ON_BYTES && client.is_memory_ample();
+                    ahead_bytes() < EARLY_BYTES + READ_ON_BYTES && client.is_memory_ample();
                 seat.cannot_read_on.set(!has_room);
                 if !has_room || !self.read_ahead().await {
                     break;
                 }
             }
+            seat.must_read_on.notified().await;
         }
     }
 

@@ -9,7 +9,7 @@
 //! | `listener`, `clients` | accepting connections, and the memory that they hold |
 //! | `input`, `session` | one client's requests, and how each is run |
 //! | [`machine`] | the core, without I/O: the order of effects, retries, and stamps against late writes |
-//! | `pipeline`, `hang_ups` | what that core needs of a client's socket, and of the runtime |
+//! | `pipeline`, `hang_ups`, `dated` | what that core needs of a client's socket, and of the runtime |
 //! | `foresight` | the writes in the input that a client has left by hanging up |
 //! | `output` | the order of one client's replies |
 //! | `commands` | whatever cannot simply be passed on |
@@ -22,6 +22,7 @@ mod any_node;
 mod clients;
 mod cluster;
 mod commands;
+mod dated;
 mod fence;
 mod foresight;
 mod hang_ups;
@@ -132,6 +133,7 @@ impl Proxy {
         listeners: Vec<Listener>,
         stop: impl Future<Output = ()>,
     ) -> io::Result<()> {
+        listeners.iter().for_each(Listener::note_arrivals);
         let accept = async {
             self.cluster.await_map(|map| !map.nodes().is_empty()).await;
             tracing::info!("proxy is ready");

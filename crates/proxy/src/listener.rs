@@ -1,17 +1,20 @@
 //! Accepts clients, by TCP or on a Unix socket.
 
 use crate::Proxy;
+use crate::dated::Dated;
 use crate::hang_ups::Accept;
 use crate::pipeline::{Pipeline, Seat};
 use crate::session::{self, UNAUTHENTICATED_TIMEOUT};
-use scatterback_client::routing::Stream;
-use scatterback_runtime::last_traffic;
+use scatterback_runtime::{Arrival, last_traffic, note_arrivals};
+use std::cell::Cell;
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
@@ -28,11 +31,23 @@ pub enum Listener {
 }
 
 impl Listener {
+    pub(crate) fn note_arrivals(&self) {
+        if let Listener::Tcp(listener) = self {
+            note_arrivals(listener.as_raw_fd());
+        }
+    }
+
     pub(crate) async fn accept_for(self, proxy: &Rc<Proxy>) {
         let _accept = (self.watch(proxy))
             .inspect_err(|error| tracing::warn!(%error, "cannot watch for new connections"));
         loop {
-            if let Err(error) = self.accept_one(proxy).await {
+            // Accepting first would hide which closes came before the connection.
+            let mut accept = pin!(self.accept_one(proxy));
+            let accept = poll_fn(|context| {
+                proxy.cluster.hang_ups.look(true);
+                accept.as_mut().poll(context)
+            });
+            if let Err(error) = accept.await {
                 tracing::warn!(%error, "cannot accept a client");
                 sleep(PAUSE_AFTER_ERROR).await;
             }
@@ -92,11 +107,20 @@ fn accept_all(accept_one: impl Fn() -> io::Result<()> + 'static) -> Rc<Accept> {
 fn admit_tcp(proxy: &Rc<Proxy>, socket: TcpStream, addr: SocketAddr) {
     // It fails if the client has already gone.
     let _ = socket.set_nodelay(true);
-    admit(proxy.clone(), socket, Some(addr));
+    // It may have connected before the listener asked for that.
+    note_arrivals(socket.as_raw_fd());
+    let arrival = Rc::<Cell<Arrival>>::default();
+    let tcp = Some((addr, arrival.clone()));
+    admit(proxy.clone(), Dated { socket, arrival }, tcp);
 }
 
-/// A client on the Unix socket has no address.
-fn admit(proxy: Rc<Proxy>, mut socket: impl Stream + AsRawFd + 'static, addr: Option<SocketAddr>) {
+/// A client on the Unix socket has no address, and its data has no dates.
+fn admit(
+    proxy: Rc<Proxy>,
+    mut socket: impl AsyncRead + AsyncWrite + AsRawFd + Unpin + 'static,
+    tcp: Option<(SocketAddr, Rc<Cell<Arrival>>)>,
+) {
+    let (addr, arrival) = tcp.unzip();
     if proxy.clients.count() >= proxy.config.clients_max {
         // A new socket has room for this, so the write does not wait.
         spawn_local(async move {
@@ -108,7 +132,7 @@ fn admit(proxy: Rc<Proxy>, mut socket: impl Stream + AsRawFd + 'static, addr: Op
     }
     let (cluster, raw) = (&proxy.cluster, socket.as_raw_fd());
     let client = (proxy.clients).add(addr.map_or_else(|| "unix".into(), |it| it.to_string()));
-    let seat = Seat::new(cluster.clone(), &client, raw, addr.is_some());
+    let seat = Seat::new(cluster.clone(), &client, raw, arrival);
     // Nothing has been sent to it since the handshake, after which it may have waited to be accepted.
     let [age, ..] = last_traffic(raw);
     let id = cluster.id_of_client(client.id);

@@ -2,10 +2,10 @@
 
 use crate::clients::{Charge, Client};
 use crate::link::SPARE_BYTES;
-use crate::machine::{GIVEN_UP, Place};
+use crate::machine::{GAVE_WAY, GIVEN_UP, Place};
 use scatterback_resp::frames;
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::rc::Rc;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
@@ -24,6 +24,7 @@ const BULK_REPLY_BYTES: usize = 64 << 10;
 const SLOW_REPLIES_MIN: u32 = 4;
 /// The most requests of one client that those of a client without a pipeline may have to wait for.
 const SHALLOW_MAX: usize = 16;
+const OVERTOOK: &[u8] = b"-INDOUBT a client that has hung up may yet replace this write, which had no room to wait for that\r\n";
 
 pub struct Output {
     client: Rc<Client>,
@@ -46,9 +47,13 @@ pub enum Wanted {
 struct State {
     wanted: Wanted,
     has_declined_replies: bool,
+    /// The client has hung up while a reply was due to it.
+    has_left_waiting: bool,
     /// The requests from the oldest that is unanswered on.
     pending: VecDeque<Pending>,
     first: u64,
+    /// The places of the writes that have overtaken an earlier one.
+    in_doubt: BTreeSet<u64>,
     request_bytes: usize,
     /// The largest of the latest replies.
     reply_bytes: usize,
@@ -76,8 +81,10 @@ impl Output {
             state: RefCell::new(State {
                 wanted: Wanted::All,
                 has_declined_replies: false,
+                has_left_waiting: false,
                 pending: VecDeque::new(),
                 first: 0,
+                in_doubt: BTreeSet::new(),
                 request_bytes: 0,
                 reply_bytes: FIRST_REPLY_BYTES,
                 slow_replies: 0,
@@ -126,6 +133,10 @@ impl Output {
         self.state.borrow().has_declined_replies
     }
 
+    pub fn put_in_doubt(&self, Place(place): Place) {
+        self.state.borrow_mut().in_doubt.insert(place);
+    }
+
     pub fn fill(&self, Place(place): Place, reply: &[u8]) {
         let state = &mut *self.state.borrow_mut();
         let position = (place - state.first) as usize;
@@ -136,7 +147,9 @@ impl Output {
         if !is_wanted && self.is_for_hanging_up(reply) {
             self.client.kill();
         }
+        let is_in_doubt = state.in_doubt.remove(&place);
         let reply = match is_wanted && !self.client.killed.is_set() {
+            true if is_in_doubt && frames::error(reply).is_none() => OVERTOOK,
             true => reply,
             false => &[],
         };
@@ -163,8 +176,9 @@ impl Output {
     }
 
     fn is_for_hanging_up(&self, reply: &[u8]) -> bool {
-        frames::error(reply)
-            .is_some_and(|text| self.client.is_dismissed.is_set() || text.contains(GIVEN_UP))
+        frames::error(reply).is_some_and(|text| {
+            self.client.is_dismissed.is_set() || text.contains(GIVEN_UP) || text.contains(GAVE_WAY)
+        })
     }
 
     /// For a reply that is known at once.
@@ -238,10 +252,18 @@ impl Output {
         Place(self.state.borrow().first)
     }
 
-    /// Whether the client wants the reply to any request that is under way. If none has a place, that
-    /// is the one that runs alone.
+    pub fn note_hang_up(&self) {
+        let was_waiting = !self.is_all_answered() && self.is_awaited();
+        self.state.borrow_mut().has_left_waiting = was_waiting;
+    }
+
+    /// Whether the client wants the reply to any request that is under way, or did when it hung up. If none
+    /// has a place, that is the one that runs alone.
     pub fn is_awaited(&self) -> bool {
         let state = self.state.borrow();
+        if state.has_left_waiting || state.wanted == Wanted::All {
+            return true;
+        }
         if state.pending.is_empty() {
             return matches!(state.wanted, Wanted::All | Wanted::AfterSkipping(0));
         }

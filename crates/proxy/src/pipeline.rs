@@ -5,9 +5,7 @@ use crate::clients::{Client, Latch};
 use crate::cluster::{Caller, Cluster, Lane};
 use crate::foresight::Change;
 use crate::link::Link;
-use crate::machine::{
-    self, Ask, Host, Keys, Kind, Origin, Place, Routes, given_up, waited_in_vain,
-};
+use crate::machine::{self, Ask, Host, Keys, Kind, Origin, Place, Routes, waited_in_vain};
 use crate::map::Node;
 use crate::output::Output;
 use crate::replies;
@@ -16,7 +14,7 @@ use scatterback_client::Error;
 use scatterback_client::routing::pause;
 use scatterback_protocol::late::{Sighting, Socket, Verdict};
 use scatterback_resp::slot::Slot;
-use scatterback_runtime::{has_gone, sight, unacknowledged_bytes};
+use scatterback_runtime::{Arrival, has_gone, sight, unacknowledged_bytes};
 use std::cell::Cell;
 use std::os::fd::RawFd;
 use std::rc::Rc;
@@ -34,8 +32,11 @@ pub struct Seat {
     pub cluster: Rc<Cluster>,
     /// None once the connection has ended.
     pub socket: Cell<Option<RawFd>>,
-    pub is_tcp: bool,
+    /// That of its last input that was read. None on a Unix socket.
+    pub arrival: Option<Rc<Cell<Arrival>>>,
     pub has_hung_up: Latch,
+    /// Later writes no longer wait for the input that it has left.
+    pub has_given_way: Latch,
     /// Its session has run all that it has read.
     pub awaits_input: Cell<bool>,
     /// A close may be stuck behind its unread input.
@@ -57,19 +58,29 @@ impl Drop for Alarm {
 }
 
 impl Seat {
-    pub fn new(cluster: Rc<Cluster>, client: &Rc<Client>, socket: RawFd, is_tcp: bool) -> Seat {
+    pub fn new(
+        cluster: Rc<Cluster>,
+        client: &Rc<Client>,
+        socket: RawFd,
+        arrival: Option<Rc<Cell<Arrival>>>,
+    ) -> Seat {
         Seat {
             output: Output::new(client),
             cluster,
             socket: Cell::new(Some(socket)),
-            is_tcp,
+            arrival,
             has_hung_up: Latch::default(),
+            has_given_way: Latch::default(),
             awaits_input: Cell::new(true),
             must_read_on: Notify::new(),
             cannot_read_on: Cell::new(false),
             is_held_up: Cell::new(false),
             stalls: Cell::new(0),
         }
+    }
+
+    pub fn is_tcp(&self) -> bool {
+        self.arrival.is_some()
     }
 }
 
@@ -123,15 +134,24 @@ impl Host for Seat {
 
     /// A Unix socket shows whether its client has closed it, or only ended its input.
     fn may_have_given_up(&self) -> bool {
-        self.output.is_awaited() && (self.is_tcp || self.socket.get().is_none_or(has_gone))
+        self.output.is_awaited() && (self.is_tcp() || self.socket.get().is_none_or(has_gone))
     }
 
     fn has_sent_all_before(&self, place: Place) -> bool {
         self.output.has_sent_all_before(place)
     }
 
-    fn may_overtake(&self) -> bool {
-        self.output.client().is_one_of_too_many() && !self.output.is_awaited()
+    fn report_closes(&self) {
+        if !self.has_hung_up.is_set() {
+            self.cluster.hang_ups.look(false);
+        }
+    }
+
+    /// The other write may yet replace it, so it is never acknowledged.
+    fn may_overtake(&self, place: Place, is_stuck: bool) -> bool {
+        let output = &self.output;
+        let overtakes = output.client().is_one_of_too_many() && (is_stuck || !output.is_awaited());
+        overtakes.then(|| output.put_in_doubt(place)).is_some()
     }
 
     fn answer(&self, place: Place, result: Result<&[u8], Error>) {
@@ -224,17 +244,17 @@ impl Pipeline {
                 Verdict::Undecided if arrived.elapsed() < self.host.cluster.timeout => {
                     sleep(pause(arrived.elapsed(), 0)).await
                 }
-                Verdict::Undecided | Verdict::GivenUp => return Err(given_up()),
+                Verdict::Undecided | Verdict::GivenUp => return Err(self.refusal(ask)),
             }
         }
         Ok(())
     }
 
-    /// Returns when the client has given up, if it ever does.
+    /// Returns when the client has given up or given way, if it ever does.
     pub async fn await_giving_up(&self, ask: Ask, arrived: Instant) {
         self.host.has_hung_up.wait().await;
         if self.confirm(ask, arrived).await.is_ok() {
-            std::future::pending().await
+            self.host.has_given_way.wait().await
         }
     }
 }

@@ -24,7 +24,6 @@ use crate::request::{Kind, Origin, Request};
 use crate::{Proxy, any_node};
 use futures_util::FutureExt;
 use futures_util::future::FusedFuture;
-use scatterback_client::routing::Stream;
 use scatterback_client::{Command, Error};
 use scatterback_commands::{Command as Entry, Role, not_in_transaction};
 use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
@@ -36,7 +35,7 @@ use smallvec::SmallVec;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// Until it has authenticated, a client is allowed what a node would allow it.
@@ -48,7 +47,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a connection that has ended is checked for replies that have not arrived.
 const LINGER_POLL: Duration = Duration::from_millis(20);
 
-const DISMISSED: &str = "its client has hung up, and held up others, perhaps by leaving its replies unread, so no later command is run";
+const DISMISSED: &str = "its client has hung up while it waited, and the proxy is short of room, so no later command is run";
 
 /// The reply, or None if the pipeline gives it later.
 type Dispatched = Result<Option<Vec<u8>>, Error>;
@@ -78,7 +77,11 @@ struct Transaction {
 
 /// Returns when the connection has ended. Commands that have begun are still carried out, unless they
 /// turn out to be late.
-pub async fn serve(proxy: Rc<Proxy>, pipeline: Rc<Pipeline>, stream: impl Stream + 'static) {
+pub async fn serve(
+    proxy: Rc<Proxy>,
+    pipeline: Rc<Pipeline>,
+    stream: impl AsyncRead + AsyncWrite + 'static,
+) {
     let linger_max = proxy.cluster.timeout;
     let (reader, mut writer) = tokio::io::split(stream);
     let (seat, output) = (&pipeline.host, &pipeline.host.output);
@@ -121,7 +124,7 @@ pub async fn serve(proxy: Rc<Proxy>, pipeline: Rc<Pipeline>, stream: impl Stream
     // The first look dates a close that has come. For the second, the connection has ended.
     let look = || (!seat.is_idle()).then(|| pipeline.look());
     look();
-    let tcp = seat.socket.take().filter(|_| seat.is_tcp);
+    let tcp = seat.socket.take().filter(|_| seat.is_tcp());
     look();
     seat.has_hung_up.set();
     client.kill();
@@ -497,6 +500,9 @@ impl Session {
                     .client
                     .unless_dismissed(pipeline.await_departed(origin, to)))
                 .await?;
+                if pipeline.host.has_given_way.is_set() {
+                    return Err(pipeline.refusal(ask_of(origin)));
+                }
                 let shared = (cluster, &self.proxy.lines);
                 let client = self.pipeline.clone();
                 let mut moved = pin!(queues::move_element(entry, args, shared, client, origin)?);
@@ -825,9 +831,9 @@ impl Session {
     }
 
     async fn reset(&mut self) -> Vec<u8> {
+        self.output().want(Wanted::All);
         self.output().until(Output::is_all_answered).await;
         self.unwatch();
-        self.output().want(Wanted::All);
         self.transaction = None;
         self.subscriptions = Subscriptions::new(&self.client, &self.pipeline);
         self.identity = Identity::new(&self.proxy.cluster, &self.client);

@@ -9,6 +9,7 @@ use crate::sys::tcp_info;
 use scatterback_protocol::Time;
 use scatterback_protocol::late::{GRACE, earlier};
 use std::io;
+use std::mem::MaybeUninit;
 use std::os::fd::RawFd;
 use std::time::UNIX_EPOCH;
 
@@ -37,7 +38,7 @@ impl Calendar {
     /// A time between a socket's last data and its close. `last` is the arrival of what was last read.
     /// Like a read, this takes the error of a socket that has failed.
     pub fn date_close(&mut self, socket: RawFd, mut last: Arrival) -> io::Result<Time> {
-        match receive(socket, None, &mut last) {
+        match receive::<u8>(socket, None, &mut last) {
             Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
             _ => self.follow(lead_of_wall_clock()),
         }
@@ -93,9 +94,22 @@ pub fn read_with_arrival(
     receive(socket, Some(buffer), last)
 }
 
+/// The same for room that has never been written.
+pub fn read_spare_with_arrival(
+    socket: RawFd,
+    room: &mut [MaybeUninit<u8>],
+    last: &mut Arrival,
+) -> io::Result<usize> {
+    receive(socket, Some(room), last)
+}
+
 /// Without a buffer, it goes through all that is unread, and neither copies nor takes it.
 #[expect(unsafe_code)]
-fn receive(socket: RawFd, buffer: Option<&mut [u8]>, last: &mut Arrival) -> io::Result<usize> {
+fn receive<Byte>(
+    socket: RawFd,
+    buffer: Option<&mut [Byte]>,
+    last: &mut Arrival,
+) -> io::Result<usize> {
     #[repr(C)]
     struct Control(libc::cmsghdr, libc::timespec);
     let (iov_base, iov_len, flags) = match buffer {

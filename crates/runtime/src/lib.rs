@@ -34,7 +34,7 @@ mod trash;
 pub mod watcher;
 mod worker;
 
-pub use arrivals::{Arrival, Calendar, note_arrivals, read_with_arrival};
+pub use arrivals::{Arrival, Calendar, note_arrivals, read_spare_with_arrival, read_with_arrival};
 pub use cores::{Cores, Spinning};
 pub use disk::DataDir;
 pub use driver::{Driver, ReplicationThread};

@@ -32,7 +32,7 @@ pub use order::{Keys, Order};
 pub use pipeline::{Clearance, Pipeline, waited_in_vain};
 pub use request::{Ask, Body, Kind, Origin, Place, Request, unless_refused};
 pub use tokio::time::Instant;
-pub use voucher::{GIVEN_UP, LOADER_PATIENCE, given_up};
+pub use voucher::{GAVE_WAY, GIVEN_UP, LOADER_PATIENCE};
 
 use crate::stats::Counters;
 use scatterback_client::Error;
@@ -81,7 +81,7 @@ pub trait Link {
     fn clock(&self) -> &Rc<LinkClock>;
 }
 
-/// The surroundings of one client's [`Pipeline`]. No method may call back into a pipeline.
+/// The surroundings of one client's [`Pipeline`]. Only `report_closes` may call back into a pipeline.
 pub trait Host: 'static {
     type Link: Link;
     /// Dropping it cancels it.
@@ -107,9 +107,12 @@ pub trait Host: 'static {
     /// Whether the replies to all earlier requests have gone to the socket.
     fn has_sent_all_before(&self, place: Place) -> bool;
 
-    /// For a client that has hung up: whether its writes need not wait for others'. That is so if it
-    /// will get no reply, and the proxy has no room for it to wait.
-    fn may_overtake(&self) -> bool {
+    /// A look has found the client's close. The pipelines of those that closed earlier are to be told first.
+    fn report_closes(&self) {}
+
+    /// For a client that has hung up: whether this write need not wait for another's, since the proxy has no
+    /// room for that. The other `is_stuck` if it lies in input that an outage holds up.
+    fn may_overtake(&self, _: Place, _is_stuck: bool) -> bool {
         false
     }
 

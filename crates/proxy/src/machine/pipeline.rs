@@ -15,7 +15,7 @@ use super::batch::{Batch, Next, Single};
 use super::order::{Claim, Keys, Listed, Number, Order};
 use super::request::unless_refused;
 use super::rest::Rest;
-use super::voucher::{Voucher, given_up};
+use super::voucher::Voucher;
 use super::{
     Ask, Caller, Course, Host, Kind, Lane, Link, LinkClock, Node, Origin, Outcome, Place, Routes,
 };
@@ -207,6 +207,19 @@ impl<H: Host> Pipeline<H> {
         }
     }
 
+    /// Later writes stop waiting for that input, whose first request gets this place. It still runs, except where
+    /// one of them has written the same key.
+    pub fn give_way(&self, from: Place) {
+        self.voucher.give_way(from, self.host.routes().time());
+        self.pass(u64::MAX);
+    }
+
+    /// Says whether an outage holds that input up.
+    pub fn set_stuck(&self, is_stuck: bool) {
+        (self.rest.borrow_mut().iter_mut()).for_each(|it| it.set_stuck(is_stuck));
+        self.tidy();
+    }
+
     pub fn rest_bytes(&self) -> usize {
         self.rest.borrow().as_ref().map_or(0, Rest::bytes)
     }
@@ -311,6 +324,11 @@ impl<H: Host> Pipeline<H> {
         verdict
     }
 
+    /// The error for one that it does not.
+    pub fn refusal(&self, ask: Ask) -> Error {
+        self.voucher.refusal(ask)
+    }
+
     /// For an attempt at a write that is not one of the pipeline's own batches.
     pub fn clear(
         self: &Rc<Self>,
@@ -323,7 +341,20 @@ impl<H: Host> Pipeline<H> {
             Some(Turn::Job(claim)) if claim.number == number => {
                 self.clear_claims(course, std::slice::from_ref(claim), node, link)
             }
-            _ => self.clear_claims(course, &[Claim::new(number, Keys::any())], node, link),
+            _ => {
+                let cleared =
+                    self.clear_claims(course, &[Claim::new(number, Keys::any())], node, link);
+                // It runs alone, as part of the input, which may give way while this attempt is under way.
+                let stamp = course
+                    .retries
+                    .ticket
+                    .as_mut()
+                    .and_then(|it| it.stamp.as_mut());
+                if let Some(stamp) = stamp.filter(|it| it.until == Time::NEVER) {
+                    stamp.until = stamp.sent;
+                }
+                cleared
+            }
         };
         self.tidy();
         cleared
@@ -402,7 +433,7 @@ impl<H: Host> Pipeline<H> {
                 _ if course.must_finish => finishes = true,
                 _ => {
                     Mark::ProxyRefusedLateWrite.hit();
-                    return Err(course.abandon(given_up()));
+                    return Err(course.abandon(self.refusal(ask)));
                 }
             }
             Mark::ProxyRepeatedLateWrite.hit();
@@ -453,7 +484,9 @@ impl<H: Host> Pipeline<H> {
     ) -> Result<Time, Rc<Listed>> {
         let has_hung_up = self.standing.get() != Standing::Connected;
         match self.order.admit((self.id, ask.number), slot, keys, link) {
-            Err(_) if has_hung_up && self.host.may_overtake() => Ok(Time::NEVER),
+            Err(it) if has_hung_up && self.host.may_overtake(ask.place, it.is_stuck.get()) => {
+                Ok(Time::NEVER)
+            }
             admitted => admitted,
         }
     }
@@ -470,7 +503,10 @@ impl<H: Host> Pipeline<H> {
     #[inline]
     fn tidy(&self) {
         if self.standing.get() == Standing::Connected && self.voucher.has_hung_up() {
-            self.list_writes();
+            self.host.report_closes();
+            if self.standing.get() == Standing::Connected {
+                self.list_writes();
+            }
         }
         self.order.wake();
     }

@@ -3,7 +3,7 @@
 //!
 //! The judgement of the client's socket is [`Presence`], as at a node. This decides when to look.
 
-use super::{Ask, Host, Routes};
+use super::{Ask, Host, Place, Routes};
 use scatterback_client::Error;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
@@ -13,12 +13,13 @@ use std::time::Duration;
 
 /// The writes of a deep pipeline share a look for this long. An older look only makes stamps earlier.
 const LOOK_LASTS: Duration = Duration::from_millis(1);
-/// A loader fills its socket, so its close cannot be dated, and a busy cluster keeps it waiting. Until it
-/// has had no reply for this long, its oldest write runs, and the reply shows whether it is there.
+/// A loader's close is delayed by its input, and a busy cluster keeps it waiting. Unless it has had no reply
+/// for this long before its close, its oldest write runs, and the reply shows whether it is there.
 pub const LOADER_PATIENCE: Duration = Duration::from_millis(250);
 
 pub const GIVEN_UP: &str =
     "the write could replace a newer one, and its client has hung up while it waited";
+pub const GAVE_WAY: &str = "the write could replace a later one, which has gone ahead since this client had hung up and stood still, in an outage or with its replies unread";
 
 pub(super) struct Voucher {
     presence: Cell<Presence>,
@@ -35,11 +36,10 @@ pub(super) struct Voucher {
     has_queued: Cell<bool>,
     /// The last read has left nothing in the socket.
     is_drained: Cell<bool>,
-}
-
-/// For a write that is not sent again.
-pub fn given_up() -> Error {
-    Error::Server(format!("{LATE} {GIVEN_UP}"))
+    /// Its close has come with its last input, and within a loader's patience.
+    has_ended_in_time: Cell<bool>,
+    /// Later writes have not waited for its requests from this place on, since this time.
+    gave_way: Cell<Option<(Place, Time)>>,
 }
 
 impl Voucher {
@@ -53,6 +53,8 @@ impl Voucher {
             is_loader: Cell::default(),
             has_queued: Cell::default(),
             is_drained: Cell::default(),
+            has_ended_in_time: Cell::default(),
+            gave_way: Cell::default(),
         }
     }
 
@@ -112,6 +114,11 @@ impl Voucher {
         if host.is_idle() {
             self.forget_last_wait(Time::NEVER);
         }
+        if sighting.socket == Socket::HungUp && !self.has_hung_up() {
+            let silence = earlier(now, sighting.since_packet) - self.replied_at.get();
+            let is_with_input = sighting.since_data < sighting.since_packet + GRACE;
+            (self.has_ended_in_time).set(is_with_input && silence < LOADER_PATIENCE);
+        }
         self.change(|it| it.observe(now, sighting));
         self.looked_at.set(now);
         (self.is_loader).update(|it| it || sighting.socket == Socket::Full);
@@ -125,6 +132,17 @@ impl Voucher {
 
     pub fn has_queued(&self) -> bool {
         self.has_queued.get()
+    }
+
+    pub fn give_way(&self, from: Place, now: Time) {
+        self.gave_way.set(Some((from, now)));
+    }
+
+    /// Since when later writes may have gone ahead of this one.
+    #[inline]
+    pub fn gave_way_at(&self, ask: Ask) -> Option<Time> {
+        let (from, at) = self.gave_way.get()?;
+        (ask.place.0 >= from.0).then_some(at)
     }
 
     pub fn has_hung_up(&self) -> bool {
@@ -143,6 +161,9 @@ impl Voucher {
     /// The time for the stamp of an attempt that is made `now`.
     #[inline]
     pub fn vouch(&self, host: &impl Host, ask: Ask, now: Time) -> Time {
+        if let Some(at) = self.gave_way_at(ask) {
+            return at;
+        }
         let until = || self.presence.get().vouch(ask.sent_after);
         if until() - now < GRACE / 4 && now - self.looked_at.get() >= LOOK_LASTS {
             self.look(host);
@@ -157,9 +178,12 @@ impl Voucher {
             sighting.socket == Socket::Reset,
             host.has_sent_all_before(ask.place),
         );
-        let may_wait_on = self.has_queued.get() || now - self.replied_at.get() < LOADER_PATIENCE;
+        let may_wait_on = self.has_queued.get()
+            || self.has_ended_in_time.get()
+            || now - self.replied_at.get() < LOADER_PATIENCE;
         match self.presence.get().after_late(now) {
             _ if Mutant::ProxyRefusesUnseen.is_on() => Verdict::GivenUp,
+            _ if self.gave_way_at(ask).is_some() => Verdict::GivenUp,
             again @ Verdict::Again(_) => again,
             _ if self.has_hung_up() && self.is_patient(host) => Verdict::Again(Time::NEVER),
             verdict if is_reset => verdict,
@@ -171,6 +195,14 @@ impl Voucher {
             // Only the reply to this command can show whether a close is stuck.
             _ if !self.has_hung_up() => Verdict::Again(now),
             verdict => verdict,
+        }
+    }
+
+    /// For a write that is not sent again.
+    pub fn refusal(&self, ask: Ask) -> Error {
+        match self.gave_way_at(ask) {
+            Some(_) => Error::NoEffect(GAVE_WAY.into()),
+            None => Error::Server(format!("{LATE} {GIVEN_UP}")),
         }
     }
 

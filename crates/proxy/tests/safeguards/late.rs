@@ -595,6 +595,56 @@ fn on_a_contested_key_it_is_refused_only_until_it_has_taken_a_reply() {
     );
 }
 
+/// Its close lies behind far more than the proxy's socket holds, and its first reply takes long.
+#[test]
+fn a_loader_that_ends_its_input_at_once_loses_no_write_to_a_contested_key_by_a_long_wait() {
+    let node = Node::new(Fault::Delays);
+    let loader = node.rig.connect();
+    (SockRef::from(&loader.0).set_send_buffer_size(4 << 20)).unwrap();
+    let rest = format!(";SET {{k}}b {}", "v".repeat(200)).repeat(3000);
+    let mut loader = half_close(loader, &format!("APPEND k old{rest}"));
+    sleep(PATIENCE * 3);
+    node.write_elsewhere("SET k new");
+    node.is_over.store(true, SeqCst);
+    let replies = loader.read(3001);
+    assert!(
+        replies.starts_with(":6") && !replies.contains('-'),
+        "{replies:.100}"
+    );
+}
+
+#[test]
+fn a_departed_client_that_reads_late_loses_only_the_write_that_another_has_passed() {
+    let node = Node::with(Fault::Refuses, |it| it.buffer_bytes_max = 16 << 20);
+    node.rig.connect().ask("SETRANGE a 60000 v", 1);
+    let reads = ["GET a"; 400].join(";");
+    let stuck = half_close(
+        node.rig.connect(),
+        &format!("{reads};INCR {{k}}n;SET k 1;INCR n"),
+    );
+    node.rig.await_request("GET a", 0);
+    assert_eq!(node.write_newer_value().read(1), "+OK");
+    let replies = std::io::read_to_string(stuck.0).unwrap();
+    let last = Vec::from_iter(replies.lines().rev().take(3).map(|it| &it[..2]));
+    assert_eq!(last, [":1", "-U", ":1"]);
+    assert_eq!(node.finally("GET k"), NEW);
+}
+
+#[test]
+fn so_does_one_whose_script_without_keys_has_held_up_all_writes_in_an_outage() {
+    for (key, expected) in [("a", "$-1 :1 :1"), ("k", "$-1 -UNAVAILABLE")] {
+        let node = Node::new(Fault::Refuses);
+        let script = format!("EVAL \"return redis.call('APPEND', '{key}', 1)\" 0");
+        let mut departed = half_close(node.rig.connect(), &format!("GET old;{script};INCR n"));
+        node.rig.await_request("old", 0);
+        assert_eq!(node.write_newer_value().read(1), "+OK");
+        node.is_over.store(true, SeqCst);
+        let replies = departed.read(3);
+        assert!(replies.starts_with(expected), "{replies}");
+        assert_eq!(node.finally("MGET k n"), "*2 $3 new $1 1");
+    }
+}
+
 #[test]
 fn a_client_that_is_still_connected_is_never_refused() {
     for is_full in [false, true] {
@@ -612,7 +662,10 @@ fn a_client_that_is_still_connected_is_never_refused() {
 fn no_reply_follows_a_refused_write_whose_own_reply_was_off() {
     for commands in [
         "CLIENT REPLY OFF;SET k old;CLIENT REPLY ON",
+        "CLIENT REPLY OFF;SET b 1;SET k old;SET k 2;CLIENT REPLY ON;GET b",
+        "CLIENT REPLY OFF;MULTI;SET k old;EXEC;CLIENT REPLY ON",
         "CLIENT REPLY SKIP;SET k old;PING",
+        "CLIENT REPLY OFF;SET k old;RESET",
     ] {
         let node = Node::new(Fault::Refuses);
         let mut client = node.waiting(commands);

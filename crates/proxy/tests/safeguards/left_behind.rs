@@ -364,6 +364,30 @@ fn a_client_that_half_closes_overtakes_no_connection_that_is_not_yet_accepted() 
     assert_order(&rig, "slow", "new");
 }
 
+#[test]
+fn closes_count_in_their_order_and_not_in_that_of_their_connections() {
+    for is_older_accepted in [true, false] {
+        let (rig, is_over) = with_outage(|_| {});
+        let mut accepted = rig.connect();
+        accepted.ask("PING", 1);
+        let mut newer = None;
+        rig.while_paused(|| {
+            let waiting = rig.connect();
+            let older = if is_older_accepted {
+                accepted
+            } else {
+                rig.connect()
+            };
+            drop(half_close(older, "CLIENT REPLY OFF;SET k slow"));
+            newer = Some(half_close(waiting, "SET k new"));
+        });
+        sleep(MOMENT);
+        is_over.store(true, SeqCst);
+        assert_eq!(newer.unwrap().read(1), "+OK");
+        assert_order(&rig, "slow", "new");
+    }
+}
+
 /// The script's client has closed, but a busy machine has yet to deliver that.
 #[test]
 fn no_write_overtakes_a_script_that_has_arrived_just_before_it() {
@@ -402,6 +426,17 @@ fn a_loader_whose_close_lagged_is_not_stopped_at_the_end_of_its_input() {
         !client.read(601).contains('-')
     };
     assert!((0..5).any(is_served));
+}
+
+#[test]
+fn a_line_behind_input_that_is_not_taken_does_not_use_up_the_proxys_connections() {
+    for newer in ["SET k new", "EVAL new 0"] {
+        let (rig, _) = with_outage(|it| it.clients_max = 8);
+        (0..4).for_each(|_| leave(&rig, "WATCH a;SET k old"));
+        let replies = half_close(rig.connect(), &format!("{newer};PING")).read(2);
+        let is_in_doubt = replies.starts_with("-INDOUBT") && replies.ends_with("+PONG");
+        assert!(is_in_doubt && !rig.seen("new").is_empty(), "{replies}");
+    }
 }
 
 #[test]
