@@ -38,6 +38,8 @@ pub(super) struct Voucher {
     is_drained: Cell<bool>,
     /// Its close has come with its last input, and within a loader's patience.
     has_ended_in_time: Cell<bool>,
+    /// When its socket was last found full while it had queued. Its close could not come sooner.
+    held_back_at: Cell<Time>,
     /// Later writes have not waited for its requests from this place on, since this time.
     gave_way: Cell<Option<(Place, Time)>>,
 }
@@ -54,6 +56,7 @@ impl Voucher {
             has_queued: Cell::default(),
             is_drained: Cell::default(),
             has_ended_in_time: Cell::default(),
+            held_back_at: Cell::default(),
             gave_way: Cell::default(),
         }
     }
@@ -114,8 +117,12 @@ impl Voucher {
         if host.is_idle() {
             self.forget_last_wait(Time::NEVER);
         }
+        if sighting.socket == Socket::Full && self.has_queued.get() {
+            self.held_back_at.set(now);
+        }
         if sighting.socket == Socket::HungUp && !self.has_hung_up() {
-            let silence = earlier(now, sighting.since_packet) - self.replied_at.get();
+            let since = self.replied_at.get().max(self.held_back_at.get());
+            let silence = earlier(now, sighting.since_packet) - since;
             let is_with_input = sighting.since_data < sighting.since_packet + GRACE;
             (self.has_ended_in_time).set(is_with_input && silence < LOADER_PATIENCE);
         }
@@ -178,7 +185,7 @@ impl Voucher {
             sighting.socket == Socket::Reset,
             host.has_sent_all_before(ask.place),
         );
-        let may_wait_on = self.has_queued.get()
+        let may_wait_on = self.has_queued.get() && !self.has_hung_up()
             || self.has_ended_in_time.get()
             || now - self.replied_at.get() < LOADER_PATIENCE;
         match self.presence.get().after_late(now) {
