@@ -176,7 +176,9 @@ impl<'c> Attempts<'c> {
 
     /// Makes one attempt, under the request's ticket. Its error has yet to be [weighed](Kind::weigh).
     pub async fn send(&self, request: &Request<'_>, link: &Link) -> Result<Vec<u8>, Error> {
-        let outcome = request.send(link, self.retries.ticket.as_ref()).await;
+        let note_sent = async { self.pipeline.iter().for_each(|it| it.note_sent(self, link)) };
+        let attempt = request.send(link, self.retries.ticket.as_ref());
+        let (outcome, ()) = tokio::join!(biased; attempt, note_sent);
         let outcome = outcome.and_then(|reply| self.unless_postdated(reply));
         if let (Err(failure), Some(pipeline)) = (&outcome, &self.pipeline) {
             link.clock().note_failure(failure, self.cluster.time());

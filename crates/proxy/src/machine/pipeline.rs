@@ -360,6 +360,19 @@ impl<H: Host> Pipeline<H> {
         cleared
     }
 
+    /// Such an attempt is on its link, so later writes may follow it there.
+    pub fn note_sent(&self, course: &Course, link: &H::Link) {
+        if let Some(Turn::Job(claim)) = self.lines.borrow().get(&course.slot).map(|it| &it.turn)
+            && course
+                .origin
+                .client
+                .is_some_and(|ask| ask.number == claim.number)
+        {
+            claim.set_way(Some(link.clock()).zip(course.sent_ahead()));
+        }
+        self.tidy();
+    }
+
     /// Such an attempt has failed, so no later write may count on following it.
     pub fn note_failure(&self, slot: Slot) {
         if let Some(Turn::Job(claim)) = self.lines.borrow().get(&slot).map(|it| &it.turn) {
@@ -469,8 +482,6 @@ impl<H: Host> Pipeline<H> {
                 (self.unstamped.borrow_mut()).insert(course.slot, withdrawal);
             }
         }
-        let way = way.zip(course.sent_ahead());
-        claims.iter().for_each(|claim| claim.set_way(way));
         Ok(Clearance::Go)
     }
 
@@ -743,6 +754,8 @@ impl<H: Host> Pipeline<H> {
                 wait.is_sent = true;
                 let encode = |_: &(), wire: &mut Vec<u8>| batch.encode(wire);
                 link.send((), encode, move |(), it| this.end_attempt(slot, number, it));
+                let way = Some(link.clock()).zip(batch.course.sent_ahead());
+                batch.claims.iter().for_each(|claim| claim.set_way(way));
             }
         }
         wait.target = Some((node, link));

@@ -373,6 +373,7 @@ fn no_write_overtakes_those_of_a_client_that_has_closed_at_once() {
         "MSET k old a 1".into(),
         "GET old;MSET k old old 1".into(),
         "GET {k}old;SET k 1".into(),
+        "CLIENT REPLY OFF;GET {k}old;MULTI;SET k 1;EXEC".into(),
         "CLIENT REPLY OFF;MULTI;SET k old;EXEC".into(),
         format!("{script} old"),
     ];
@@ -611,6 +612,20 @@ fn a_loader_that_ends_its_input_at_once_loses_no_write_to_a_contested_key_by_a_l
         replies.starts_with(":6") && !replies.contains('-'),
         "{replies:.100}"
     );
+}
+
+/// The pipeline takes more than one read, like a loader's, but leaves room for its close.
+#[test]
+fn a_deep_pipeline_that_has_timed_out_behind_a_departed_client_replaces_no_newer_value() {
+    let node = Node::new(Fault::Refuses);
+    node.close_at_once("CLIENT REPLY OFF;GET {k}old;GETEX k");
+    let mut client = node.rig.connect();
+    client.ask(&["SET k abandoned"; 1200].join(";"), 0);
+    sleep(PATIENCE * 2);
+    client.ask("SET k abandoned", 0);
+    drop(client);
+    node.write_elsewhere("SET k new");
+    assert_eq!(node.finally("GET k"), NEW);
 }
 
 #[test]
