@@ -168,6 +168,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'scatterback_nodes_shunned{job="scatterback",instance="a"}', values: 0x60 1x60}
+    alert_rule_test:
+      - {eval_time: 62m, alertname: NodeShunned}
+      - eval_time: 110m
+        alertname: NodeShunned
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: scatterback, instance: a}
+            exp_annotations: {summary: "A node loses packets or keeps falling silent"}
+
+  - interval: 1m
+    input_series:
       - {series: 'scatterback_node_disk_failed{job="scatterback",instance="a"}', values: 0x60 1x60}
     alert_rule_test:
       - {eval_time: 60m, alertname: DiskFailed}

@@ -114,6 +114,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The wall clock of {{ $labels.instance }} is off by {{ $value }} s"}
 
+      - alert: NodeShunned
+        expr: scatterback_nodes_shunned > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A node loses packets or keeps falling silent"}
+
       - alert: SlowDisk
         expr: rate(scatterback_node_sync_seconds_total[5m]) / rate(scatterback_node_syncs_total[5m]) > 0.05
         for: 10m

@@ -319,6 +319,8 @@ impl Active {
         }
         if turn.is_due(Timing::retry) {
             (self.membership).declare_cut_off_masters(&mut self.store, &self.detector, turn);
+            self.membership
+                .review_trust(&mut self.store, &self.detector, turn);
             self.renew_reserve(turn);
             let movers = self.source_drops.propose(&mut self.store);
             self.balancer.moves_end(movers, self.store.draft());
@@ -364,7 +366,14 @@ impl Active {
             Admission::Admit(id) => {
                 match self.newcomers.screen(from, request, &mut self.store, turn) {
                     Some(request) => {
+                        let known = self.store.draft().map.members.get(&id);
+                        let has_woken = known.is_some_and(|it| it.has_process_of(request.nonce));
                         self.membership.admit(id, request, &mut self.store, turn);
+                        // This cannot wait for a tick, by when it might have its slots back.
+                        if has_woken {
+                            self.membership
+                                .review_trust(&mut self.store, &self.detector, turn);
+                        }
                         self.assigner.note_join(id, turn);
                     }
                     None => self.detector.heard_elsewhere(turn),

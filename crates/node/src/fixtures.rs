@@ -27,6 +27,7 @@ pub fn member(number: u16) -> Member {
         duty: Duty::Full,
         is_disk_low: false,
         is_disk_failed: false,
+        trust: Default::default(),
     }
 }
 

@@ -10,6 +10,7 @@ use scatterback_protocol::admin::Figures;
 use scatterback_protocol::halves::{BackupStatus, DiskStats};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::pulse::Loss;
 use scatterback_protocol::room::SLOTS_REPORTED;
 use scatterback_protocol::{Build, Time};
 
@@ -33,6 +34,7 @@ pub struct Sources<'a> {
     pub map: &'a ClusterMap,
     pub traffic: &'a Traffic,
     pub expiry: &'a ExpiryClock,
+    pub loss: Loss,
     pub is_walked: bool,
     pub is_out_of_memory: bool,
 }
@@ -68,6 +70,9 @@ impl Sources<'_> {
             map_version: self.map.version,
             largest_slots,
             inherited_bytes,
+            loss: self.loss,
+            has_short_segments: self.loss > Loss(0)
+                && self.master.figures(self.map).segments_short > 0,
             is_walked: self.is_walked,
             is_out_of_memory: self.is_out_of_memory,
             ..self.master.health(now)

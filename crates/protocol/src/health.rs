@@ -4,6 +4,7 @@
 
 use crate::Slot;
 use crate::clocks::Certainty;
+use crate::pulse::Loss;
 use crate::room::SLOTS_REPORTED;
 use minicbor::{Decode, Encode};
 
@@ -89,6 +90,12 @@ pub struct Health {
     /// It has lately refused a write for lack of memory.
     #[cbor(n(22), default)]
     pub is_out_of_memory: bool,
+    /// What most of the links of its pulse lose.
+    #[cbor(n(28), default)]
+    pub loss: Loss,
+    /// Some of its segments lack a copy. Only a node with a loss says so.
+    #[cbor(n(29), default)]
+    pub has_short_segments: bool,
 }
 
 impl Health {

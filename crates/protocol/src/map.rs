@@ -85,9 +85,49 @@ pub struct Member {
     /// does. It is still a master.
     #[cbor(n(7), default)]
     pub is_disk_failed: bool,
+    /// It changes only from feature level 6 on.
+    #[cbor(n(8), default)]
+    pub trust: Trust,
+}
+
+/// How far the cluster relies on a member's process. A restart clears it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize)]
+pub struct Trust {
+    /// With a reason, it is given slots and replicas only if no other node can take them.
+    #[n(0)]
+    pub shunned_for: Option<Fault>,
+    /// Each doubles the time for which it must behave before it is trusted again.
+    #[n(1)]
+    pub strikes: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, Serialize)]
+pub enum Fault {
+    #[n(0)]
+    LosesPackets,
+    #[n(1)]
+    FallsSilent,
+}
+
+impl Fault {
+    pub fn describe(self) -> &'static str {
+        match self {
+            Fault::LosesPackets => "loses packets",
+            Fault::FallsSilent => "keeps falling silent",
+        }
+    }
 }
 
 impl Member {
+    pub fn is_trusted(&self) -> bool {
+        self.trust.shunned_for.is_none()
+    }
+
+    /// Whether it should have its share of the slots and the replicas.
+    pub fn is_in_service(&self) -> bool {
+        self.duty == Duty::Full && self.is_trusted()
+    }
+
     /// Whether this is the nonce of the member's process, in this incarnation or a later one.
     pub fn has_process_of(&self, nonce: u64) -> bool {
         u32::try_from(nonce.wrapping_sub(self.nonce)).is_ok()

@@ -250,6 +250,12 @@ impl Timing {
         /// The same once its probes have shown that it can reach no more. Within a heartbeat, the
         /// other masters have said whether they fare better.
         isolated = 16;
+        /// How long a node may lose packets before it is shunned.
+        lossy = 32;
+        /// How long a node must behave before it is trusted again. Each strike doubles this.
+        probation = 200;
+        /// How long a wrong verdict is held against a node. Each strike doubles this too.
+        relapse = 1200;
         /// How long a verdict waits when many nodes are silent, or few witnesses support it.
         doubt = 48;
         /// How long a standby trusts the store, which cannot stop, lose writes and start again so soon.

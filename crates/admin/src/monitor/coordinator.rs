@@ -27,6 +27,7 @@ impl Snapshot for (Option<Status>, StoreStatus) {
         metrics.gauge("nodes_read_only", read_only, "Nodes that are up and take no writes");
         metrics.gauge("nodes_out_of_memory", summary.refusals.nodes_out_of_memory, "Nodes that have lately refused a write for lack of memory");
         metrics.gauge("sound_machines", summary.refusals.sound_machines, "Machines that are up with a disk that works; a write needs four");
+        metrics.gauge("nodes_shunned", summary.shunned.len(), "Nodes that get no slots, since they lose packets or keep falling silent");
         metrics.gauge("nodes_hot", summary.hot_nodes.len(), "Nodes with far more requests than the mean");
 
         metrics.counter("pulses_missed", status.pulse.missed, "Times that two nodes have missed the pulse of a third");

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use scatterback_protocol::admin::{Figures, IncompleteLog, NodeStatus, RecoveryReport, Status};
 use scatterback_protocol::clocks::WrongClock;
 use scatterback_protocol::latency::Histogram;
-use scatterback_protocol::map::Duty;
+use scatterback_protocol::map::{Duty, Fault};
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::takeover::REMOVED_NAMES_MAX;
 use std::cmp::Reverse;
@@ -26,6 +26,7 @@ const RECOVERY_LEGEND: &str = "Times count from the declared death. Any key answ
 pub(crate) enum State {
     Silent,
     DiskFailed,
+    Shunned(Fault),
     Serves(usize),
     DiskLow,
     ReadOnly,
@@ -204,6 +205,12 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         (
             "Failed disks",
             ranking(&summary.failed_disks, |it| it.to_string()),
+        ),
+        (
+            "Shunned",
+            ranking(&summary.shunned, |(name, fault)| {
+                format!("{name} ({})", fault.describe())
+            }),
         ),
         ("Memory", Some(memory)),
         (
@@ -403,6 +410,7 @@ impl State {
             _ if !node.member.up => State::Retired,
             None => State::Silent,
             Some(health) if health.is_disk_failed => State::DiskFailed,
+            _ if let Some(fault) = node.member.trust.shunned_for => State::Shunned(fault),
             _ if node.slots_served < node.slots => State::Serves(node.slots_served),
             Some(health) if health.is_disk_low => State::DiskLow,
             Some(health) if !health.takes_writes => State::ReadOnly,
@@ -425,6 +433,7 @@ impl Display for State {
             State::Silent => write!(f, "not heard from yet"),
             State::Serves(slots) => write!(f, "serves {slots} of its slots"),
             State::DiskFailed => write!(f, "disk has failed"),
+            State::Shunned(fault) => write!(f, "shunned: {}", fault.describe()),
             State::DiskLow => write!(f, "disk nearly full"),
             State::ReadOnly => write!(f, "takes no writes"),
             State::Draining => write!(f, "draining"),

@@ -6,7 +6,7 @@ use scatterback_protocol::Slot;
 use scatterback_protocol::admin::{Figures, NodeStatus, Status};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::latency::Histogram;
-use scatterback_protocol::map::Duty;
+use scatterback_protocol::map::{Duty, Fault};
 use scatterback_protocol::room;
 use scatterback_protocol::slot::SLOT_COUNT;
 use serde::Serialize;
@@ -49,6 +49,7 @@ pub struct Summary<'a> {
     pub slow_disks: Vec<Outlier<'a>>,
     /// The nodes whose disks hang, or keep returning errors.
     pub failed_disks: Vec<&'a str>,
+    pub shunned: Vec<(&'a str, Fault)>,
 }
 
 /// For the node that would take longest: from its falling silent until all its keys are back.
@@ -131,6 +132,9 @@ impl Summary<'_> {
             hot_slots: hot_slots(&heard, HOT_MIN.max(mean_requests / 2)),
             failed_disks: (heard.iter().filter(|(_, it)| it.is_disk_failed))
                 .map(|(node, _)| node.member.profile.name.as_str())
+                .collect(),
+            shunned: (heard.iter().map(|(node, _)| &node.member))
+                .filter_map(|it| Some((it.profile.name.as_str(), it.trust.shunned_for?)))
                 .collect(),
             slow_disks: outliers(
                 &heard,
@@ -259,6 +263,7 @@ pub mod tests {
                 duty: Duty::Full,
                 is_disk_low: false,
                 is_disk_failed: false,
+                trust: Default::default(),
             };
             NodeStatus {
                 member,

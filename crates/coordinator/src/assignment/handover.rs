@@ -8,7 +8,7 @@ use super::sizes::{Estimator, FreeBytes};
 use crate::Turn;
 use crate::store::Store;
 use crate::view::View;
-use scatterback_protocol::map::{Duty, Member, Source};
+use scatterback_protocol::map::{Member, Source};
 use scatterback_protocol::{AssignmentId, LogId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -104,7 +104,7 @@ pub fn plan(
     let is_eligible = |member: &&Member| {
         let holds_the_slots = member.log == log || sources.iter().any(|it| it.log == member.log);
         !holds_the_slots
-            && member.duty == Duty::Full
+            && member.is_in_service()
             && view.is_available(member)
             && health(member.id).is_some_and(|health| health.takes_writes)
     };

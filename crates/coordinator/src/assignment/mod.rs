@@ -31,7 +31,7 @@ use heirless::Heirless;
 use outage::OutageWatch;
 use partition::{Candidate, Fit};
 use scatterback_probes::Mutant;
-use scatterback_protocol::map::{Assignment, Duty, Member};
+use scatterback_protocol::map::{Assignment, Member};
 use scatterback_protocol::{AssignmentId, LogId, NodeId, Time};
 use sizes::{Estimator, Forecast};
 use std::collections::{BTreeMap, BTreeSet};
@@ -253,7 +253,7 @@ fn eligible_nodes(
     let is_last_resort = |member: &&Member| {
         // The dead node's neighbours may be just as dead, and not be missed yet.
         let is_neighbour = member.profile.machine == dead.profile.machine && !dead.up;
-        is_neighbour || member.duty != Duty::Full || inputs.membership.may_be_cut_off(member.id)
+        is_neighbour || !member.is_in_service() || inputs.membership.may_be_cut_off(member.id)
     };
     if !eligible.iter().all(is_last_resort) {
         eligible.retain(|member| !is_last_resort(member));

@@ -14,7 +14,7 @@ use crate::Config;
 use crate::store::{State, Store};
 use scatterback_probes::Mark;
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::map::{Assignment, Duty, Member, Source};
+use scatterback_protocol::map::{Assignment, Member, Source};
 use scatterback_protocol::message::{ToMaster, ToNode};
 use scatterback_protocol::{Addr, AssignmentId, LogId, NodeId, SlotRange};
 use std::collections::BTreeSet;
@@ -124,7 +124,7 @@ impl<'a> EarlyFailback<'a> {
         let recovery = self.inputs.recoveries.get(source.log)?;
         let (slots, preferred) = self.owners.displaced(assignment).next()?;
         let (owner, preferred) = (map.owner(assignment)?, map.members.get(&preferred)?);
-        let both_stay = owner.duty == Duty::Full && preferred.duty == Duty::Full;
+        let both_stay = owner.is_in_service() && preferred.is_in_service();
         // Replayed buffers cannot be cleaned until they are copied, and a node that is short of
         // memory needs the balancer, which waits for recoveries to end.
         let health = self.inputs.detector.health(owner.id);

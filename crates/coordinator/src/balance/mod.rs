@@ -39,7 +39,7 @@ use load::{ClusterLoad, MOVE_BYTES_MAX, MOVES_PER_LEAVER_MAX, NodeLoad, Reason};
 use preferred_owners::PreferredOwners;
 use returns::Returns;
 use scatterback_probes::Mark;
-use scatterback_protocol::map::{Assignment, ClusterMap, Duty, Source};
+use scatterback_protocol::map::{Assignment, ClusterMap, Source};
 use scatterback_protocol::message::{SlotLoad, ToNode};
 use scatterback_protocol::{AssignmentId, LogId, NodeId, Penalties, SlotRange};
 use selection::{Holdings, Quota};
@@ -133,7 +133,7 @@ impl Balancer {
         };
         // Its leaving may be committed together with these moves, and then no map would show it with
         // the slots that it had.
-        if store.draft().map.members[&node].duty != Duty::Full {
+        if !store.draft().map.members[&node].is_in_service() {
             self.owners.follow_map(&store.draft().map, turn.now);
         }
         if self.returns.consider(offer, store, inputs, turn)

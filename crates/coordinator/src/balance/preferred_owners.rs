@@ -6,7 +6,7 @@
 //! spare.
 
 use rangemap::RangeMap;
-use scatterback_protocol::map::{Assignment, ClusterMap, Duty};
+use scatterback_protocol::map::{Assignment, ClusterMap};
 use scatterback_protocol::{NodeId, Slot, SlotRange, Time};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -35,7 +35,7 @@ impl PreferredOwners {
         for assignment in map.assignments() {
             if map
                 .owner(assignment)
-                .is_some_and(|owner| owner.duty == Duty::Full)
+                .is_some_and(|owner| owner.is_in_service())
             {
                 self.forget(assignment.slots, assignment.node);
             } else {
@@ -93,7 +93,7 @@ impl PreferredOwners {
 
     /// A new node takes the place of one that is away.
     fn adopt(&mut self, map: &ClusterMap) {
-        let staying = || map.up().filter(|member| member.duty == Duty::Full);
+        let staying = || map.up().filter(|member| member.is_in_service());
         let owners: BTreeSet<NodeId> = self
             .claims
             .iter()

@@ -9,7 +9,7 @@ use super::{Inputs, Offer};
 use crate::Turn;
 use crate::store::{State, Store};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::map::{Assignment, Duty, Source};
+use scatterback_protocol::map::{Assignment, Source};
 use scatterback_protocol::message::ToNode;
 use scatterback_protocol::{AssignmentId, LogId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -82,7 +82,7 @@ fn returnable(
 ) -> Vec<(AssignmentId, Assignment)> {
     let (map, dead) = (&draft.map, draft.logs.get(&earlier));
     let stays = (map.master_of(woken).zip(dead))
-        .is_some_and(|(master, dead)| master.id == dead.node && master.duty == Duty::Full);
+        .is_some_and(|(master, dead)| master.id == dead.node && master.is_in_service());
     // The memory would bring back what an operator has given up, and clients have seen to be gone.
     let end = dead.and_then(|record| record.valid_end());
     let is_whole = end.is_some_and(|end| !end.has_gap() || Mutant::ReturnDespiteGap.is_on())

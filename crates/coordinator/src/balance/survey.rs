@@ -26,7 +26,11 @@ pub fn survey(
 ) -> Option<ClusterLoad> {
     let (map, detector) = (&store.draft().map, inputs.detector);
     let vacating = inputs.assigner.vacating();
-    let must_give = |member: &Member| member.duty != Duty::Full || Some(member.log) == vacating;
+    let must_give = |member: &Member| {
+        member.duty != Duty::Full
+            || turn.config.rebalance && !member.is_trusted()
+            || Some(member.log) == vacating
+    };
     if !turn.config.rebalance && !map.up().any(must_give) {
         return None;
     }
@@ -47,7 +51,7 @@ pub fn survey(
         // may leave no room for the rest, so it gives other slots away until the replay can end.
         let needs_room = tally.stranded_owners.contains(&member.log) && health.free_bytes() == 0;
         let stays_empty = slots == 0 && member.profile.starts_empty && any_starts_full;
-        let wants_slots = !is_leaving && !needs_room && !stays_empty;
+        let wants_slots = member.is_trusted() && !is_leaving && !needs_room && !stays_empty;
         let moves =
             tally.moves_of(member.log) + usize::from(freshness.is_stale(member.id, &health));
         let weight = health.live_bytes.saturating_add(slots as u64 * SLOT_WEIGHT);

@@ -8,6 +8,7 @@
 //! | [`detector`], [`verdict`] | pings and probes, and the decision that a silent node is dead |
 //! | [`pulses`] | which nodes' pulses have stopped, and how patient to be with them |
 //! | [`walks`] | whether a loss of slots may have hidden keys from a scan of each master |
+//! | [`trust`] | shunning nodes that lose packets, or keep falling silent |
 //! | [`cut_off`] | masters that answer the coordinator but reach too few backups |
 //! | [`exits`] | deaths that a watcher has proven |
 //! | [`duty`] | leaving, draining, and disks that are nearly full or have failed |
@@ -30,6 +31,7 @@ pub mod min_open_segment;
 mod pulses;
 pub mod spelling;
 mod timeline;
+mod trust;
 mod verdict;
 mod walks;
 pub mod witnesses;
@@ -58,6 +60,7 @@ use std::collections::BTreeSet;
 pub struct Membership {
     durable_marks: DurableMarks,
     cut_off: CutOff,
+    trust: trust::Records,
     late_exits: LateExits,
 }
 
@@ -89,6 +92,7 @@ impl Membership {
         let known = store.draft().map.members.get(&id);
         let same = known.filter(|it| it.has_process_of(request.nonce));
         let duty = same.map_or(Duty::Full, |it| it.duty);
+        let trust = same.map(|it| it.trust);
         store.propose_member(Member {
             id,
             profile,
@@ -98,6 +102,7 @@ impl Membership {
             duty,
             is_disk_low: false,
             is_disk_failed: false,
+            trust: trust.unwrap_or_default(),
         });
         witnesses::drop_needless(&name, store);
         let watch = request.watch;
@@ -126,6 +131,12 @@ impl Membership {
 
     pub fn declare_cut_off_masters(&mut self, store: &mut Store, detector: &Detector, turn: &Turn) {
         for log in self.cut_off.verdicts(View::new(store, detector), turn) {
+            self.declare_dead(log, store);
+        }
+    }
+
+    pub fn review_trust(&mut self, store: &mut Store, detector: &Detector, turn: &Turn) {
+        if let Some(log) = self.trust.review(detector, store, turn) {
             self.declare_dead(log, store);
         }
     }

@@ -224,6 +224,8 @@ fn describe(earlier: Option<&Member>, now: &Member) -> Option<(&'static str, Sev
         _ if earlier.up && !now.up => ("Stopped", Severity::Routine),
         Duty::Full if earlier.duty == Duty::Draining => ("Drain cancelled", Severity::Routine),
         Duty::Draining if earlier.duty != Duty::Draining => ("Drain began", Severity::Routine),
+        _ if earlier.is_trusted() && !now.is_trusted() => ("Shunned", Severity::Trouble),
+        _ if now.is_trusted() && !earlier.is_trusted() => ("Trusted again", Severity::Routine),
         _ if now.is_disk_failed && !earlier.is_disk_failed => ("Disk failed", Severity::Trouble),
         _ if earlier.is_disk_failed && !now.is_disk_failed => {
             ("Disk works again", Severity::Routine)

@@ -310,6 +310,7 @@ pub fn member(node: u32) -> Member {
         duty: Duty::Full,
         is_disk_low: false,
         is_disk_failed: false,
+        trust: Default::default(),
     }
 }
 

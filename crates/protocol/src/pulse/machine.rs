@@ -149,6 +149,7 @@ impl Pulse {
         let too_lossy = own_loss.map(|own| LOSSY.max(Loss(own.0.saturating_mul(LOSSIER))));
         Standing {
             is_lossy: own_loss >= Some(LOSSY),
+            loss: own_loss.unwrap_or_default().rounded(),
             silent_leader: leader_if(&|it| it.has_stopped(self.limit(it))),
             lossy_leader: leader_if(&|it| too_lossy.is_some_and(|l| it.partners_own_loss() >= l)),
         }

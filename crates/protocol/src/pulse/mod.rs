@@ -106,6 +106,8 @@ pub struct PulseOrder {
 pub struct Standing {
     /// Most of this process's links lose so much that others' silence means little.
     pub is_lossy: bool,
+    /// What most of them lose, to the nearest percent.
+    pub loss: Loss,
     /// The coordinator that this one stands by for, if its pulse has stopped.
     pub silent_leader: Option<Addr>,
     /// The same if it is lossy, and this one is far less so.
@@ -122,6 +124,10 @@ impl PulseMessage {
 }
 
 impl Loss {
+    fn rounded(self) -> Loss {
+        Loss::percent((self.0 + Loss::percent(1).0 / 2) / Loss::percent(1).0)
+    }
+
     pub const fn percent(percent: u32) -> Loss {
         Loss(percent * 10_000)
     }

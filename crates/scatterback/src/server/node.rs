@@ -99,6 +99,8 @@ pub struct Flags {
     job_memory: Option<u64>,
     /// With on, no read rests on any clock: each waits for all three backups, even if it comes from
     /// a proxy or one backup is late. That is for machines that a hypervisor pauses together
+    // It is off because it adds a round trip to each read through a proxy, and lets one late backup
+    // hold up all reads (journal/hidden-pauses.md).
     #[arg(long, default_value = "off", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
     confirm_lease: bool,
     /// Start as a backup only. The node takes no slots until some master dies, or the last node

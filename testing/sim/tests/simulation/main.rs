@@ -42,6 +42,7 @@ mod slow_links;
 mod stage;
 mod stranded;
 mod torn;
+mod trust;
 mod upgrades;
 mod walks;
 mod woken;
