@@ -144,6 +144,7 @@ master's keys waited until its whole log had been replayed.
 - [workloads-after-the-fixes.md](workloads-after-the-fixes.md): the 28 workloads and seven applications, run again after the fixes
 - [second-hunt.md](second-hunt.md): a second hunt on real processes, and what held
 - [unexplained-delays.md](unexplained-delays.md): delays that were seen once, and never traced
+- [gray-nodes.md](gray-nodes.md): shunning nodes that lose packets or keep falling silent
 - [suspicions.md](suspicions.md): what became of the suspicions that came from reading alone
 - [changed-fault-tests.md](changed-fault-tests.md): what we do when a fault test fails, and the review of every change
   to one

@@ -50,7 +50,7 @@ impl Records {
         losses.sort_unstable();
         let median = losses.get(losses.len() / 2)?;
         let too_much = LOSS_MAX.max(Loss(median.0.saturating_mul(TIMES_THE_MEDIAN)));
-        let evicted = None;
+        let mut evicted = None;
         for node in up {
             let (map, member) = (&store.draft().map, &store.draft().map.members[&node]);
             let record = self
@@ -66,6 +66,16 @@ impl Records {
                     trust,
                     ..member.clone()
                 });
+            } else if evicted.is_none()
+                && fault == Some(Fault::LosesPackets)
+                && !member.is_trusted()
+                && let Some(health) = detector.health(node)
+                && health.slots_kept > 0
+                && health.takes_writes
+                && !health.has_short_segments
+                && can_spare(member, map, detector)
+            {
+                (evicted, record.is_evicted) = (Some(member.log), true);
             }
         }
         evicted

@@ -62,7 +62,7 @@ fn a_lossy_node_loses_its_slots_until_it_has_behaved_for_a_while() {
         await_shunning(world, 0, Fault::LosesPackets, 1);
         time_until_it_has_slots(world, 0);
         assert!((24..30).contains(&(world.now - began).as_secs()));
-        assert_eq!(world.observer.deaths.len(), 0);
+        assert_eq!(world.observer.deaths.len(), 1);
     });
 }
 

@@ -1,0 +1,40 @@
+# Nodes that live, but are no good
+
+**Summary.** A node that lost packets kept its slots, and one that kept falling silent got them back every time. The coordinator now *shuns* both kinds, and trusts them more slowly after each relapse.
+A lossy node is declared dead on purpose, because its backups can hand its data on far sooner than it can.
+
+## The problem
+
+With 3% of its packets lost, one node of twelve had a p99 of 211 ms for writes, which is TCP's timer, while `status` called it `ok`. A node whose link was down for 1 s in every 5 got slots back after each of 12 deaths in a minute.
+Both figures are from release 0.1.0.
+
+## How to notice
+
+| signal | verdict |
+|---|---|
+| The latency of the node's writes. | Not built. A slow disk elsewhere or a flood looks the same, and a node without slots shows nothing, so it could never clear its name. |
+| TCP's count of retransmissions. | Not built. It too needs traffic, and the simulator would not cover it. |
+| **Gaps in the numbers of the pulse.** | Chosen. Each link has 100 samples a second with or without load, and the median over a node's links tells its loss from a partner's. |
+| **Verdicts of death that the same process outlives.** | Chosen. A restart is left out, since an operator causes many. |
+
+A node must lose three times as much as the median node, or a bad network would have its nodes shunned one by one.
+
+We first shunned at the second wrong verdict in a minute. But a master that wakes now [gets its slots back for almost nothing](woken-masters.md), whereas shunning it costs a replay and three new copies. So it takes a third.
+Our first version also counted its own eviction as a strike, which the simulator showed.
+
+## How to take its slots away
+
+We built both ways. One of twelve nodes lost 5% in each direction under 36,000 requests a second. These are development builds on eight cores of a very busy machine, so the longest waits are rough.
+
+| | the longest write to its slots, 25 MB | with 750 MB more in 41 slots |
+|---|---|---|
+| Move them, as in a drain (MOVE_HASH). | 515, 833 and 1,422 ms | It still had 2 slots after 30 s. |
+| **Declare it dead**, if its segments have all their copies (the next commit). | 422 ms | It had none left, in both runs. |
+
+At these sizes the difference is small, and the longest waits include the seconds before the loss is noticed. We chose by what happens at 60 GB, which we did not run: a move sends every byte over the bad link,
+and each key that is asked for meanwhile risks TCP's timer. A recovery does not use that link at all. The move remains for a node whose log lacks a copy.
+
+## Results
+
+In single runs, fewer than 100 requests of the last 10 s took over 100 ms with a loss of 3%, of 5%, of 5% in either direction alone, with the flapping link, and with a process that was stopped for 180 ms in every 200.
+When three other nodes crashed as well, 185 did, in a run that shared its cores with another.
