@@ -344,6 +344,8 @@ impl Scheduler {
             DiskClass::Head => CHUNK_TIME * 4,
             // A copy has one chunk under way at a time, so it must not wait out each batch.
             DiskClass::End => CHUNK_TIME * 8,
+            // The heads now wait for this job, so it must not first wait out their own head start.
+            _ if self.heads_owe >= CHUNK_TIME.as_secs_f64() => CHUNK_TIME * 4,
             DiskClass::Lookup => CHUNK_TIME * 2,
             _ => Duration::ZERO,
         };
