@@ -293,6 +293,7 @@ impl<'a> Request<'a> {
         let mut keys = View::new(log, in_slot, final_above, wall_ms, seed, self.arena);
         // No cluster runs below that level. Tests do, to make the entries that old disks still hold.
         keys.may_tie = self.shared.feature_level >= Some(FeatureLevel::SAFEGUARDS);
+        keys.may_chunk = self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
         keys.deadline = self.shared.timer.deadline();
         if !self.shared.hints.is_empty() {
             keys.hints = self.arena.alloc_slice_copy(&self.shared.hints);

@@ -106,7 +106,7 @@ impl PageSweeper {
             let is_ahead =
                 (context.host.log()).is_written_ahead(candidate.slot, candidate.collection);
             let is_unfinished = run(context, candidate.slot, &[], &mut cost, |call| {
-                if is_ahead || Mutant::KeepDeadPages.is_on() {
+                if is_ahead && !Mutant::SweepWrittenAhead.is_on() || Mutant::KeepDeadPages.is_on() {
                     return Ok(false);
                 }
                 scatterback_keyspace::sweep(&mut call.keys, candidate.collection)

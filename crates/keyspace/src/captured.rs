@@ -7,6 +7,7 @@ use crate::outcome::{CORRUPT, Outcome};
 use crate::pages::parse_key;
 use crate::sorted_set::Score;
 use crate::stream::{History, StreamEntry, StreamId};
+use crate::string::Layout;
 use crate::tree::Branch;
 use crate::view::Value;
 use scatterback_log::{Entry, Kind};
@@ -27,7 +28,7 @@ impl CapturedPages {
     /// accepted loss can leave a collection without items, and its key then counts as absent.
     pub fn contents<'v>(&'v self, entry: Entry<'v>) -> Outcome<Option<Contents<'v>>> {
         if entry.kind == Kind::String {
-            return Ok(Some(Contents::String(entry.value)));
+            return Ok(Some(Contents::String(entry.value.into())));
         }
         let of = Type::of(entry.kind, entry.value).ok_or(CORRUPT)?;
         let value = Value {
@@ -48,6 +49,9 @@ impl CapturedPages {
                     fields: Item::decode_all(item.value).collect(),
                 });
                 Contents::Stream(entries.collect(), History::decode(collection.metadata()))
+            }
+            Type::Chunks => {
+                Contents::String(Layout::decode(collection.metadata())?.join(items).into())
             }
             _ if items.peek().is_none() => return Ok(None),
             Type::Hash => Contents::Hash(items.collect()),

@@ -5,14 +5,15 @@ use crate::item::Item;
 use crate::outcome::{Outcome, error};
 use crate::sorted_set::{Score, SortedSet};
 use crate::stream::{History, Stream, StreamEntry};
+use crate::string::{self, Layout};
 use crate::view::View;
-use scatterback_log::Kind;
+use std::borrow::Cow;
 
 /// A key's whole value, in a form that does not depend on how it is stored.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Contents<'v> {
     /// Bitmaps and counters are strings too.
-    String(&'v [u8]),
+    String(Cow<'v, [u8]>),
     /// The fields with their values, in no particular order.
     Hash(Vec<Item<'v>>),
     /// The members, in no particular order.
@@ -45,10 +46,15 @@ pub fn read<'a, 'log>(keys: &mut View<'a, 'log>, key: &'a [u8]) -> Outcome<Optio
         return Ok(None);
     };
     let Some(items) = Collection::of_value(keys, key, value)? else {
-        return Ok(Some(Contents::String(value.bytes)));
+        return Ok(Some(Contents::String(value.bytes.into())));
     };
     let names = |items: Vec<Item<'log>>| items.iter().map(|item| item.name).collect();
     Ok(Some(match items.type_of() {
+        Type::Chunks => {
+            let layout = Layout::decode(items.metadata())?;
+            keys.set_aside(layout.len)?;
+            Contents::String(layout.join(items.all(keys)?).into())
+        }
         Type::Hash => Contents::Hash(items.all(keys)?),
         Type::Set => Contents::Set(names(items.all(keys)?)),
         Type::List => Contents::List(names(items.all(keys)?)),
@@ -74,9 +80,9 @@ pub fn write<'a>(
     let blank = |of| Collection::blank(key, of, expires_at_ms);
     match contents {
         Contents::String(bytes) => {
+            string::check_length(keys, bytes.len())?;
             let bytes = keys.keep(bytes);
-            keys.put(key, Kind::String, expires_at_ms, bytes);
-            Ok(())
+            string::put(keys, key, expires_at_ms, bytes)
         }
         Contents::Hash(fields) => blank(Type::Hash).replace_all(keys, fields.clone()),
         Contents::Set(members) => blank(Type::Set).replace_all(keys, named(members)),

@@ -1,6 +1,6 @@
 //! Keys and collections, as one request sees them in the log.
 //!
-//! A request reads and writes the keys of one slot through a [`view::View`]. A string is one entry
+//! A request reads and writes the keys of one slot through a [`view::View`]. A short string is one entry
 //! of the log. Every other type is a [`collection::Collection`] of items, which is one entry while
 //! it is small, and a tree of hidden entries, its *pages*, once it is large. The log knows nothing
 //! of the types: a new one needs a line in [`collection::Type`], and its commands.
@@ -15,6 +15,7 @@
 //! | `tree` | a counted B+ tree of pages |
 //! | `pages` | the names of pages, and freeing those of dead collections |
 //! | `sorted_set`, `stream` | the types whose items have more meaning than bytes |
+//! | `string` | strings, which are cut into chunks when they are long |
 //! | `read_ahead` | overlapping the cache misses of pipelined requests |
 //! | `contents` | reading and writing a whole value of any type |
 //! | `captured` | the same from a copy of a slot's entries, away from the log |
@@ -40,6 +41,7 @@ pub mod read_ahead;
 mod reader;
 pub mod sorted_set;
 pub mod stream;
+pub mod string;
 mod ties;
 mod tree;
 mod types;

@@ -12,7 +12,7 @@
 //! keys, to see which tombstones no source can need.
 
 use crate::item::Varint;
-use crate::outcome::{Outcome, Stop};
+use crate::outcome::{CORRUPT, Outcome, Stop};
 use crate::tree::Branch;
 use crate::view::View;
 use scatterback_log::{Kind, Write, hidden_tag};
@@ -155,6 +155,31 @@ impl Pages {
         self.put(keys, PAGE, number, &[&[0], items]);
     }
 
+    /// As [`Self::put_leaf`], for items that follow their level already.
+    pub fn put_kept_leaf<'a>(self, keys: &mut View<'a, '_>, number: u64, page: &'a [u8]) {
+        let key = self.key(keys, PAGE, number);
+        keys.put(key, Kind::Page, None, page);
+    }
+
+    /// Gives another collection this page, with all that is below it, under the same numbers.
+    pub fn copy_to(self, keys: &mut View, other: Pages, number: u64, level_above: u8) -> Outcome {
+        match self.read(keys, number, level_above > 1)? {
+            Page::Leaf(items) => other.put_leaf(keys, number, items),
+            Page::Branch(branch) if branch.level < level_above => {
+                other.put_branch(
+                    keys,
+                    number,
+                    &Branch::encode(branch.level, &branch.children()),
+                );
+                keys.gather(0..branch.len(), |keys, child| {
+                    self.copy_to(keys, other, branch.page(child), branch.level)
+                })?;
+            }
+            Page::Branch(_) => return Err(CORRUPT),
+        }
+        Ok(())
+    }
+
     /// The branch's counts are up to date, so its tally starts afresh.
     pub fn put_branch(self, keys: &mut View, number: u64, encoded: &[u8]) {
         self.put(keys, PAGE, number, &[encoded]);
@@ -180,8 +205,8 @@ impl Pages {
 
     #[inline]
     fn get<'log>(self, keys: &mut View<'_, 'log>, purpose: u8, number: u64) -> Outcome<&'log [u8]> {
-        let key = self.key(keys, purpose, number);
-        Ok(keys.page(key)?.unwrap_or_default())
+        let key = PageKey::new(keys.slot(), purpose, [self.id, number]);
+        Ok(keys.page(&key)?.unwrap_or_default())
     }
 
     fn put(self, keys: &mut View, purpose: u8, number: u64, parts: &[&[u8]]) {

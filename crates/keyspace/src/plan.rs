@@ -7,12 +7,14 @@
 
 use crate::outcome::{Outcome, too_large};
 use crate::pages::{self, Owned};
-use scatterback_log::{KEY_BYTES_MAX, Kind, Log, Ties, Write, WriteList, hidden_tag};
+use scatterback_log::{KEY_BYTES_MAX, Kind, Log, Write, WriteList, hidden_tag};
 use scatterback_protocol::Slot;
 use std::collections::VecDeque;
 
 /// The last record may be as large as so many parts.
 const LAST_PARTS: usize = 4;
+/// What appending a byte costs if all writes are tiny, in bytes copied.
+const BYTE_WORK: usize = 32;
 
 /// A request's writes, away from its view. Making a plan takes time in proportion to their size.
 pub struct Plan {
@@ -33,18 +35,18 @@ pub struct Plan {
 pub struct Sizes {
     part_bytes: usize,
     last_bytes: usize,
+    may_stage: bool,
     value_bytes_max: usize,
 }
 
 impl Sizes {
-    /// Below the feature level at which it `may_stage`, the last record takes all that it can.
-    pub fn of(log: &Log, may_stage: bool) -> Sizes {
+    /// Below the feature level at which it `may_stage`, the last record takes all that is not written
+    /// ahead. Otherwise it costs no more than the `turn_work` that a short request may.
+    pub fn of(log: &Log, may_stage: bool, turn_work: usize) -> Sizes {
         Sizes {
             part_bytes: log.part_bytes(),
-            last_bytes: match may_stage {
-                true => LAST_PARTS * log.part_bytes(),
-                false => usize::MAX,
-            },
+            last_bytes: (LAST_PARTS * log.part_bytes()).min(turn_work / BYTE_WORK),
+            may_stage,
             value_bytes_max: log.value_bytes_max(),
         }
     }
@@ -53,19 +55,14 @@ impl Sizes {
 impl Plan {
     /// There is at most one write for each key. The request has made the collections with `new_ids`,
     /// which are in order.
-    pub fn new<'w>(
-        slot: Slot,
-        writes: &[Write<'w>],
-        new_ids: &[u64],
-        sizes: Sizes,
-    ) -> Outcome<Plan> {
+    pub fn new(slot: Slot, writes: &[Write], new_ids: &[u64], sizes: Sizes) -> Outcome<Plan> {
         let is_too_large =
             |it: &Write| it.key.len() > KEY_BYTES_MAX || it.value.len() > sizes.value_bytes_max;
         if writes.iter().any(is_too_large) {
             return Err(too_large(sizes.value_bytes_max));
         }
         let bytes: usize = writes.iter().map(Write::encoded_bytes).sum();
-        let is_small = bytes <= LAST_PARTS * sizes.part_bytes;
+        let is_small = bytes <= sizes.last_bytes;
         let is_visible = |write: &Write| !write.key.starts_with(&hidden_tag(slot));
         let is_new = |id: &u64| new_ids.binary_search(id).is_ok();
         let roots = writes.iter().filter(|it| it.kind == Kind::Root);
@@ -86,26 +83,20 @@ impl Plan {
         ahead.sort_by_key(|&(depth, _)| depth);
         rest.sort_by_key(|it| is_visible(it));
 
-        let mut room = sizes.last_bytes;
+        let mut room = if sizes.may_stage {
+            sizes.last_bytes
+        } else {
+            usize::MAX
+        };
         let fitting = (rest.iter().rev())
             .map_while(|it| room.checked_sub(it.encoded_bytes()).map(|left| room = left));
         let (staged, last) = rest.split_at(rest.len().saturating_sub(fitting.count().max(1)));
-        // A list names the number after which its partners were written. But tidying up after
-        // another commit may write a partner's old value again, before this one has staged it.
-        let is_unlisted = staged.last().is_some_and(|it| is_visible(it));
-        let tied = |&&write: &&Write<'w>| match is_unlisted && write.kind.is_key() {
-            true => Write {
-                ties: Ties::Unlisted,
-                ..write
-            },
-            false => write,
-        };
         Ok(Plan {
             slot,
             collections,
             ahead: in_parts(ahead.iter().map(|&(_, &it)| it), sizes.part_bytes),
-            staged: in_parts(staged.iter().map(tied), sizes.part_bytes),
-            last: last.iter().map(tied).collect(),
+            staged: in_parts(staged.iter().map(|&&it| it), sizes.part_bytes),
+            last: last.iter().map(|&&it| it).collect(),
         })
     }
 }

@@ -83,7 +83,11 @@ impl<'a> Reader<'_, 'a> {
         self.effects.work += LOOKUP_WORK;
         let arena = self.effects.awaited.bump();
         let key = arena.alloc_slice_copy(&decision_key(self.slot, intent.commit));
-        let decision = self.find(log, key)?;
+        Mark::IntentRead.hit();
+        let decision = match Mutant::UnfetchedDecisionIsAbsent.is_on() {
+            true => log.get(self.slot, key),
+            false => self.find(log, key)?,
+        };
         Ok(intent.current(decision.is_some_and(|it| it.kind == Kind::Decision)))
     }
 }

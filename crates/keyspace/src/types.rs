@@ -1,9 +1,13 @@
 //! The types of collection, and how each uses the container. A new type is added here.
 
 use crate::order::Order;
-use crate::stream;
 use crate::tree::Tree;
+use crate::{stream, string};
 use scatterback_log::Kind;
+
+/// What an entry takes beyond its key and value, with its place in the index.
+pub const ENTRY_OVERHEAD_BYTES: u64 = 32;
+const PAGE_KEY_BYTES: u64 = 10;
 
 /// The type of a collection. The numbers are stored, so they must never change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,18 +22,21 @@ pub enum Type {
     SortedSet = 3,
     /// Entries that are ranked by their ids.
     Stream = 4,
+    /// The pieces of a long string. It needs feature level 6.
+    Chunks = 5,
 }
 
 impl Type {
-    const ALL: [Type; 5] = [
+    const ALL: [Type; 6] = [
         Type::Hash,
         Type::Set,
         Type::List,
         Type::SortedSet,
         Type::Stream,
+        Type::Chunks,
     ];
 
-    /// None for a string, and for what is no key.
+    /// None for a string of one entry, and for what is no key.
     pub fn of(kind: Kind, bytes: &[u8]) -> Option<Type> {
         let at = match kind {
             Kind::Collection => 0,
@@ -42,7 +49,7 @@ impl Type {
     /// What `TYPE` says of an entry.
     pub fn name_of(kind: Kind, bytes: &[u8]) -> &'static str {
         match Type::of(kind, bytes) {
-            None => "string",
+            None | Some(Type::Chunks) => "string",
             Some(Type::Hash) => "hash",
             Some(Type::Set) => "set",
             Some(Type::List) => "list",
@@ -65,10 +72,22 @@ impl Type {
         }
         match self {
             Type::Hash | Type::Set => const { &[tree(0, Order::Hash, 640)] },
-            Type::List => const { &[tree(0, Order::Position, 1024)] },
+            Type::List | Type::Chunks => const { &[tree(0, Order::Position, 1024)] },
             Type::SortedSet => const { &[tree(0, Order::Value, 176), tree(1, Order::Hash, 176)] },
             Type::Stream => const { &[tree(0, Order::Name, 1024)] },
         }
+    }
+
+    /// The least memory that so many items of so many bytes take in pages, which is when those are full.
+    pub fn paged_bytes(self, item_bytes: u64, items: u64) -> u64 {
+        let pages = self.pages_for(item_bytes, items);
+        self.trees().len() as u64 * item_bytes + pages * (ENTRY_OVERHEAD_BYTES + PAGE_KEY_BYTES)
+    }
+
+    /// How many leaves they then take.
+    pub(crate) fn pages_for(self, item_bytes: u64, items: u64) -> u64 {
+        let leaves = |tree: &Tree| items.min(item_bytes / tree.leaf_bytes_max as u64);
+        self.trees().iter().map(leaves).sum()
     }
 
     pub(crate) fn ranked(self) -> Tree {
@@ -91,6 +110,7 @@ impl Type {
     pub(crate) fn blank_metadata(self) -> &'static [u8] {
         match self {
             Type::Stream => &[0; stream::METADATA_BYTES],
+            Type::Chunks => &[0; string::METADATA_BYTES],
             _ => &[],
         }
     }

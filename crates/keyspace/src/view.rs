@@ -4,7 +4,7 @@
 //! must wait for, and collects the writes, which become one record or are dropped together.
 
 use crate::loan::{self, Copies, Loan};
-use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN, WRONG_TYPE};
+use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
 use crate::plan::{Plan, Sizes};
 use crate::read_ahead::Hint;
 use crate::reader::Reader;
@@ -75,6 +75,8 @@ pub struct View<'a: 'log, 'log> {
     pub is_of_saved: bool,
     /// The feature level allows new ties, and the sum of a new collection's items.
     pub may_tie: bool,
+    /// It allows strings to be cut into chunks.
+    pub may_chunk: bool,
     /// Guesses from [`crate::read_ahead`], which may spare the request a descent through a tree.
     pub hints: &'a [Hint],
     /// The request is stopped once it has been charged more.
@@ -228,6 +230,7 @@ impl<'a, 'log> View<'a, 'log> {
             final_above,
             is_of_saved: false,
             may_tie: false,
+            may_chunk: false,
             hints: &[],
             deadline: Deadline::default(),
             unchecked_work: 0,
@@ -330,11 +333,11 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// As [`Self::get`], for a collection's page.
     #[inline]
-    pub(crate) fn page(&mut self, key: &'a [u8]) -> Outcome<Option<&'log [u8]>> {
+    pub(crate) fn page(&mut self, key: &[u8]) -> Outcome<Option<&'log [u8]>> {
         self.charge(PAGE_READ_WORK)?;
         let (kind, bytes) = match self.position(key).map(|it| &self.effects.writes[it]) {
             Some(write) => (write.kind, write.value),
-            None => match self.look_up(key)? {
+            None => match self.look_up(self.arena.alloc_slice_copy(key))? {
                 Some(value) => (value.kind, value.bytes),
                 None => return Ok(None),
             },
@@ -418,14 +421,6 @@ impl<'a, 'log> View<'a, 'log> {
         Ok(())
     }
 
-    /// As [`Self::get`], but a key of another type is an error.
-    pub fn string(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
-        match self.get(key)? {
-            Some(value) if value.kind != Kind::String => Err(WRONG_TYPE),
-            value => Ok(value),
-        }
-    }
-
     /// A time of expiry that has passed makes this a delete.
     pub fn put(&mut self, key: &'a [u8], kind: Kind, expires_at_ms: Option<u64>, value: &'a [u8]) {
         if self.is_past(expires_at_ms) {
@@ -461,11 +456,19 @@ impl<'a, 'log> View<'a, 'log> {
         let (writes, hasher) = (&self.effects.writes, self.hasher());
         if writes.len() > UNINDEXED_WRITES {
             let hash = |&position: &usize| hasher.hash(writes[position].key);
+            (self.positions).reserve(writes.capacity() - self.positions.len(), hash);
             for position in self.positions.len()..writes.len() {
                 self.positions
                     .insert_unique(hash(&position), position, hash);
             }
         }
+    }
+
+    /// Makes room for so many more writes at once. The arena would keep each list that they outgrew.
+    pub(crate) fn expect_writes(&mut self, count: usize) -> Outcome {
+        self.set_aside(count * size_of::<Write>())?;
+        self.effects.writes.reserve(count);
+        Ok(())
     }
 
     /// Writes a value that was read, perhaps under another key or with another expiry.
@@ -680,8 +683,10 @@ impl<'a, 'log> View<'a, 'log> {
             unreachable!("only a job has a plan")
         };
         let (loan, writes) = (&source.0, &mut self.effects.writes);
+        let mut has_intent = false;
         for write in (writes.iter()).filter(|it| !it.key.starts_with(&hidden_tag(self.slot))) {
-            loan.with_log(Some(write.key), |_| ())?;
+            has_intent |=
+                loan.with_log(Some(write.key), |log| log.is_intent(self.slot, write.key))?;
         }
         let may_tie = self.may_tie && self.togetherness == Togetherness::Needed;
         let is_quick = writes.len() + self.inherited.len() <= TIED_IN_LOG_MAX;
@@ -698,6 +703,13 @@ impl<'a, 'log> View<'a, 'log> {
             true => loan.with_log(None, |log| tie(Some(log), log.last_seq()))?,
             false => tie(None, loan.with_log(None, |log| log.last_seq())?),
         };
+        // Tidying may yet write that key's old value with a number that would pass for this request's.
+        for write in writes
+            .iter_mut()
+            .filter(|it| has_intent && it.ties != Ties::None)
+        {
+            write.ties = Ties::Unlisted;
+        }
         self.check_gap()?;
         let writes = &self.effects.writes;
         self.set_aside(writes.iter().map(Write::encoded_bytes).sum())?;

@@ -74,6 +74,8 @@ listed_enum! {
         RevisionPublished,
         ZombieRejoined,
         ScriptHeld,
+        IntentRead,
+        CommitUndone,
         PublishedToAllNodes,
         RepeatedMessageDropped,
         Outage,

@@ -313,6 +313,14 @@ listed_enum! {
         ExpireDuringReplay,
         /// Keys are listed and counted while some of them are not in memory yet.
         ScanDuringReplay,
+        /// An intent whose decision is not back yet counts as undecided (rule: one-record-decides).
+        UnfetchedDecisionIsAbsent,
+        /// Commits are tidied up after while their slot is replayed (rule: one-record-decides).
+        TidyDuringReplay,
+        /// A decision is deleted before its intents are replaced (rule: one-record-decides).
+        DropDecisionEarly,
+        /// The pages that a running commit writes ahead are swept (rule: one-record-decides).
+        SweepWrittenAhead,
         /// Large collections are served unchecked after an accepted loss.
         KeepTornCollections,
         /// Part of a log is given up before all of its new owners have heard of that.

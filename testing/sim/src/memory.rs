@@ -48,6 +48,7 @@ impl MemoryAudit {
                         "that has expired"
                     }
                     Kind::Page | Kind::Anchor if !has_collection => "of a collection that is gone",
+                    Kind::Intent | Kind::Decision => "of a commit that has ended",
                     _ => continue,
                 };
                 let key = entry.key.escape_ascii();

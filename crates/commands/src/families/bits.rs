@@ -1,14 +1,17 @@
 //! Strings as arrays of bits. Bit 0 is the highest of the first byte.
 
+use super::strings::open;
 use crate::arguments::{Args, Keyword, integer, parse_integer};
 use crate::outcome::{Outcome, SYNTAX, Stop, error};
 use crate::request::Call;
 use crate::view::STEP_WORK;
-use scatterback_log::Kind;
+use scatterback_keyspace::string::{self, Text};
 use std::ops::Range;
 
 /// Redis's limit. A value's own is lower, and has another error.
 const OFFSET_END: i64 = 1 << 32;
+/// A search reads this many bytes at first, and twice as many each time after.
+const FIRST_SEARCH_BYTES: usize = 4096;
 const BAD_OFFSET: Stop = error("ERR bit offset is not an integer or out of range");
 
 /// Some bits of a string, read as a number.
@@ -42,46 +45,44 @@ struct Bounds {
 
 pub fn getbit(call: &mut Call) -> Outcome {
     let offset = bit_offset(call.args[2], 1)?;
-    let value = call.keys.string(call.args[1])?;
-    call.reply
-        .flag(value.is_some_and(|value| bit(value.bytes, offset)));
+    let byte = open(call)?.read(&mut call.keys, offset / 8..offset / 8 + 1)?;
+    call.reply.flag(bit(byte, offset % 8));
     Ok(())
 }
 
 pub fn setbit(call: &mut Call) -> Outcome {
-    let offset = bit_offset(call.args[2], 1)?;
+    let field = Field {
+        offset: bit_offset(call.args[2], 1)?,
+        width: 1,
+        is_signed: false,
+    };
     let Some(new @ 0..=1) = parse_integer(call.args[3]) else {
         return Err(error("ERR bit is not an integer or out of range"));
     };
-    edit(call, offset + 1, |call, bytes| {
-        call.reply.flag(bit(bytes, offset));
-        set_bit(bytes, offset, new == 1);
-    })
+    apply_all(call, &[(field, Change::Set(new, Overflow::Wrap))])
 }
 
 pub fn bitcount(call: &mut Call) -> Outcome {
-    let bounds = Bounds::parse(&call.args[2..])?;
-    let bytes = call
-        .keys
-        .string(call.args[1])?
-        .map_or(&[][..], |value| value.bytes);
+    let (bounds, text) = (Bounds::parse(&call.args[2..])?, open(call)?);
     let is_backwards = bounds
         .last
         .is_some_and(|last| last < bounds.first && bounds.first < 0);
     let bits = if is_backwards {
         0..0
     } else {
-        bounds.bits(bytes)
+        bounds.bits(text.len())
     };
-    call.keys.charge(bits.len() / 4)?;
-    let (before, words, after) = split_at_words(bytes, bits);
-    let in_words = words
-        .iter()
-        .map(|word| u64::from_ne_bytes(*word).count_ones());
-    let edges = masked(bytes, before).chain(masked(bytes, after));
-    let at_edges = edges.map(|(_, byte, mask)| (byte & mask).count_ones());
-    call.reply
-        .integer(in_words.sum::<u32>() + at_edges.sum::<u32>());
+    let mut count = 0;
+    for (_, bytes, bits) in pieces(call, &text, bits)? {
+        let (before, words, after) = split_at_words(bytes, bits);
+        let in_words = words
+            .iter()
+            .map(|word| u64::from_ne_bytes(*word).count_ones());
+        let edges = masked(bytes, before).chain(masked(bytes, after));
+        let at_edges = edges.map(|(_, byte, mask)| (byte & mask).count_ones());
+        count += in_words.sum::<u32>() + at_edges.sum::<u32>();
+    }
+    call.reply.integer(count);
     Ok(())
 }
 
@@ -91,22 +92,18 @@ pub fn bitpos(call: &mut Call) -> Outcome {
         1 => 0,
         _ => return Err(error("ERR The bit argument must be 1 or 0.")),
     };
-    let bounds = Bounds::parse(&call.args[3..])?;
-    let Some(value) = call.keys.string(call.args[1])? else {
+    let (bounds, text) = (Bounds::parse(&call.args[3..])?, open(call)?);
+    if !text.exists() {
         call.reply.integer(if flip == 0 { -1 } else { 0 });
         return Ok(());
-    };
-    let bits = bounds.bits(value.bytes);
-    call.keys.charge(bits.len() / 4)?;
-    let (before, words, _) = split_at_words(value.bytes, bits.clone());
-    let skipped = words.iter().take_while(|&&word| word == [flip; 8]).count();
-    let rest = masked(value.bytes, before.end + 64 * skipped..bits.end);
-    let found = masked(value.bytes, before)
-        .chain(rest)
-        .find_map(|(at, byte, mask)| {
-            let wanted = (byte ^ flip) & mask;
-            (wanted != 0).then(|| 8 * at + wanted.leading_zeros() as usize)
-        });
+    }
+    let bits = bounds.bits(text.len());
+    let (mut found, mut start, mut step) = (None, bits.start, 8 * FIRST_SEARCH_BYTES);
+    while found.is_none() && start < bits.end {
+        let mut pieces = pieces(call, &text, start..bits.end.min(start + step))?;
+        found = pieces.find_map(|(first, bytes, bits)| Some(first + search(bytes, bits, flip)?));
+        (start, step) = (start + step, 2 * step);
+    }
     // Without an end, the string is taken to go on with zeros.
     let beyond = (flip != 0 && bounds.last.is_none() && !bits.is_empty()).then_some(bits.end);
     call.reply
@@ -128,7 +125,7 @@ pub fn bitop(call: &mut Call) -> Outcome {
     }
     let mut values = Vec::new();
     for key in sources {
-        values.push(call.keys.string(key)?.map_or(&[][..], |value| value.bytes));
+        values.push(string::get(&mut call.keys, key)?.map_or(&[][..], |value| value.bytes));
     }
     let length = values.iter().map(|value| value.len()).max().unwrap_or(0);
     call.keys.charge(length * values.len())?;
@@ -154,7 +151,7 @@ pub fn bitop(call: &mut Call) -> Outcome {
     }
     if length > 0 {
         let result = call.keys.keep(&result);
-        call.keys.put(destination, Kind::String, None, result);
+        string::put(&mut call.keys, destination, None, result)?;
     } else if call.keys.get(destination)?.is_some() {
         call.keys.delete(destination);
     }
@@ -164,21 +161,8 @@ pub fn bitop(call: &mut Call) -> Outcome {
 
 pub fn bitfield(call: &mut Call) -> Outcome {
     let changes = parse_changes(call)?;
-    let written = changes
-        .iter()
-        .filter(|(_, change)| !matches!(change, Change::Get));
-    let Some(end) = written.map(|(field, _)| field.offset + field.width).max() else {
-        return get_fields(call, &changes);
-    };
-    edit(call, end, |call, bytes| {
-        call.reply.array(changes.len());
-        for (field, change) in &changes {
-            match change.apply(*field, bytes) {
-                Some(number) => call.reply.integer(number),
-                None => call.reply.null(),
-            }
-        }
-    })
+    call.reply.array(changes.len());
+    apply_all(call, &changes)
 }
 
 pub fn bitfield_ro(call: &mut Call) -> Outcome {
@@ -189,43 +173,74 @@ pub fn bitfield_ro(call: &mut Call) -> Outcome {
     {
         return Err(error("ERR BITFIELD_RO only supports the GET subcommand"));
     }
-    get_fields(call, &changes)
-}
-
-fn get_fields(call: &mut Call, changes: &[(Field, Change)]) -> Outcome {
-    let bytes = call
-        .keys
-        .string(call.args[1])?
-        .map_or(&[][..], |value| value.bytes);
     call.reply.array(changes.len());
-    changes
-        .iter()
-        .for_each(|(field, _)| call.reply.integer(field.get(bytes)));
-    Ok(())
+    apply_all(call, &changes)
 }
 
-/// Lets `change` work on a copy of the key's string that has at least so many bits, and writes that
-/// back if it is different.
-fn edit(call: &mut Call, bits: usize, change: impl FnOnce(&mut Call, &mut [u8])) -> Outcome {
-    let key = call.args[1];
-    let value = call.keys.string(key)?;
-    let old = value.map_or(&[][..], |value| value.bytes);
-    let length = old.len().max(bits.div_ceil(8));
-    call.keys.check_value_size(length)?;
-    call.keys.charge(length)?;
-    let mut bytes = old.to_vec();
-    bytes.resize(length, 0);
-    change(call, &mut bytes);
-    if bytes != old {
-        let bytes = call.keys.keep(&bytes);
-        call.keys.put(
-            key,
-            Kind::String,
-            value.and_then(|it| it.expires_at_ms),
-            bytes,
-        );
+/// Replies with each change's number. The string first grows to hold all fields that are written.
+fn apply_all(call: &mut Call, changes: &[(Field, Change)]) -> Outcome {
+    let mut text = open(call)?;
+    let end_of = |(field, _): &(Field, Change)| (field.offset + field.width).div_ceil(8);
+    let written = changes.iter().filter(|it| !matches!(it.1, Change::Get));
+    let written_end = written.map(end_of).max();
+    let len = text.len().max(written_end.unwrap_or(0));
+    if len > text.len() {
+        text.patch(&mut call.keys, len, &[])?;
+    }
+    // A string of one entry is copied for each patch, so it gets only one.
+    let is_one_patch = written_end.is_some() && text.stays_whole(&call.keys, len);
+    for changes in changes.chunks(if is_one_patch { usize::MAX } else { 1 }) {
+        let start = changes.iter().map(|it| it.0.offset / 8).min().unwrap_or(0);
+        let end = changes.iter().map(end_of).max().unwrap_or(0);
+        let old = text.read(&mut call.keys, start..end)?;
+        call.keys.charge(old.len())?;
+        let mut new = old.to_vec();
+        for (field, change) in changes {
+            let offset = field.offset - 8 * start;
+            match change.apply(Field { offset, ..*field }, &mut new) {
+                Some(number) => call.reply.integer(number),
+                None => call.reply.null(),
+            }
+        }
+        if new != old {
+            text.patch(&mut call.keys, start, &new)?;
+        }
     }
     Ok(())
+}
+
+/// The pieces of the string that have these bits. Each comes after the offset of its first bit, and
+/// before those of its own bits that are meant.
+fn pieces<'a, 'log>(
+    call: &mut Call<'a, 'log>,
+    text: &Text<'a, 'log>,
+    bits: Range<usize>,
+) -> Outcome<impl Iterator<Item = (usize, &'log [u8], Range<usize>)> + use<'log>> {
+    call.keys.charge(bits.len() / 4)?;
+    let pieces = text.pieces(&mut call.keys, bits.start / 8..bits.end.div_ceil(8))?;
+    let mut end = bits.start / 8 * 8;
+    Ok(pieces.into_iter().map(move |bytes| {
+        let first = end;
+        end += 8 * bytes.len();
+        (
+            first,
+            bytes,
+            bits.start.saturating_sub(first)..bits.end.min(end) - first,
+        )
+    }))
+}
+
+/// The first of these bits that is set, once the bytes are xored with `flip`.
+fn search(bytes: &[u8], bits: Range<usize>, flip: u8) -> Option<usize> {
+    let (before, words, _) = split_at_words(bytes, bits.clone());
+    let skipped = words.iter().take_while(|&&word| word == [flip; 8]).count();
+    let rest = masked(bytes, before.end + 64 * skipped..bits.end);
+    masked(bytes, before)
+        .chain(rest)
+        .find_map(|(at, byte, mask)| {
+            let wanted = (byte ^ flip) & mask;
+            (wanted != 0).then(|| 8 * at + wanted.leading_zeros() as usize)
+        })
 }
 
 fn parse_changes(call: &mut Call) -> Outcome<Vec<(Field, Change)>> {
@@ -351,8 +366,8 @@ impl Bounds {
         })
     }
 
-    fn bits(&self, bytes: &[u8]) -> Range<usize> {
-        let units = bytes.len() * 8 / self.unit_bits;
+    fn bits(&self, len: usize) -> Range<usize> {
+        let units = len * 8 / self.unit_bits;
         let absolute = |at: i64| if at < 0 { at + units as i64 } else { at }.max(0) as usize;
         let end = units.min(absolute(self.last.unwrap_or(-1)) + 1);
         absolute(self.first).min(end) * self.unit_bits..end * self.unit_bits

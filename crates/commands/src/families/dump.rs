@@ -6,13 +6,10 @@ use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from, wrong_a
 use crate::parser::ARGUMENTS_MAX;
 use crate::request::Call;
 use scatterback_keyspace::Item;
-use scatterback_keyspace::collection::Collection;
+use scatterback_keyspace::collection::{Collection, ENTRY_OVERHEAD_BYTES};
 use scatterback_keyspace::contents::{self, Contents};
 use scatterback_keyspace::stream::{History, StreamEntry, StreamId};
 use scatterback_rdb::{self as rdb, Blob, DECODING_WORK, Value};
-
-/// What an entry takes beyond its key and value, with its place in the index.
-const ENTRY_OVERHEAD_BYTES: u64 = 32;
 
 const BAD_DATA: Stop = error("ERR Bad data format");
 
@@ -60,9 +57,6 @@ pub fn restore(call: &mut Call) -> Outcome {
         rdb::Error::TooLarge => TOO_MUCH,
         rdb::Error::Unsupported(_) => error_from(format!("ERR Bad data format: {why}")),
     })?;
-    if let Value::String(bytes) = &value {
-        call.keys.check_value_size(bytes.len())?;
-    }
     if has_too_many_fields(&value) {
         return Err(TOO_MUCH);
     }
@@ -146,7 +140,7 @@ pub fn to_rdb(contents: Contents) -> Value {
     }
     let id = |id: StreamId| (id.ms, id.seq);
     match contents {
-        Contents::String(bytes) => Value::String(bytes.into()),
+        Contents::String(bytes) => Value::String(bytes),
         Contents::List(elements) => Value::List(blobs(elements)),
         Contents::Set(members) => Value::Set(blobs(members)),
         Contents::Hash(fields) => Value::Hash(pairs(fields)),
@@ -181,7 +175,7 @@ fn from_rdb<'v>(value: &'v Value) -> Contents<'v> {
     };
     let id = |(ms, seq)| StreamId { ms, seq };
     match value {
-        Value::String(bytes) => Contents::String(bytes),
+        Value::String(bytes) => Contents::String(Blob::from(&**bytes)),
         Value::List(elements) => Contents::List(slices(elements)),
         Value::Set(members) => Contents::Set(slices(members)),
         Value::Hash(fields) => Contents::Hash(items(fields)),

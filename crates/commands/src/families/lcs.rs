@@ -1,9 +1,9 @@
 //! `LCS`: the longest common subsequence of two strings.
 
 use crate::arguments::{Keyword, integer};
-use crate::outcome::{Outcome, SYNTAX, error};
+use crate::outcome::{Outcome, SYNTAX, Stop, error};
 use crate::request::Call;
-use scatterback_log::Kind;
+use scatterback_keyspace::string;
 
 /// What a cell of the table costs, in bytes copied.
 const CELL_WORK: usize = 16;
@@ -23,15 +23,11 @@ struct Run {
 }
 
 pub fn lcs(call: &mut Call) -> Outcome {
-    let values = [call.keys.get(call.args[1])?, call.keys.get(call.args[2])?];
-    if values
-        .iter()
-        .flatten()
-        .any(|value| value.kind != Kind::String)
-    {
-        return Err(error("ERR The specified keys must contain string values"));
-    }
-    let [one, other] = values.map(|value| value.map_or(&[][..], |value| value.bytes));
+    let mut read = |key| match string::get(&mut call.keys, key) {
+        Err(Stop::Error(_)) => Err(error("ERR The specified keys must contain string values")),
+        value => Ok(value?.map_or(&[][..], |value| value.bytes)),
+    };
+    let (one, other) = (read(call.args[1])?, read(call.args[2])?);
     let options = parse_options(call)?;
     call.keys
         .charge((one.len() + 1) * (other.len() + 1) * CELL_WORK)?;

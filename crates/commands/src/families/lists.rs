@@ -12,6 +12,8 @@ use std::time::Duration;
 const ENDS: [&str; 2] = ["left", "right"];
 /// A search reads this many elements at first, and twice as many each time after.
 const FIRST_SEARCH_STEP: u64 = 128;
+/// More would no longer fit the processor's cache.
+const SEARCH_STEP_MAX: u64 = 16 << 10;
 
 pub fn lpush(call: &mut Call) -> Outcome {
     push(call, End::Front, true)
@@ -298,7 +300,7 @@ fn search<'a, 'log>(
         call.keys.charge(comparable.count() * element.len())?;
         let matches = (0..).zip(items).filter(|(_, item)| item.name == element);
         found.extend(matches.map(|(offset, _)| from.select(ranks.clone(), offset, 1).start));
-        (done, step) = (done + step, 2 * step);
+        (done, step) = (done + step, SEARCH_STEP_MAX.min(2 * step));
     }
     found.truncate(wanted as usize);
     Ok(found)

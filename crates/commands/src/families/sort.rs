@@ -10,7 +10,7 @@ use crate::view::View;
 use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::sorted_set::Score;
-use scatterback_log::Kind;
+use scatterback_keyspace::string::Text;
 use scatterback_protocol::Slot;
 
 /// What sorting one element costs, in bytes copied.
@@ -182,11 +182,12 @@ fn look_up<'log>(
     let Some(value) = keys.get(key)? else {
         return Ok(None);
     };
-    match (arrow, Collection::of_value(keys, key, value)?) {
-        (None, _) if value.kind == Kind::String => Ok(Some(value.bytes)),
-        (Some(arrow), Some(hash)) if hash.type_of() == Type::Hash => {
-            hash.get(keys, &rest[arrow + 2..])
-        }
+    let Some(arrow) = arrow else {
+        let text = Text::of_value(keys, key, value)?;
+        return text.map(|it| it.read(keys, 0..usize::MAX)).transpose();
+    };
+    match Collection::of_value(keys, key, value)? {
+        Some(hash) if hash.type_of() == Type::Hash => hash.get(keys, &rest[arrow + 2..]),
         _ => Ok(None),
     }
 }

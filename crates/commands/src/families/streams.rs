@@ -409,7 +409,7 @@ impl Options {
         }
         let (keys, items) = (&mut call.keys, &mut stream.items);
         let may_stop_early = self.is_approximate && self.limit != Some(0) && excess > TRIM_STEP;
-        if !may_stop_early || items.is_cheap_to_keep(keys, len - excess) {
+        if !may_stop_early || items.is_cheap_to_keep(len - excess) {
             return items.remove_range(keys, 0..excess).map(|()| excess);
         }
         // What this request cannot afford is left to the next. Each step ends where a trim may.

@@ -3,9 +3,10 @@
 use super::expiry::Unit;
 use crate::arguments::{Args, Keyword, integer, pairs, parse_integer};
 use crate::decimal::Decimal;
-use crate::outcome::{NOT_A_FLOAT, Outcome, SYNTAX, error};
+use crate::outcome::{NOT_A_FLOAT, Outcome, SYNTAX, Stop, error};
 use crate::request::Call;
 use crate::view::Value;
+use scatterback_keyspace::string::{self, Text};
 use scatterback_log::Kind;
 
 /// The options of `SET`, of which `GETEX` and `MSETEX` take some.
@@ -44,8 +45,9 @@ pub fn getdel(call: &mut Call) -> Outcome {
 pub fn getex(call: &mut Call) -> Outcome {
     let options = Options::parse(&call.args[2..], &["persist"])?;
     let expires_at_ms = options.expires_at_ms(call)?;
-    if let Some(value) = reply_with_string(call)?
+    if reply_with_string(call)?.is_some()
         && options.expiry.is_some()
+        && let Some(value) = call.keys.get(call.args[1])?
         && (expires_at_ms.is_some() || value.expires_at_ms.is_some())
     {
         call.keys.put_copy(call.args[1], value, expires_at_ms);
@@ -98,10 +100,8 @@ pub fn psetex(call: &mut Call) -> Outcome {
 }
 
 pub fn delifeq(call: &mut Call) -> Outcome {
-    let equal = call
-        .keys
-        .string(call.args[1])?
-        .is_some_and(|value| value.bytes == call.args[2]);
+    let equal =
+        string::get(&mut call.keys, call.args[1])?.is_some_and(|value| value.bytes == call.args[2]);
     if equal {
         call.keys.delete(call.args[1]);
     }
@@ -112,11 +112,10 @@ pub fn delifeq(call: &mut Call) -> Outcome {
 pub fn mget(call: &mut Call) -> Outcome {
     call.reply.array(call.args.len() - 1);
     for key in &call.args[1..] {
-        let value = call
-            .keys
-            .get(key)?
-            .filter(|value| value.kind == Kind::String);
-        call.reply.optional(value.map(|value| value.bytes));
+        match string::get(&mut call.keys, key) {
+            Err(Stop::Error(_)) => call.reply.null(),
+            value => call.reply.optional(value?.map(|value| value.bytes)),
+        }
     }
     Ok(())
 }
@@ -151,47 +150,38 @@ pub fn msetex(call: &mut Call) -> Outcome {
 }
 
 pub fn strlen(call: &mut Call) -> Outcome {
-    let length = bytes(call.keys.string(call.args[1])?).len();
+    let length = open(call)?.len();
     call.reply.integer(length);
     Ok(())
 }
 
 pub fn append(call: &mut Call) -> Outcome {
-    let old = call.keys.string(call.args[1])?;
-    let new = call.keys.join(&[bytes(old), call.args[2]]);
-    replace(call, old, new);
-    call.reply.integer(new.len());
+    let mut text = open(call)?;
+    text.patch(&mut call.keys, text.len(), call.args[2])?;
+    call.reply.integer(text.len());
     Ok(())
 }
 
 pub fn getrange(call: &mut Call) -> Outcome {
-    let (start, end) = (integer(call.args[2])?, integer(call.args[3])?);
-    let string = bytes(call.keys.string(call.args[1])?);
+    let (start, end, text) = (integer(call.args[2])?, integer(call.args[3])?, open(call)?);
     let from_start =
-        |index: i64| if index < 0 { (index + string.len() as i64).max(0) } else { index } as usize;
-    let range = from_start(start)..string.len().min(from_start(end) + 1);
-    let backwards = start < 0 && end < 0 && start > end;
-    call.reply
-        .bulk(string.get(range).filter(|_| !backwards).unwrap_or_default());
+        |index: i64| if index < 0 { (index + text.len() as i64).max(0) } else { index } as usize;
+    let range = match start < 0 && end < 0 && start > end {
+        true => 0..0,
+        false => from_start(start)..from_start(end) + 1,
+    };
+    call.reply.bulk(text.read(&mut call.keys, range)?);
     Ok(())
 }
 
 pub fn setrange(call: &mut Call) -> Outcome {
     let offset =
         usize::try_from(integer(call.args[2])?).map_err(|_| error("ERR offset is out of range"))?;
-    let (old, patch) = (call.keys.string(call.args[1])?, call.args[3]);
-    if patch.is_empty() {
-        call.reply.integer(bytes(old).len());
-        return Ok(());
+    let (mut text, patch) = (open(call)?, call.args[3]);
+    if !patch.is_empty() {
+        text.patch(&mut call.keys, offset, patch)?;
     }
-    let end = offset + patch.len();
-    call.keys.check_value_size(end)?;
-    let mut new = bytes(old).to_vec();
-    new.resize(new.len().max(end), 0);
-    new[offset..end].copy_from_slice(patch);
-    let new = call.keys.keep(&new);
-    replace(call, old, new);
-    call.reply.integer(new.len());
+    call.reply.integer(text.len());
     Ok(())
 }
 
@@ -217,7 +207,7 @@ pub fn decrby(call: &mut Call) -> Outcome {
 }
 
 pub fn incrbyfloat(call: &mut Call) -> Outcome {
-    let old = call.keys.string(call.args[1])?;
+    let old = string::get(&mut call.keys, call.args[1])?;
     let number =
         Decimal::read(&mut call.keys, old.map_or(b"0", |old| old.bytes))?.ok_or(NOT_A_FLOAT)?;
     let sum =
@@ -301,7 +291,7 @@ fn store<'a>(call: &mut Call<'a, '_>, value: &'a [u8], options: Options) -> Outc
     let only_deletes = call.keys.is_past(expires_at_ms);
     let old = match options.condition {
         _ if options.get => reply_with_string(call)?,
-        Some(Condition::Equals(_)) => call.keys.string(key)?,
+        Some(Condition::Equals(_)) => string::get(&mut call.keys, key)?,
         None if !options.keeps_expiry() && !only_deletes => None,
         _ => call.keys.get(key)?,
     };
@@ -310,8 +300,7 @@ fn store<'a>(call: &mut Call<'a, '_>, value: &'a [u8], options: Options) -> Outc
         let kept = old
             .filter(|_| options.keeps_expiry())
             .and_then(|old| old.expires_at_ms);
-        call.keys
-            .put(key, Kind::String, expires_at_ms.or(kept), value);
+        string::put(&mut call.keys, key, expires_at_ms.or(kept), value)?;
     }
     Ok(met)
 }
@@ -334,12 +323,8 @@ fn store_all<'a>(
         } else {
             None
         };
-        call.keys.put(
-            key,
-            Kind::String,
-            expires_at_ms.or(old.and_then(|old| old.expires_at_ms)),
-            value,
-        );
+        let kept = old.and_then(|old| old.expires_at_ms);
+        string::put(&mut call.keys, key, expires_at_ms.or(kept), value)?;
     }
     Ok(true)
 }
@@ -358,7 +343,7 @@ fn set_expiring(call: &mut Call, unit: Unit) -> Outcome {
 }
 
 fn add(call: &mut Call, increment: i64) -> Outcome {
-    let old = call.keys.string(call.args[1])?;
+    let old = string::get(&mut call.keys, call.args[1])?;
     let sum = checked_sum(old.map_or(Ok(0), |old| integer(old.bytes))?, increment)?;
     let text = call.keys.keep(itoa::Buffer::new().format(sum).as_bytes());
     replace(call, old, text);
@@ -367,7 +352,7 @@ fn add(call: &mut Call, increment: i64) -> Outcome {
 }
 
 fn reply_with_string<'log>(call: &mut Call<'_, 'log>) -> Outcome<Option<Value<'log>>> {
-    let value = call.keys.string(call.args[1])?;
+    let value = string::get(&mut call.keys, call.args[1])?;
     call.reply.optional(value.map(|value| value.bytes));
     Ok(value)
 }
@@ -382,6 +367,8 @@ fn replace<'a>(call: &mut Call<'a, '_>, old: Option<Value>, new: &'a [u8]) {
     );
 }
 
-fn bytes(value: Option<Value<'_>>) -> &[u8] {
-    value.map_or(&[], |value| value.bytes)
+/// The string at the command's first argument.
+#[inline]
+pub fn open<'a, 'log>(call: &mut Call<'a, 'log>) -> Outcome<Text<'a, 'log>> {
+    Text::open(&mut call.keys, call.args[1])
 }

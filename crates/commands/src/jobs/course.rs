@@ -280,7 +280,11 @@ impl Job {
             final_above: replay.map(|it| it.0),
             wall_ms: request.clock.wall_ms,
             seed,
-            sizes: Sizes::of(log, shared.feature_level >= Some(FeatureLevel::RELEASE_0_3)),
+            sizes: Sizes::of(
+                log,
+                shared.feature_level >= Some(FeatureLevel::RELEASE_0_3),
+                shared.config.jobs.short_work,
+            ),
             bytes_max: shared.config.jobs.limits.bytes_of_one(),
             // A longer one could get its connection closed.
             reply_bytes_max: shared.config.buffer_bytes_max / 4 * 3,

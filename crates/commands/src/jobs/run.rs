@@ -50,6 +50,7 @@ pub struct Setting {
     first_sent_ms: Option<u64>,
     is_map_behind: bool,
     may_tie: bool,
+    may_chunk: bool,
     resp3: bool,
 }
 
@@ -91,6 +92,7 @@ impl Setting {
             first_sent_ms: call.first_sent_ms,
             is_map_behind: call.is_map_behind,
             may_tie: call.keys.may_tie,
+            may_chunk: call.keys.may_chunk,
             resp3: call.reply.resp3,
         }
     }
@@ -103,6 +105,7 @@ impl Brief {
         let (wall_ms, seed) = (self.wall_ms, self.seed);
         let mut keys = View::on_loan(self.loan, slot, self.final_above, wall_ms, seed, &arena);
         (keys.may_tie, keys.bytes_max) = (setting.may_tie, self.bytes_max);
+        keys.may_chunk = setting.may_chunk;
         let mut reply = Reply::of_at_most(self.reply_bytes_max);
         reply.resp3 = setting.resp3;
         let (mut stats, mut written) = (Stats::default(), Written::default());

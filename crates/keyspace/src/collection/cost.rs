@@ -7,6 +7,10 @@ pub const BUILD_WORK: usize = 192;
 /// A change to one item costs about as much as building a collection anew costs for this many
 /// bytes.
 pub const EDIT_IN_BYTES_BUILT: u64 = 256;
+/// The same for items that are found by name, since those share their pages' writes.
+const BATCHED_EDIT_IN_BYTES_BUILT: u64 = 64;
+/// Up to this size, building anew is also worth it for the full pages that it leaves.
+const SMALL_BYTES_MAX: u64 = 1 << 20;
 /// Fewer changes than this are always made one by one.
 pub const BATCH_MIN: u64 = 16;
 /// What any command on a collection costs, however little it finds there.
@@ -21,8 +25,6 @@ pub struct Size {
     pub of: Type,
     pub items: u64,
     pub item_bytes: u64,
-    /// A collection that is built anew must fit in one record.
-    pub record_bytes_max: usize,
 }
 
 impl Size {
@@ -44,9 +46,12 @@ impl Size {
 
     fn is_cheaper_to_build(self, edits: u64, kept: u64) -> bool {
         let kept_bytes = kept * self.average_item_bytes().max(16);
-        let fits_a_record =
-            kept_bytes * 2 * self.of.trees().len() as u64 <= self.record_bytes_max as u64;
-        edits >= BATCH_MIN && kept_bytes <= edits * EDIT_IN_BYTES_BUILT && fits_a_record
+        let has_names = !matches!(self.of, Type::List | Type::Stream);
+        let each = match has_names && kept_bytes > SMALL_BYTES_MAX {
+            true => BATCHED_EDIT_IN_BYTES_BUILT,
+            false => EDIT_IN_BYTES_BUILT,
+        };
+        edits >= BATCH_MIN && kept_bytes <= edits * each
     }
 
     fn average_item_bytes(self) -> u64 {
@@ -63,18 +68,18 @@ mod tests {
             of,
             items,
             item_bytes: items * 32,
-            record_bytes_max: 1 << 20,
         }
     }
 
     #[test]
-    fn many_edits_rebuild_a_collection_that_is_small_enough() {
+    fn many_edits_rebuild_a_collection_that_is_not_much_larger() {
         for (items, edits, rebuilds) in [
             (10, 15, false),
             (10, 16, true),
             (1_000, 124, false),
             (1_000, 125, true),
-            (20_000, 20_000, false),
+            (5_000_000, 1_000_000, false),
+            (5_000_000, 2_500_000, true),
         ] {
             let found = size(Type::Hash, items).is_cheaper_to_rebuild(edits);
             assert_eq!(found, rebuilds, "{items} {edits}");

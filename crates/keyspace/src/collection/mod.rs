@@ -23,7 +23,7 @@ use scatterback_log::Entry;
 use scatterback_probes::{Mark, Mutant};
 use std::ops::Range;
 
-pub use crate::types::Type;
+pub use crate::types::{ENTRY_OVERHEAD_BYTES, Type};
 pub use names::NameIndex;
 
 const WHOLE_BYTES_MAX: usize = 2048;
@@ -322,7 +322,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// As [`Self::put`] for each in turn. Returns how many names were new.
     pub fn put_all(&mut self, keys: &mut View<'a, 'log>, items: &[Item]) -> Outcome<u64> {
         let before = self.len();
-        if self.size(keys).is_cheaper_to_rebuild(items.len()) {
+        if self.size().is_cheaper_to_rebuild(items.len()) {
             let old: Vec<Item> = self.all(keys)?;
             let mut all = [&old, items].concat();
             keys.charge(names::remove_duplicates_work(&all))?;
@@ -347,7 +347,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// Returns how many of the names were there.
     pub fn remove_all(&mut self, keys: &mut View<'a, 'log>, names: &[&[u8]]) -> Outcome<u64> {
         let before = self.len();
-        if self.size(keys).is_cheaper_to_rebuild(names.len()) {
+        if self.size().is_cheaper_to_rebuild(names.len()) {
             keys.charge(names.len() * 2 * BUILD_WORK)?;
             let mut kept = self.all(keys)?;
             keys.charge(
@@ -393,7 +393,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         }
         let removed = ranks.end - ranks.start;
         keys.removing(|keys| {
-            if self.size(keys).is_cheaper_to_keep(len - removed) {
+            if self.size().is_cheaper_to_keep(len - removed) {
                 let mut kept = self.range(keys, 0..ranks.start)?;
                 kept.append(&mut self.range(keys, ranks.end..len)?);
                 return self.rebuild(keys, kept);
@@ -419,13 +419,13 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     }
 
     /// Whether removing all but so many neighbouring items costs no more than building those anew.
-    pub fn is_cheap_to_keep(&self, keys: &View, kept: u64) -> bool {
-        self.size(keys).is_cheaper_to_keep(kept)
+    pub fn is_cheap_to_keep(&self, kept: u64) -> bool {
+        self.size().is_cheaper_to_keep(kept)
     }
 
     /// Removes the items with other ranks than these.
     pub fn keep_range(&mut self, keys: &mut View<'a, 'log>, ranks: Range<u64>) -> Outcome {
-        if self.exists && self.size(keys).is_cheaper_to_keep(ranks.end - ranks.start) {
+        if self.exists && self.size().is_cheaper_to_keep(ranks.end - ranks.start) {
             let kept = self.range(keys, ranks)?;
             return keys.removing(|keys| self.rebuild(keys, kept));
         }
@@ -436,7 +436,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// Removes the items with these ranks, which are all different.
     pub fn remove_each(&mut self, keys: &mut View<'a, 'log>, mut ranks: Vec<u64>) -> Outcome {
         ranks.sort_unstable();
-        if self.size(keys).is_cheaper_to_rebuild(ranks.len()) {
+        if self.size().is_cheaper_to_rebuild(ranks.len()) {
             let (mut kept, mut rank) = (self.all(keys)?, 0..);
             kept.retain(|_| {
                 rank.next()
@@ -460,8 +460,25 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
 
     /// Stores a copy under another key, with the same expiry.
     pub fn copy_to(&self, keys: &mut View<'a, 'log>, key: &'a [u8]) -> Outcome {
-        let items = self.all(keys)?;
-        Collection { key, ..*self }.rebuild(keys, items)
+        let mut copy = Collection { key, ..*self };
+        // Only one that is built from its items gets the sum that the original lacks.
+        if matches!(self.shape, Shape::Paged(paged) if paged.pages.sum.is_none())
+            || !self.is_paged()
+        {
+            let items = self.all(keys)?;
+            return copy.rebuild(keys, items);
+        }
+        if let Shape::Paged(paged) = &mut copy.shape {
+            keys.check_record_size(paged.item_bytes as usize * self.of.trees().len())?;
+            keys.expect_writes(self.of.pages_for(paged.item_bytes, paged.items) as usize * 3 / 2)?;
+            let source = paged.pages;
+            paged.pages.id = Pages::create(keys, key).id;
+            keys.gather(self.of.trees(), |keys, tree| {
+                source.copy_to(keys, paged.pages, tree.root, u8::MAX)
+            })?;
+        }
+        copy.store(keys);
+        Ok(())
     }
 
     /// To be called when the key's entry is moved to another key.
@@ -665,7 +682,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     ) -> Outcome<Option<&'log [u8]>> {
         match &mut self.shape {
             Shape::Whole(items) => {
-                *items = edit.apply(keys, items);
+                *items = &edit.apply(keys, items)[1..];
                 Ok(Some(items))
             }
             Shape::Paged(paged) => {
@@ -722,6 +739,9 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         item_bytes: usize,
     ) -> Outcome {
         Mark::CollectionCutIntoPages.hit();
+        keys.expect_writes(
+            self.of.pages_for(item_bytes as u64, items.len() as u64) as usize * 9 / 8,
+        )?;
         let mut pages = Pages::create(keys, self.key);
         for tree in self.of.trees() {
             tree.build(keys, &mut pages, items)?;
@@ -751,12 +771,11 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         keys.put(self.key, kind, self.expires_at_ms, value);
     }
 
-    fn size(&self, keys: &View) -> Size {
+    fn size(&self) -> Size {
         Size {
             of: self.of,
             items: self.len(),
             item_bytes: self.item_bytes(),
-            record_bytes_max: keys.record_bytes_max(),
         }
     }
 }

@@ -167,7 +167,8 @@ impl Tree {
         edit: Edit,
     ) -> Outcome<Option<&'log [u8]>> {
         let growth = path.growth(self.order, &edit.place);
-        let mut node = Node::Leaf(edit.apply(keys, path.leaf.items));
+        let edited = edit.apply(keys, path.leaf.items);
+        let mut node = Node::Leaf(&edited[1..]);
         let mut has_shrunk = edit.new.len() < edit.place.len();
         self.sum_items(pages, &path.leaf.items[edit.place.clone()], edit.new);
         let page = (path.steps.last()).map_or(self.root, |it| it.branch.page(it.child));
@@ -180,7 +181,10 @@ impl Tree {
                 false => None,
             };
             if neighbour.is_none() && weight > 0 && node.fits(keys, most) {
-                put(keys, *pages, step.branch.page(step.child), &node);
+                match node.level() {
+                    0 => pages.put_kept_leaf(keys, page, edited),
+                    _ => put(keys, *pages, step.branch.page(step.child), &node),
+                }
                 self.add_page(pages, step.branch.page(step.child), &node);
                 for step in path.steps.iter().chain([&step]) {
                     step.count(keys, *pages, edit.gain);
@@ -447,8 +451,10 @@ impl Step<'_> {
 }
 
 impl Edit<'_> {
+    /// Returns a leaf's page: its level, and then the new items.
     pub fn apply<'a>(&self, keys: &mut View<'a, '_>, items: &[u8]) -> &'a [u8] {
         keys.join(&[
+            &[0],
             &items[..self.place.start],
             self.new,
             &items[self.place.end..],

@@ -16,13 +16,15 @@ use crate::observers::{CaptureStep, CommitKey, decision_key};
 use crate::store::{PLACE_STEP, SlotState};
 use scatterback_format::entry::{Encoded, Entry, Kind, Write};
 use scatterback_format::intent::{Intent, WriteList};
+use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{Seq, Slot, SlotRange};
 use std::sync::Arc;
 
-/// A turn appends a record of about this size, which takes a tenth of a millisecond.
-const PART_BYTES_MAX: usize = 32 << 10;
+/// A turn appends a record of about this size, which takes a tenth of a millisecond. Backups would write
+/// one of 32 KiB twice, by way of their journals.
+const PART_BYTES_MAX: usize = 48 << 10;
 /// Other writes are saved after so many such records at most, which take a disk of 100 MB/s 2 ms.
-const UNSAVED_PARTS_MAX: usize = 6;
+const UNSAVED_PARTS_MAX: usize = 4;
 
 /// A commit that may yet be decided. Dropping it before that undoes it.
 pub struct RunningCommit {
@@ -90,7 +92,7 @@ impl Log {
         let (key, runner) = ((slot, self.reserve_numbers(1).0), Arc::new(()));
         let traces = self.observers.commits.all.entry(key).or_default();
         assert!(
-            traces.intents == 0 && !traces.is_decided,
+            traces.intents == 0 && !traces.is_decided || Mutant::is_any_on(),
             "no two commits have one id"
         );
         (traces.runner, traces.collections) = (Arc::downgrade(&runner), collections);
@@ -113,6 +115,14 @@ impl Log {
     pub fn is_written_ahead(&self, slot: Slot, collection: u64) -> bool {
         let mut commits = self.observers.commits.of(slot);
         commits.any(|(_, it)| it.is_running() && it.collections.binary_search(&collection).is_ok())
+    }
+
+    /// Whether that is what the key's entry is. It takes a lookup only in a slot that has a commit.
+    pub fn is_intent(&self, slot: Slot, key: &[u8]) -> bool {
+        self.observers.commits.of(slot).next().is_some()
+            && self
+                .get(slot, key)
+                .is_some_and(|it| it.kind == Kind::Intent)
     }
 
     /// As [`Self::get`], but gives the version of an intent that counts. All of the slot must be in
@@ -213,7 +223,7 @@ impl Log {
         // After a loss, the next owner may find less than this one has, and must still see the intents.
         let is_whole = |slot| {
             let is_replaying = self.store.index().state(slot) == Some(SlotState::Replaying);
-            !is_replaying && self.gap(slot).is_none()
+            (!is_replaying || Mutant::TidyDuringReplay.is_on()) && self.gap(slot).is_none()
         };
         let mut ended = commits.all.iter().filter(|(_, it)| !it.is_running());
         let next = ended.find(|&(&(slot, _), _)| is_whole(slot));
@@ -228,7 +238,7 @@ impl Log {
     ) -> Result<WriteList, AppendError> {
         let traces = &self.observers.commits.all[&commit];
         let (mut record, mut left) = (WriteList::default(), traces.hashes.len());
-        let is_done = traces.intents == 0;
+        let is_done = traces.intents == 0 || Mutant::DropDecisionEarly.is_on() && traces.is_decided;
         assert!(is_done || left > 0, "every intent is listed");
         let lowest = left.saturating_sub(self.part_bytes().div_ceil(256));
         while !is_done && left > lowest && record.bytes() < self.part_bytes() {
@@ -253,12 +263,14 @@ impl Log {
         }
         if is_done && traces.is_decided {
             record.push(Write::tombstone(&decision_key(slot, id)));
+        } else if !is_done && !traces.is_decided {
+            Mark::CommitUndone.hit();
         }
         self.append_part(slot, &record.iter().collect::<Vec<_>>(), true)?;
         let commits = &mut self.observers.commits.all;
         let traces = commits.get_mut(&commit).expect("it was just found");
         traces.hashes.truncate(left);
-        if is_done {
+        if is_done && traces.intents == 0 {
             // They were passed over while it ran, and it may not have given them keys.
             (self.observers.orphans).add_new(slot, std::mem::take(&mut traces.collections));
             commits.remove(&commit);

@@ -692,6 +692,15 @@ impl Log {
         self.store.index().slot_sizes()
     }
 
+    /// What values and index take, and how much more clients may add (rule: room-for-failures).
+    pub fn data_and_room_bytes(&self) -> (usize, usize) {
+        let memory = self.memory();
+        (
+            memory.store.value_bytes(),
+            self.budget.room_to_grow(&memory),
+        )
+    }
+
     /// The part of [`Usage::live_bytes`] that tombstones take.
     pub fn tombstone_bytes(&self) -> usize {
         self.store.footprint().tombstone_bytes

@@ -48,6 +48,7 @@ impl Prefix {
             log.adopt(slots, epoch, SlotState::Replaying);
         }
         log.observers.orphans.forget_origins();
+        log.observers.commits.end_all();
         log.forget_settled();
 
         let unsaved = log.tail.abandon_unsaved(&mut log.store);

@@ -73,6 +73,11 @@ impl Commits {
         })
     }
 
+    /// None may be decided any more, since some of what they have appended is being undone.
+    pub fn end_all(&mut self) {
+        self.all.values_mut().for_each(|it| it.runner = Weak::new());
+    }
+
     pub fn forget_slot(&mut self, slot: Slot) {
         let of_slot = (slot, 0)..=(slot, u64::MAX);
         self.all.extract_if(of_slot, |_, _| true).for_each(drop);

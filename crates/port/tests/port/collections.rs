@@ -339,7 +339,6 @@ fn the_largest_elements_are_those_that_the_documents_name() {
     const MOST: usize = 1 << 20;
     let long_name = "n".repeat(1 << 14);
     for (command, header, other_bytes) in [
-        ("SET k %", 0, 0),
         ("RPUSH k %", 5, 0),
         ("SADD k %", 5, 0),
         ("HSET k f %", 5, 1),
@@ -361,7 +360,7 @@ fn the_largest_elements_are_those_that_the_documents_name() {
         for letter in ["a", "b", "c"] {
             let reply = send(largest + 1, letter);
             let is_explained = reply.contains(&format!("{MOST} bytes"))
-                && (header == 0 || reply.contains("element together with its header"));
+                && reply.contains("element together with its header");
             assert!(is_explained, "{command:.9}: {reply}");
             let reply = send(largest, letter);
             assert!(!reply.starts_with('-'), "{command:.9}: {reply}");

@@ -3,6 +3,7 @@
 
 mod blocking;
 mod collections;
+mod commits;
 mod departures;
 mod dumps;
 mod exactly_once;
@@ -24,6 +25,7 @@ mod rig;
 mod saving;
 mod scripts;
 mod slowlog;
+mod strings;
 mod sums;
 mod sweeping;
 mod time_limit;

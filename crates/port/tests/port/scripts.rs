@@ -53,7 +53,7 @@ fn a_script_that_is_halted_has_no_effect() {
             "ran for too long",
         ),
         ("string.rep('a', 1e9)", "too much memory"),
-        ("redis.pcall('SETRANGE', 'k', 2e6, 'a')", "exceeds maximum"),
+        ("redis.pcall('SETRANGE', 'k', 1e8, 'a')", "exceeds maximum"),
     ] {
         let script = format!(
             "redis.call('SET', 'k', 1) redis.call('SPUBLISH', 'k', 1) pcall(function() {excess} end)"

@@ -56,7 +56,7 @@ fn lose(rig: &mut Rig, lost: Range<usize>) -> Vec<String> {
 }
 
 /// Returns the keys that the check removes.
-fn check(rig: &mut Rig) -> Vec<String> {
+pub fn check(rig: &mut Rig) -> Vec<String> {
     check_for(Harm::Removed, rig)
 }
 

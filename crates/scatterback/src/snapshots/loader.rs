@@ -1,6 +1,6 @@
 //! Writes one key of an RDB file to the cluster.
 //!
-//! A collection that is too large for one request is built under a *staging key* in the same slot,
+//! A value that is too large for one request is built under a *staging key* in the same slot,
 //! and renamed when it is complete. So clients see all of a key or none of it, and a restore that is
 //! run again can take any key that exists for finished.
 //!
@@ -10,7 +10,7 @@
 use super::quoted;
 use anyhow::{Context, anyhow, bail, ensure};
 use scatterback_client::{Client, Command, Error, Reply, Slot};
-use scatterback_keyspace::collection::whole_bytes_max;
+use scatterback_keyspace::collection::{ENTRY_OVERHEAD_BYTES, Type, whole_bytes_max};
 use scatterback_keyspace::sorted_set::Score;
 use scatterback_rdb::file::KeyRecord;
 use scatterback_rdb::{self as rdb, StreamEntry, StreamId, Value};
@@ -207,18 +207,41 @@ impl Loader {
             .await?;
         ensure!(
             found == Reply::Integer(length(value) as i64)
-                || found == Reply::Integer(length_without_repeats(value) as i64),
+                || found == Reply::Integer(stored_length(value) as i64),
             "its staging key has the wrong length: another restore has taken it over"
         );
         Ok(())
     }
 }
 
-/// The size of the largest thing in a value that the cluster must store in one piece.
+/// The size of a string, or of a collection's largest element.
 pub fn largest_element(value: &Value) -> usize {
     let sizes = (0..length(value)).map(|at| element_bytes(value, at));
-    // A collection's entry or page has one more byte, for its type.
-    sizes.max().unwrap_or(0) + usize::from(!matches!(value, Value::String(_)))
+    match value {
+        Value::String(bytes) => bytes.len(),
+        // A collection's entry or page has one more byte, for its type.
+        _ => sizes.max().unwrap_or(0) + 1,
+    }
+}
+
+/// About the least memory that a node needs for a key.
+pub fn stored_bytes(key: &[u8], value: &Value, value_bytes_max: usize) -> u64 {
+    let bytes: usize = (0..length(value)).map(|at| element_bytes(value, at)).sum();
+    let of = |of: Type| match bytes > whole_bytes_max(value_bytes_max) {
+        true => of.paged_bytes(bytes as u64, length(value) as u64),
+        false => bytes as u64,
+    };
+    let bytes = match value {
+        // The zeros of a long bitmap may take no room.
+        Value::String(all) if length(value) > 1 => all.iter().filter(|&&it| it != 0).count() as u64,
+        Value::String(_) => bytes as u64,
+        Value::List(_) => of(Type::List),
+        Value::Set(_) => of(Type::Set),
+        Value::SortedSet(_) => of(Type::SortedSet),
+        Value::Hash(_) => of(Type::Hash),
+        Value::Stream(_) => of(Type::Stream),
+    };
+    ENTRY_OVERHEAD_BYTES + key.len() as u64 + bytes
 }
 
 /// Whether the last record that loads this key would fit a segment, which is four times as large as
@@ -232,6 +255,7 @@ pub fn has_room_for_key(key: &[u8], value: &Value, value_bytes_max: usize) -> bo
     let is_paged = bytes > whole_bytes_max(value_bytes_max)
         && (length(value) > 1 || bytes + COLLECTION_SPARE_BYTES > value_bytes_max);
     match value {
+        Value::String(_) if bytes > value_bytes_max => with_length(key.len()) <= value_bytes_max,
         Value::String(_) => key.len() + bytes + STRING_SPARE_BYTES <= 4 * value_bytes_max,
         // The key of a collection with pages is also the value of their anchor.
         _ if is_paged => with_length(key.len()) <= value_bytes_max,
@@ -243,9 +267,10 @@ fn with_length(bytes: usize) -> usize {
     bytes + (bytes | 1).ilog2() as usize / 7 + 1
 }
 
+/// A long string counts as a list of pieces.
 fn length(value: &Value) -> usize {
     match value {
-        Value::String(_) => 1,
+        Value::String(bytes) => bytes.len().div_ceil(BATCH_BYTES_MAX).max(1),
         Value::List(elements) | Value::Set(elements) => elements.len(),
         Value::SortedSet(members) => members.len(),
         Value::Hash(fields) => fields.len(),
@@ -253,18 +278,20 @@ fn length(value: &Value) -> usize {
     }
 }
 
-fn length_without_repeats(value: &Value) -> usize {
+/// What [`length_command`] gives, if that is not [`length`].
+fn stored_length(value: &Value) -> usize {
     match value {
         Value::Set(members) => BTreeSet::from_iter(members).len(),
         Value::SortedSet(members) => BTreeSet::from_iter(members.iter().map(|it| &it.0)).len(),
         Value::Hash(fields) => BTreeSet::from_iter(fields.iter().map(|it| &it.0)).len(),
+        Value::String(bytes) => bytes.len(),
         _ => length(value),
     }
 }
 
 fn length_command(value: &Value) -> &'static str {
     match value {
-        Value::String(_) => "EXISTS",
+        Value::String(_) => "STRLEN",
         Value::List(_) => "LLEN",
         Value::Set(_) => "SCARD",
         Value::SortedSet(_) => "ZCARD",
@@ -277,7 +304,7 @@ fn length_command(value: &Value) -> &'static str {
 fn element_bytes(value: &Value, at: usize) -> usize {
     let item = |name: usize, value: usize| with_length(name) + with_length(value);
     match value {
-        Value::String(bytes) => bytes.len(),
+        Value::String(bytes) => piece(bytes, at).len(),
         Value::List(elements) | Value::Set(elements) => item(elements[at].len(), 0),
         Value::SortedSet(members) => {
             let (name, score) = &members[at];
@@ -290,6 +317,10 @@ fn element_bytes(value: &Value, at: usize) -> usize {
             item(size_of::<StreamId>(), bytes.sum())
         }
     }
+}
+
+fn piece(string: &[u8], at: usize) -> &[u8] {
+    string.chunks(BATCH_BYTES_MAX).nth(at).unwrap_or_default()
 }
 
 fn batch_from(value: &Value, start: usize, elements_max: usize) -> Range<usize> {
@@ -305,7 +336,9 @@ fn additions(key: &str, value: &Value, batch: Range<usize>) -> Vec<Command> {
     let command = |name| Command::write(name, key);
     let with_pair = |command: Command, (name, value): &(_, _)| command.arg(name).arg(value);
     match value {
-        Value::String(_) => Vec::new(),
+        Value::String(bytes) => batch
+            .map(|at| command("APPEND").arg(piece(bytes, at)))
+            .collect(),
         Value::List(elements) => vec![elements[batch].iter().fold(command("RPUSH"), Command::arg)],
         Value::Set(members) => vec![members[batch].iter().fold(command("SADD"), Command::arg)],
         Value::SortedSet(members) => {

@@ -13,6 +13,7 @@
 
 mod lanes;
 mod leftovers;
+mod limits;
 mod loader;
 mod manifest;
 pub mod restore;

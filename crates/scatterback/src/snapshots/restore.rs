@@ -1,7 +1,8 @@
 //! `scatterback restore`. It reads its files twice: first to check all of them, and then to load.
 
 use super::lanes::Lanes;
-use super::loader::{Loaded, Loader, has_room_for_key, largest_element};
+use super::limits::{Limits, check_room};
+use super::loader::{Loaded, Loader, has_room_for_key, largest_element, stored_bytes};
 use super::manifest::{Source, format_checksum};
 use super::{ClusterFlags, progress_bar, quoted};
 use anyhow::{Context, bail, ensure};
@@ -14,7 +15,9 @@ use scatterback_client::{Client, Command, Reply, Slot};
 use scatterback_commands::{glob, has_too_many_fields};
 use scatterback_format::entry::KEY_BYTES_MAX;
 use scatterback_proxy::UnfinishedMoves;
+use scatterback_rdb::Value;
 use scatterback_rdb::file::{FileReader, KeyRecord, Record};
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::path::PathBuf;
@@ -46,6 +49,7 @@ pub struct Flags {
 struct Selector<'f> {
     pattern: Option<&'f [u8]>,
     value_bytes_max: usize,
+    string_bytes_max: usize,
 }
 
 enum Choice<'v> {
@@ -63,15 +67,19 @@ struct Counts {
     existing: u64,
     expired: u64,
     failed: u64,
+    /// The memory that the wanted keys need.
+    slot_bytes: BTreeMap<Slot, u64>,
 }
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
     const UNCHANGED: &str = "nothing was restored";
     let files = open_all(&flags.paths).context(UNCHANGED)?;
     let (runtime, client) = flags.cluster.connect()?;
+    let limits = runtime.block_on(Limits::of_each_node(&client))?;
     let selector = Selector {
         pattern: flags.pattern.as_ref().map(|it| it.as_encoded_bytes()),
-        value_bytes_max: runtime.block_on(value_bytes_max(&client))?,
+        value_bytes_max: limits[0].value_bytes_max,
+        string_bytes_max: limits[0].string_bytes_max,
     };
     let bytes = files.iter().map(|(_, file)| file.len() as u64).sum();
     let template = "{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left";
@@ -92,6 +100,10 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         With --skip-unsupported, the others are loaded"
     );
     if flags.dry_run {
+        // A node that does not answer may have the room that is lacking.
+        if limits.len() == client.nodes().len() {
+            check_room(&limits, &counts.slot_bytes)?;
+        }
         println!("The files are sound, and have {wanted} keys to load.");
         return Ok(());
     }
@@ -135,21 +147,6 @@ fn open_all(paths: &[PathBuf]) -> anyhow::Result<Vec<(Source, Mmap)>> {
         files.push((source, mapped));
     }
     Ok(files)
-}
-
-async fn value_bytes_max(client: &Client) -> anyhow::Result<usize> {
-    let mut failure = String::from("it has no nodes");
-    for node in client.nodes() {
-        let question = Command::keyless("CONFIG").arg("GET").arg("value-bytes-max");
-        match client.call_node(node, question).await {
-            Ok(Reply::Array(pair)) if let Some(bytes) = pair.get(1).and_then(Reply::as_integer) => {
-                return Ok(bytes as usize);
-            }
-            Ok(_) => bail!("{node} is not a node of Scatterback"),
-            Err(error) => failure = error.to_string(),
-        }
-    }
-    bail!("the cluster does not answer: {failure}")
 }
 
 /// Keys that have expired by this are left out. Only a script's `TIME` is refused by a node in doubt.
@@ -198,7 +195,11 @@ fn check(
             moves.note(record);
         }
         match selector.choose(record) {
-            Choice::Load(_) => counts.wanted += 1,
+            Choice::Load(KeyRecord { key, value, .. }) => {
+                let bytes = value.map_or(0, |it| stored_bytes(&key, &it, selector.value_bytes_max));
+                *counts.slot_bytes.entry(Slot::of(&key)).or_default() += bytes;
+                counts.wanted += 1;
+            }
             Choice::Unwanted => {}
             Choice::Misfit(why) => {
                 counts.misfits += 1;
@@ -276,12 +277,16 @@ impl Selector<'_> {
             return Choice::Unwanted;
         }
         let has_room = |value| has_room_for_key(&record.key, value, self.value_bytes_max);
+        let most = match record.value {
+            Ok(Value::String(_)) => self.string_bytes_max,
+            _ => self.value_bytes_max,
+        };
         let why = match record.value.as_ref().map(largest_element) {
             Err(what) => format!("{what} are not supported"),
             Ok(_) if record.database != 0 => format!("it is in database {}", record.database),
             Ok(_) if record.key.len() > KEY_BYTES_MAX => "the key is too long".into(),
-            Ok(bytes) if bytes > self.value_bytes_max => {
-                let most = ByteSize(self.value_bytes_max as u64);
+            Ok(bytes) if bytes > most => {
+                let most = ByteSize(most as u64);
                 format!("it has a string or an element of {bytes} bytes, and the limit is {most}")
             }
             Ok(_) if is_of_a_move => return Choice::Unwanted,

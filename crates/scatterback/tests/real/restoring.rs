@@ -108,6 +108,26 @@ fn the_receipts_of_a_restore_take_little_memory_beside_its_keys() {
 }
 
 #[test]
+fn a_dry_run_fails_if_the_keys_or_those_of_one_slot_cannot_fit() {
+    for (tags, keys, verdict) in [
+        (999, 150, "have 150 keys to load"),
+        (999, 600, "this cluster can hold"),
+        (1, 170, "on one node"),
+    ] {
+        let settings = Settings {
+            memory_bytes: 32 << 20,
+            segment_bytes: 1 << 20,
+            ..Settings::default()
+        };
+        let key = |it: usize| (format!("{{{}}}{it}", it % tags), None, text(200_000));
+        let target = Target::start((0..keys).map(key), settings);
+        let (code, said) = run(&mut target.restore(&["--dry-run"]));
+        assert!(said.contains(verdict), "{said}");
+        assert_eq!(run(&mut target.restore(&[])).0, code);
+    }
+}
+
+#[test]
 fn whatever_passes_the_check_is_loaded() {
     let fields = (0..65_534).map(|it| (blob(format!("f{it}")), blob(it.to_string())));
     let mut keys = vec![("fields".into(), stream(fields.collect()))];

@@ -99,7 +99,7 @@ fn a_file_from_valkey_is_restored_without_overwriting_and_only_if_all_of_it_can_
         "XADD grouped 1-1 a b",
         "XGROUP CREATE grouped group 0",
         "XREADGROUP GROUP group reader STREAMS grouped >",
-        "SETRANGE long 2000000 x",
+        "SETRANGE long 67108864 x",
         "SELECT 3",
         "SET elsewhere 1",
         "SAVE",
@@ -297,6 +297,9 @@ fn write_every_type(client: &mut impl ConnectionLike) {
                 .arg(key("string"))
                 .arg(&b"\0\xff\r\n".repeat(size.min(4000) as usize)[..]),
         );
+        for bit in [size, 1000 * size] {
+            send(cmd("SETBIT").arg(key("bitmap")).arg(bit).arg(1));
+        }
         send(cmd("SET").arg(key("number")).arg(-(size as i64)));
         for name in ["hash", "numbers", "stream", "number"] {
             send(cmd("PEXPIREAT").arg(key(name)).arg(FAR_FUTURE_MS + size));

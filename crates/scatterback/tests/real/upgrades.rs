@@ -455,7 +455,7 @@ fn archived_settings() -> Settings {
 
 /// Pairs of a write and a read that shows its effect, for every kind of entry and of value. A
 /// collection is stored in one way while it is small, and in another once it is large.
-fn samples() -> Vec<(String, String)> {
+fn samples(level: u16) -> Vec<(String, String)> {
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis();
     let once = &*format!("ONCE client 1 0 {now_ms} INCRBY once 5");
     let single = [
@@ -492,6 +492,12 @@ fn samples() -> Vec<(String, String)> {
             samples.extend((0..size).map(item));
         }
     }
+    if level >= 6 {
+        // A string in chunks, and a commit with intents and a decision.
+        let pairs = String::from_iter((0..5000).map(|it| format!(" {{many}}{it} {it}")));
+        samples.push(("SETBIT bitmap 40000000 1".into(), "BITPOS bitmap 1".into()));
+        samples.push((format!("MSET{pairs}"), "MGET {many}0 {many}4999".into()));
+    }
     samples
 }
 
@@ -513,7 +519,7 @@ fn record_cluster(level: u16, archive: &Path) -> Home {
             .step_by(25)
             .map(|it| format!("GETRANGE key:{it} -9 -1")),
     );
-    for (write, read) in samples() {
+    for (write, read) in samples(level) {
         match ask(&mut client, &write) {
             // A release is asked only for the types that it has.
             Err(error) if error.to_string().contains("unknown command") => continue,

@@ -4,6 +4,7 @@
 mod bystanders;
 mod calm;
 mod clocks;
+mod commits;
 mod coordinators_away;
 mod drains;
 mod ends;

@@ -3,8 +3,8 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
 use crate::{
-    clocks, ends, events, exits, handovers, hidden_pauses, jobs, late, limits, losses, messages,
-    old_stores, on_demand, pulses, racks, room, second_ends, stranded, torn, woken,
+    clocks, commits, ends, events, exits, handovers, hidden_pauses, jobs, late, limits, losses,
+    messages, old_stores, on_demand, pulses, racks, room, second_ends, stranded, torn, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -112,6 +112,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         IgnoreAuthor => woken::inherited_segments_are_searched_on_demand,
         WriteIgnoresReservation => return Some((jobs::setup, jobs::write_meets_a_job)),
         ExpireReserved => return Some((jobs::setup, jobs::key_expires_under_a_job)),
+        UnfetchedDecisionIsAbsent | TidyDuringReplay | DropDecisionEarly | SweepWrittenAhead => {
+            return Some((commits::setup, commits::master_dies_at_each_step));
+        }
         KeepTornCollections => torn::collection_is_torn,
         ServeTornTransactions => torn::transactions_are_scattered_and_torn,
         ChangeDropsTies => torn::half_of_a_transfer_is_changed_and_the_other_is_lost,

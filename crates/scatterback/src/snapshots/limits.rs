@@ -1,0 +1,85 @@
+//! What a cluster can hold, as its nodes tell it.
+
+use anyhow::{bail, ensure};
+use bytesize::ByteSize;
+use futures_util::future::join_all;
+use scatterback_client::{Client, Command, Reply, Slot};
+use std::collections::BTreeMap;
+
+/// Those of one node. A node of release 0.2.0 does not say how much data it has room for.
+pub struct Limits {
+    pub value_bytes_max: usize,
+    pub string_bytes_max: usize,
+    capacity_bytes: u64,
+    /// This leaves out the room that is kept for failures.
+    data_bytes_max: u64,
+    data_bytes_free: u64,
+}
+
+impl Limits {
+    /// Of those that answer, which are at least one.
+    pub async fn of_each_node(client: &Client) -> anyhow::Result<Vec<Limits>> {
+        let question = || Command::keyless("CONFIG").arg("GET").arg("*");
+        let nodes = client.nodes();
+        let replies = join_all(nodes.iter().map(|&node| client.call_node(node, question()))).await;
+        let (mut all, mut failure) = (Vec::new(), String::from("it has no nodes"));
+        for (node, reply) in nodes.iter().zip(replies) {
+            match reply.map(Limits::parse) {
+                Ok(Some(limits)) => all.push(limits),
+                Ok(None) => bail!("{node} is not a node of Scatterback"),
+                Err(error) => failure = error.to_string(),
+            }
+        }
+        ensure!(!all.is_empty(), "the cluster does not answer: {failure}");
+        Ok(all)
+    }
+
+    fn parse(reply: Reply) -> Option<Limits> {
+        let Reply::Array(settings) = reply else {
+            return None;
+        };
+        let number = |name: &str| {
+            let mut pairs = settings.as_chunks().0.iter();
+            let [_, value] = pairs.find(|[it, _]| *it == Reply::Bytes(name.into()))?;
+            u64::try_from(value.as_integer()?).ok()
+        };
+        let (value_bytes_max, capacity_bytes) = (number("value-bytes-max")?, number("maxmemory")?);
+        Some(Limits {
+            value_bytes_max: value_bytes_max as usize,
+            string_bytes_max: number("string-bytes-max").unwrap_or(value_bytes_max) as usize,
+            capacity_bytes,
+            data_bytes_max: number("data-bytes-max").unwrap_or(capacity_bytes),
+            data_bytes_free: number("data-bytes-free").unwrap_or(capacity_bytes),
+        })
+    }
+}
+
+/// Fails if keys that need so much memory in each slot would not fit even if the cluster were empty.
+pub fn check_room(nodes: &[Limits], slot_bytes: &BTreeMap<Slot, u64>) -> anyhow::Result<()> {
+    let total = |of: fn(&Limits) -> u64| ByteSize(nodes.iter().map(of).sum());
+    let (most, free) = (
+        total(|it| it.data_bytes_max),
+        total(|it| it.data_bytes_free),
+    );
+    let needed = ByteSize(slot_bytes.values().sum());
+    ensure!(
+        needed <= most,
+        "the files are sound, but their keys need at least {needed} of memory, \
+        and this cluster can hold {most}"
+    );
+    let largest = ByteSize(nodes.iter().map(|it| it.capacity_bytes).max().unwrap_or(0));
+    for (slot, needed) in slot_bytes.iter().map(|(slot, &it)| (slot, ByteSize(it))) {
+        ensure!(
+            needed <= largest,
+            "the files are sound, but the keys of slot {slot} need at least {needed} on one node, \
+            and the largest can hold {largest}"
+        );
+    }
+    if needed > free {
+        println!(
+            "The keys need at least {needed}, and {free} is free. \
+            They will load only if enough of them are in the cluster already."
+        );
+    }
+    Ok(())
+}
