@@ -113,7 +113,7 @@ fn a_transaction_does_not_run_unguarded_because_its_watch_was_refused() {
 
 #[test]
 fn nor_does_it_after_a_watch_of_two_slots_or_of_too_much() {
-    let long = "k".repeat(9_000_000);
+    let long = "k".repeat(80_000_000);
     let many = [vec!["WATCH"], vec!["k"; 200_000]].concat();
     for (request, outcome) in [
         (encode(&["WATCH", "k", "other"]), FAILED),
