@@ -140,6 +140,9 @@ pub struct PulseStatus {
     /// The least silence that a verdict now needs, because suspects have kept coming back.
     #[n(3)]
     pub patience: Duration,
+    /// Pulses reach it. They do not where datagrams are blocked, or below feature level 6.
+    #[n(4)]
+    pub is_heard: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize)]

@@ -30,6 +30,7 @@ impl Snapshot for (Option<Status>, StoreStatus) {
         metrics.gauge("nodes_shunned", summary.shunned.len(), "Nodes that get no slots, since they lose packets or keep falling silent");
         metrics.gauge("nodes_hot", summary.hot_nodes.len(), "Nodes with far more requests than the mean");
 
+        metrics.gauge("pulses_heard", status.pulse.is_heard, "Whether nodes' pulses reach it; without them a silent failure takes the whole failure timeout");
         metrics.counter("pulses_missed", status.pulse.missed, "Times that two nodes have missed the pulse of a third");
         metrics.counter("pulses_stopped", status.pulse.stopped, "Those that lasted long enough for the node to be declared dead");
         metrics.counter("pulses_returned", status.pulse.returned, "Those of them in which the node was back within the failure timeout");

@@ -222,7 +222,8 @@ impl Detector {
         }
         (contact.health, contact.is_rejoining) =
             (incarnation.map(|(_, health)| health), incarnation.is_none());
-        if self.probes.remove(&node).is_some() {
+        // A later process at its address may answer, and is no reason to probe all over again.
+        if !turn.pulses.is_suspect(contact.log) && self.probes.remove(&node).is_some() {
             Mark::SuspectWasAlive.hit();
         }
     }

@@ -77,6 +77,7 @@ impl Pulses {
     pub fn status(&self, now: Time) -> PulseStatus {
         PulseStatus {
             patience: self.patience(now),
+            is_heard: self.standing.hears_nodes,
             ..self.counts
         }
     }

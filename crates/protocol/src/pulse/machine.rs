@@ -148,6 +148,7 @@ impl Pulse {
         };
         let too_lossy = own_loss.map(|own| LOSSY.max(Loss(own.0.saturating_mul(LOSSIER))));
         Standing {
+            hears_nodes: (self.links.values()).any(|it| it.log.and(it.loss()).is_some()),
             is_lossy: own_loss >= Some(LOSSY),
             loss: own_loss.unwrap_or_default().rounded(),
             silent_leader: leader_if(&|it| it.has_stopped(self.limit(it))),
@@ -172,5 +173,76 @@ impl Pulse {
 impl PulseOrder {
     fn heeds(&self, log: Option<LogId>) -> bool {
         self.log.is_none() || log.is_none_or(|log| self.living.contains(&log))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLUSTER: ClusterId = ClusterId(1);
+    const PARTNER: Addr = Addr::new(
+        std::net::IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 2)),
+        1,
+    );
+    const BEAT: Beat = Beat {
+        log: Some(LogId(2)),
+        number: 1,
+        interval: Duration::from_millis(10),
+        is_chosen: true,
+        is_echo: true,
+        link_loss: Loss(0),
+        own_loss: Loss(0),
+    };
+
+    /// A node hears this one beat. Returns when it makes its first two reports, in ms, if its third
+    /// beat is so late.
+    fn reports_after(beat: Beat, cluster: ClusterId, late_ms: u64) -> Vec<u64> {
+        let (mut pulse, mut out) = (Pulse::new(Timing::default(), false), Vec::new());
+        pulse.obey(PulseOrder {
+            cluster: CLUSTER,
+            log: Some(LogId(1)),
+            living: vec![LogId(1), LogId(2)],
+            coordinators: vec![([10, 0, 0, 9], 1).into()],
+            ..PulseOrder::default()
+        });
+        pulse.hear(PARTNER, cluster, PulseMessage::Beat(beat), &mut out);
+        let (mut now, mut times) = (Time(0), Vec::new());
+        for number in 1..200 {
+            pulse.beat(now, &mut out);
+            if out
+                .drain(..)
+                .any(|it| matches!(it.1, PulseMessage::Missed(_)))
+            {
+                times.push(now.0 / 1_000_000);
+            }
+            now = pulse.due() + Duration::from_millis(late_ms * u64::from(number == 2));
+        }
+        assert!(pulse.links.is_empty());
+        times.into_iter().take(2).collect()
+    }
+
+    #[test]
+    fn when_a_partner_is_reported() {
+        #[rustfmt::skip]
+        let cases: [(_, _, &[u64]); 8] = [
+            ("the usual case", BEAT, &[30, 50]),
+            ("it has slowed down", Beat { interval: BEAT.interval * 4, ..BEAT }, &[120, 200]),
+            ("the link is lossy", Beat { link_loss: Loss::percent(10), ..BEAT }, &[60, 100]),
+            ("nonsense", Beat { interval: Duration::MAX, link_loss: Loss(u32::MAX), ..BEAT }, &[210, 350]),
+            ("it has never heard this node", Beat { is_echo: false, ..BEAT }, &[]),
+            ("neither has chosen the other", Beat { is_chosen: false, ..BEAT }, &[]),
+            ("it is dead", Beat { log: Some(LogId(3)), ..BEAT }, &[]),
+            ("it is a coordinator", Beat { log: None, ..BEAT }, &[]),
+        ];
+        for (case, beat, expected) in cases {
+            assert_eq!(reports_after(beat, CLUSTER, 0), expected, "{case}");
+        }
+        assert!(reports_after(BEAT, ClusterId(2), 0).is_empty());
+    }
+
+    #[test]
+    fn an_observer_that_was_late_begins_to_count_anew_and_more_slowly() {
+        assert_eq!(reports_after(BEAT, CLUSTER, 980), [1059, 1099]);
     }
 }

@@ -20,6 +20,7 @@ mod pace;
 mod partners;
 
 pub use machine::Pulse;
+pub use pace::MISSES;
 
 use crate::message::Datagram;
 use crate::{Addr, ClusterId, LogId};
@@ -104,6 +105,8 @@ pub struct PulseOrder {
 /// From a pulse to its own node or coordinator, whenever it changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Standing {
+    /// Some node's pulse has lately arrived.
+    pub hears_nodes: bool,
     /// Most of this process's links lose so much that others' silence means little.
     pub is_lossy: bool,
     /// What most of them lose, to the nearest percent.

@@ -81,3 +81,58 @@ fn distance(one: NodeId, other: NodeId) -> u64 {
     let mixed = (pair ^ pair >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::{Duty, Profile};
+    use crate::{FeatureLevels, LogId};
+    use std::collections::BTreeSet;
+
+    /// All links among these nodes, in both directions.
+    fn links(nodes: std::ops::Range<u32>, rack: fn(u32) -> u32) -> BTreeSet<(u32, u32)> {
+        let members = Vec::from_iter(nodes.map(|id| Member {
+            id: NodeId(id),
+            profile: Profile {
+                name: id.to_string(),
+                machine: id.to_string(),
+                peer_addr: ([10, 0, 0, 1], id as u16).into(),
+                client_addr: ([10, 0, 0, 2], id as u16).into(),
+                memory_bytes: 0,
+                starts_empty: false,
+                feature_levels: FeatureLevels::OF_THIS_BUILD,
+                rack: Some(rack(id).to_string()),
+            },
+            nonce: 0,
+            log: LogId(id.into()),
+            up: true,
+            duty: Duty::Full,
+            is_disk_low: false,
+            is_disk_failed: false,
+        }));
+        let (up, mut links) = (Vec::from_iter(&members), BTreeSet::new());
+        for me in &members {
+            for other in choose(&up, Some(me), PARTNERS) {
+                links.extend([(me.id.0, other.id.0), (other.id.0, me.id.0)]);
+            }
+        }
+        links
+    }
+
+    #[test]
+    fn each_of_a_thousand_nodes_has_a_few_partners_whatever_the_racks() {
+        let racks: [fn(u32) -> u32; 4] = [|_| 0, |id| id % 3, |id| id / 40, |id| id.min(1)];
+        for links in racks.map(|rack| links(0..1000, rack)) {
+            let mut counts = (0..1000).map(|id| links.range((id, 0)..(id + 1, 0)).count());
+            assert!(counts.all(|it| (PARTNERS..CANDIDATES * 2).contains(&it)));
+            assert!(links.len() < 5500, "{}", links.len());
+        }
+    }
+
+    #[test]
+    fn partners_are_in_other_zones_and_a_death_changes_few() {
+        let [before, after] = [0..300, 1..300].map(|nodes| links(nodes, |id| id % 3));
+        assert!(before.iter().all(|(one, other)| one % 3 != other % 3));
+        assert!(after.difference(&before).count() <= 20);
+    }
+}

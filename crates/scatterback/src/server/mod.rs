@@ -31,8 +31,8 @@ struct Common {
     /// --peer-addr
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     advertise_peer_addr: Option<Addr>,
-    /// How long a node may be silent before it is declared dead. Give every node and coordinator
-    /// the same value
+    /// How long a node may be silent before it is declared dead. If its pulse stops too, a seventh
+    /// of this is enough. Give every node and coordinator the same value
     #[arg(long, value_name = "TIME", default_value = "350ms", value_parser = flags::failure_timeout)]
     failure_timeout: Duration,
     /// This process's folder of certificates, from `scatterback certs`. With it, every connection

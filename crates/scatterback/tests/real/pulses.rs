@@ -41,6 +41,7 @@ fn a_node_that_stands_still_is_soon_declared_dead_with_and_without_tls() {
         let counts = cluster.status().unwrap().pulse;
         cluster.resume("node-0").unwrap();
         assert!(took < LIMIT, "{took:?}");
+        assert!(counts.is_heard);
         assert_eq!((counts.stopped, counts.returned), (1, 0));
         eventually("its return is counted", || {
             let counts = cluster.status().unwrap().pulse;

@@ -1,13 +1,13 @@
 //! The order of one client's writes, when it gives up or is refused (rule: no-late-writes)
 //! (rule: refusals-are-not-overtaken).
 
-use crate::stage::{SECOND, Stage, Subject, play};
+use crate::stage::{SECOND, Stage, Subject, play, play_with};
 use scatterback_protocol::late::Stamp;
 use scatterback_protocol::{Slot, Time};
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::Id;
 use scatterback_sim::world::process::Step;
-use scatterback_sim::{Promise, World};
+use scatterback_sim::{Promise, Setup, World};
 use std::time::Duration;
 
 const MS: Duration = Duration::from_millis(1);
@@ -170,6 +170,15 @@ pub fn clients_hang_up_and_write_again(world: &mut World) {
 #[test]
 fn what_a_client_leaves_behind_replaces_nothing_that_it_writes_next() {
     play(6, clients_hang_up_and_write_again);
+    play_with(without_pulses, clients_hang_up_and_write_again);
+}
+
+/// A paused master then mostly lives to read what has piled up.
+pub fn without_pulses(seed: u64) -> Setup {
+    Setup {
+        blocks_datagrams: true,
+        ..Setup::plain(seed, 6)
+    }
 }
 
 /// A stock library sends again what was refused.

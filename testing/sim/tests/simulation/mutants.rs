@@ -251,7 +251,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         RunLateWrites => late::write_is_overtaken_at_its_master,
         IgnoreEarlierOwner => late::write_is_overtaken_before_a_crash,
         ForgetOldWrites => late::write_is_overtaken_long_ago,
-        OvertakeDeparted => late::clients_hang_up_and_write_again,
+        OvertakeDeparted => {
+            return Some((late::without_pulses, late::clients_hang_up_and_write_again));
+        }
         OvertakeRefused => late::pipeline_meets_a_slow_replay,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
         _ => return None,

@@ -173,6 +173,31 @@ fn a_lossy_coordinator_condemns_nobody_and_gives_way_for_good() {
     });
 }
 
+/// The coordinator's side has too few machines to recover anyone.
+#[test]
+fn a_coordinator_that_is_cut_off_with_a_few_nodes_condemns_none_of_the_rest() {
+    for few in [&[0, 1][..], &[0, 1, 2]] {
+        play_with(setup, |world| {
+            world.isolate(&[few, &[world.active_coordinator()]].concat(), FOREVER);
+            expect_deaths(world, few, 40..120);
+            world.run_for(SECOND * 10);
+            assert_eq!(world.observer.deaths.len(), few.len());
+        });
+    }
+}
+
+#[test]
+fn machines_that_fail_one_after_another_are_each_noticed_in_time() {
+    for gap_ms in (10..100).step_by(10) {
+        play_with(setup, |world| {
+            world.cut_power(0);
+            world.run_for(MS * gap_ms);
+            world.cut_power(1);
+            expect_deaths(world, &[0, 1], 35..65);
+        });
+    }
+}
+
 #[test]
 fn a_standby_that_was_briefly_cut_off_does_not_take_over() {
     play_with(setup, |world| {
