@@ -44,7 +44,8 @@ fn run(
     calls: &Sender<Addr>,
     results: &Results,
 ) {
-    let mut pulse = Pulse::new(timing, sys::yields_cpu());
+    sys::go_first();
+    let mut pulse = Pulse::new(timing);
     let (mut inputs, mut out) = (Vec::new(), Vec::new());
     let mut called: HashMap<Addr, Time> = HashMap::new();
     loop {

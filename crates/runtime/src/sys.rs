@@ -72,11 +72,13 @@ pub fn yield_cpu() {
     rustix::process::nice(NICENESS).ok();
 }
 
-/// Whether this thread, or the one that started it, has called [`yield_cpu`].
+/// Gives this thread the lowest real-time priority, so that it waits for no ordinary thread. Without
+/// root or a limit on such priorities above 0, this does nothing.
 #[expect(unsafe_code)]
-pub fn yields_cpu() -> bool {
-    // SAFETY: it takes no pointer.
-    unsafe { libc::sched_getscheduler(0) == libc::SCHED_BATCH }
+pub fn go_first() {
+    let lowest = libc::sched_param { sched_priority: 1 };
+    // SAFETY: the parameter outlives the call.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO, &raw const lowest) };
 }
 
 /// Asks the scheduler for short turns on a core, for this thread and those that it starts. Where

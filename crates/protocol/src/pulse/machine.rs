@@ -12,7 +12,6 @@ const LOSSY: Loss = Loss::percent(5);
 const LINKS_MIN: usize = 3;
 /// A standby replaces a lossy coordinator only if that loses so many times as much as it does.
 const LOSSIER: u32 = 4;
-const CROWDED_SLOWNESS: u32 = 4;
 
 /// Its driver sleeps until a beat is due, hands over all that has arrived, and calls
 /// [`beat`](Pulse::beat). So the thread is woken once for each beat, and not for each datagram.
@@ -30,15 +29,11 @@ pub struct Pulse {
 type Datagrams = Vec<(Addr, PulseMessage)>;
 
 impl Pulse {
-    /// A process that knows that it shares its core with many others begins slowly, and stays so.
-    pub fn new(timing: Timing, is_crowded: bool) -> Pulse {
+    pub fn new(timing: Timing) -> Pulse {
         Pulse {
             timing,
             order: PulseOrder::default(),
-            pace: Pace::new(
-                timing,
-                timing.pulse() * if is_crowded { CROWDED_SLOWNESS } else { 1 },
-            ),
+            pace: Pace::new(timing),
             number: 0,
             links: BTreeMap::new(),
             has_heard_any: false,
@@ -198,7 +193,7 @@ mod tests {
     /// A node hears this one beat. Returns when it makes its first two reports, in ms, if its third
     /// beat is so late.
     fn reports_after(beat: Beat, cluster: ClusterId, late_ms: u64) -> Vec<u64> {
-        let (mut pulse, mut out) = (Pulse::new(Timing::default(), false), Vec::new());
+        let (mut pulse, mut out) = (Pulse::new(Timing::default()), Vec::new());
         pulse.obey(PulseOrder {
             cluster: CLUSTER,
             log: Some(LogId(1)),

@@ -14,17 +14,15 @@ pub struct Pace {
     lateness: Peak,
     due: Time,
     interval: Duration,
-    shortest: Duration,
 }
 
 impl Pace {
-    pub fn new(timing: Timing, shortest: Duration) -> Pace {
+    pub fn new(timing: Timing) -> Pace {
         Pace {
             timing,
             lateness: Peak::default(),
             due: Time::NEVER,
-            interval: shortest,
-            shortest,
+            interval: timing.pulse(),
         }
     }
 
@@ -43,7 +41,7 @@ impl Pace {
         // One long pause, as when a guest is moved, says little about the next.
         (self.lateness).add(lateness.min(self.interval * 2), now, half_life);
         let longest = self.timing.failure_timeout / MISSES;
-        self.interval = (self.lateness.get(now, half_life)).clamp(self.shortest, longest);
+        self.interval = (self.lateness.get(now, half_life)).clamp(self.timing.pulse(), longest);
         self.due = now + self.interval;
         is_late
     }
@@ -62,7 +60,7 @@ mod tests {
 
     #[test]
     fn it_slows_down_while_it_is_late_and_speeds_up_again() {
-        let mut pace = Pace::new(Timing::default(), Timing::default().pulse());
+        let mut pace = Pace::new(Timing::default());
         pace.beat(Time(0));
         assert_eq!(interval_ms_after(&mut pace, 2, 100), 10);
         assert_eq!(interval_ms_after(&mut pace, 5000, 1), 20);

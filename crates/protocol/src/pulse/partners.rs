@@ -109,6 +109,7 @@ mod tests {
             duty: Duty::Full,
             is_disk_low: false,
             is_disk_failed: false,
+            trust: Default::default(),
         }));
         let (up, mut links) = (Vec::from_iter(&members), BTreeSet::new());
         for me in &members {
@@ -125,7 +126,10 @@ mod tests {
         for links in racks.map(|rack| links(0..1000, rack)) {
             let mut counts = (0..1000).map(|id| links.range((id, 0)..(id + 1, 0)).count());
             assert!(counts.all(|it| (PARTNERS..CANDIDATES * 2).contains(&it)));
-            assert!(links.len() < 5500, "{}", links.len());
+            assert!(
+                links.len() < 1000 * PARTNERS * 3 / 2,
+                "most choices are mutual"
+            );
         }
     }
 

@@ -254,6 +254,7 @@ mod tests {
     #[test]
     fn the_pulse_shares_the_peer_port_and_gets_only_its_own_datagrams() {
         let (mut sender, mut port) = (socket(None, None), socket(None, None));
+        SockRef::from(&port.socket).set_reuse_port(true).unwrap();
         let mut pulse = Datagrams::for_pulse((port.addr, port.addr), None).unwrap();
         for (message, expected) in [
             (PulseMessage::Check(LogId(1)).into(), (0, 1)),

@@ -125,8 +125,8 @@ pub struct Flags {
     /// crash, the node's keys then wait until its lease has run out
     #[arg(long)]
     no_watcher: bool,
-    /// Give way to other processes, such as clients and coordinators. This is for test machines
-    /// that run many nodes on each core
+    /// Give way to other processes, such as clients and coordinators, and send no pulse. This is for
+    /// test machines that run many nodes on each core
     #[arg(long)]
     yield_cpu: bool,
     /// Clients must authenticate as one of these users. `scatterback add-user` writes the file
@@ -276,10 +276,14 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         .with_clients(flags.client_addr, |node| node.clients())?
         .with_signals()?
         .with_datagrams(listen, addr, peer_tls.as_ref())
-        .with_pulse(listen, addr, peer_tls.as_ref())
-        .with_tls(peer_tls, client_tls)
+        .with_tls(peer_tls.clone(), client_tls)
         .with_spinning(spinning)
         .with_page_worker(!flags.yield_cpu);
+    // Among a thousand nodes on one machine, even slow pulses take a tenth of the cores
+    // (journal/pulse.md).
+    if !flags.yield_cpu {
+        driver = driver.with_pulse(listen, addr, peer_tls.as_ref());
+    }
     common
         .monitor
         .start(&mut driver, |node| node.report(clock::now()), None)?;

@@ -22,7 +22,7 @@ impl PulseThread {
         // Processes that start together do not beat together.
         let phase = cx.setup.timing.pulse() / 16 * (id as u32 * 7 % 16);
         thread.wake(cx, cx.now + phase);
-        let pulse = Pulse::new(cx.setup.timing, false);
+        let pulse = Pulse::new(cx.setup.timing);
         PulseThread { id, pulse, thread }
     }
 

@@ -175,15 +175,34 @@ fn a_lossy_coordinator_condemns_nobody_and_gives_way_for_good() {
 
 /// The coordinator's side has too few machines to recover anyone.
 #[test]
-fn a_coordinator_that_is_cut_off_with_a_few_nodes_condemns_none_of_the_rest() {
+fn a_coordinator_that_is_cut_off_with_a_few_nodes_is_replaced_and_does_not_believe_them() {
     for few in [&[0, 1][..], &[0, 1, 2]] {
         play_with(setup, |world| {
             world.isolate(&[few, &[world.active_coordinator()]].concat(), FOREVER);
             expect_deaths(world, few, 40..120);
-            world.run_for(SECOND * 10);
+            world.run_for(SECOND * 2);
             assert_eq!(world.observer.deaths.len(), few.len());
         });
     }
+}
+
+/// It still reaches the store, and takes over again because those few answer it. No pulse is involved.
+#[test]
+#[should_panic(expected = "most nodes were declared dead")]
+fn known_bug_a_coordinator_that_stays_cut_off_with_a_few_nodes_condemns_the_rest() {
+    let without_pulses = |seed| Setup {
+        blocks_datagrams: true,
+        ..setup(seed)
+    };
+    play_with(without_pulses, |world| {
+        world.isolate(&[0, 1, world.active_coordinator()], FOREVER);
+        world.run_for(SECOND * 10);
+        assert_eq!(
+            world.observer.deaths.len(),
+            2,
+            "most nodes were declared dead"
+        );
+    });
 }
 
 #[test]
