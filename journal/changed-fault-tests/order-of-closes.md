@@ -30,3 +30,4 @@ The driver now tells the port dates, where release 0.1.0 told it things in order
 |---|---|
 | `known_bug_a_scan_misses_keys_if_the_next_log_has_the_same_mark` | It made the second log itself, with another seed, which no node does now. The simulator's `a_scan_misses_no_key_although_the_next_log_takes_its_cursor_for_its_own` has real masters and coordinators die twice, and demands each key exactly once. It fails without the fix. |
 | The port's rig | It runs at today's feature level. The tests in `torn.rs`, `prices.rs` and `sweeping.rs` that meant level 1 now ask for it. |
+| The proxy's `a_node_of_the_last_release_is_scanned_without_naming_its_log` | Deleted with its code, which served only nodes of release 0.1.0. |

@@ -299,15 +299,6 @@ fn a_scan_misses_no_key_at_a_restarted_node_that_the_map_does_not_show_yet() {
     assert_eq!(client.ask(&next, 1), "*2 $1 0 *1 +key");
 }
 
-#[test]
-fn a_node_of_the_last_release_is_scanned_without_naming_its_log() {
-    let rig = Rig::new(LONG_TIMEOUT, |request, _| match request.contains("LOG") {
-        true => "-ERR syntax error".into(),
-        false => "*2\r\n+0\r\n*1\r\n+key".into(),
-    });
-    assert_eq!(rig.connect().ask("SCAN 0", 1), "*2 $1 0 *1 +key");
-}
-
 struct Rig {
     proxy: SocketAddr,
     /// The proxy dies when this is dropped.
