@@ -619,6 +619,7 @@ fn a_loader_that_ends_its_input_at_once_loses_no_write_to_a_contested_key_by_a_l
 fn a_deep_pipeline_that_has_timed_out_behind_a_departed_client_replaces_no_newer_value() {
     let node = Node::new(Fault::Refuses);
     node.close_at_once("CLIENT REPLY OFF;GET {k}old;GETEX k");
+    sleep(PATIENCE);
     let mut client = node.rig.connect();
     client.ask(&["SET k abandoned"; 1200].join(";"), 0);
     sleep(PATIENCE * 2);
