@@ -2,6 +2,8 @@
 
 A client sends a write, gives up, closes, and writes the key again. The first write must not run last.
 
+[A later entry](late-repeats.md) replaces the grace for repeats, the crowd of four and the dismissal of those who hold up others.
+
 ## The problem
 
 Up to release 0.1.0 the proxy tried to keep that promise alone. It judged each close, stopped the client's writes, and made later writes wait for whatever a departed client might still run.

@@ -79,6 +79,8 @@ The machine was too busy to show a difference. Behind clients that keep hanging 
 
 ## What is left
 
+This was so in release 0.2.0. [A later entry](late-repeats.md) deals with the grace and the loaders.
+
 - After a `-LATE`, an open client gets 20 ms more, or a hot key could starve it. A client that gives up and writes again within those can be overtaken. The model states that exception.
 - A client that closes at once is not ordered if it is behind over 128 connections in the listener's queue. Keeping that made every write wait for a flood of connections.
 - A client that only ends its input loses its place if it leaves 8 MiB of replies unread, or for a script that names no key beyond the bound. Otherwise it could stop others' writes for ever.
