@@ -8,7 +8,7 @@
 //! Clients that each write and close would then go at one round trip each. So a write may follow those that
 //! are ahead on its link, and the node refuses it if it has refused one of them.
 
-use super::LinkClock;
+use super::{Instant, LinkClock};
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_resp::slot::Slot;
@@ -48,6 +48,8 @@ pub struct Order {
     /// They are called only when no pipeline is in the middle of a change.
     woken: RefCell<VecDeque<Waiter>>,
     is_waking: Cell<bool>,
+    /// When a session last took a request from long input that its client had left.
+    pub(super) advanced_at: Cell<Option<Instant>>,
 }
 
 /// A write that later ones wait for.

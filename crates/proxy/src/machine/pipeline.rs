@@ -201,7 +201,13 @@ impl<H: Host> Pipeline<H> {
         if self.standing.get() != Standing::Connected {
             match (&mut *self.rest.borrow_mut(), requests) {
                 (rest, u64::MAX) => *rest = None,
-                (rest, _) => rest.iter_mut().for_each(|it| it.pass(requests)),
+                (Some(rest), _) => {
+                    rest.pass(requests);
+                    if !rest.is_unseen() {
+                        self.order.advanced_at.set(Some(self.host.routes().now()));
+                    }
+                }
+                (None, _) => {}
             }
             self.tidy();
         }
@@ -409,6 +415,14 @@ impl<H: Host> Pipeline<H> {
         };
         let (routes, clock) = (self.host.routes(), link.clock());
         let now = routes.now();
+        // It cannot send a refused write again, so it outwaits a line of loaders, as it would its own input.
+        if let (Standing::Patient, Time::NEVER, Some(at)) = (
+            self.standing.get(),
+            course.first_sent,
+            self.order.advanced_at.get(),
+        ) {
+            course.retries.deadline = course.retries.deadline.max(at + routes.timeout());
+        }
         let (time, has_time) = (routes.time_of(now), now < course.retries.deadline);
         if course.has_queued && !has_time {
             return Err(course.abandon(waited_in_vain()));

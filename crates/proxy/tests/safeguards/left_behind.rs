@@ -233,6 +233,27 @@ fn a_client_does_not_give_up_by_waiting_for_a_loaders_input() {
     assert!((0..5).any(is_served));
 }
 
+#[test]
+fn nor_does_one_that_has_hung_up_run_out_of_time_while_that_input_advances() {
+    let rig = Rig::with(
+        1,
+        |it| it.timeout = MOMENT * 20,
+        |it| {
+            it.command
+                .starts_with("WATCH")
+                .then(|| sleep(MOMENT))
+                .and(None)
+        },
+    );
+    let _loader = half_close(
+        rig.connect(),
+        &format!("{};SET k old", ["WATCH a"; 30].join(";")),
+    );
+    rig.await_request("WATCH", 0);
+    assert_eq!(half_close(rig.connect(), "SET k new").read(1), "+OK");
+    assert_order(&rig, "old", "new");
+}
+
 /// A client that has sent these commands, and that the proxy has since kept waiting for a moment.
 fn await_wait(rig: &Rig, commands: &str) -> Connection {
     let mut client = rig.connect();
