@@ -59,6 +59,9 @@ We built only the last.
 - **Memory that was given up.** Dormant slots are dropped after 15 s, or when their heir has its own copies. A dropped
   slot's entries stay in the linked segments, and no tombstone would be kept for them. In the model, a return after
   that brings a deleted key back, even with a full replay. So a master that gets such a late return ends its log.
+- **Key directories** are hashed with the id of the log that wrote the file, so an answer names that *author*. A
+  backup first took the author from the file, and the runs from its cache. When a copy had just replaced a damaged link,
+  they did not match, and an heir answered that a key was absent. A wide seed found that. The cache now holds both.
 - **An accepted loss.** The memory would bring back what clients have seen to be gone, so nothing returns then. Before
   a loss is accepted, a woken master makes up for segments that every backup has lost.
 - **The heirs' tombstones** are all still there, since an owner keeps them while it has sources. Expiries and receipts

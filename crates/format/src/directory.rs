@@ -72,6 +72,7 @@ pub struct Builder {
 /// A whole directory, in its stored form.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Directory {
+    log: LogId,
     bytes: Bytes,
     segment: SegmentInfo,
 }
@@ -179,8 +180,11 @@ impl Builder {
         bytes[4..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
         let sum = checksum_for(self.log, segment, &bytes[4..]);
         bytes[..4].copy_from_slice(&sum.to_le_bytes());
-        let bytes = bytes.into();
-        Some(Directory { bytes, segment })
+        Some(Directory {
+            log: self.log,
+            bytes: bytes.into(),
+            segment,
+        })
     }
 
     /// Returns how many of the bytes were whole entries.
@@ -228,7 +232,16 @@ impl Directory {
         let is_believed = sum == checksum_for(log, segment, &bytes[4..length])
             || Mutant::BelieveAnyDirectory.is_on();
         let bytes = bytes.slice(..length);
-        (is_believed && are_well_formed(runs)).then_some(Directory { bytes, segment })
+        (is_believed && are_well_formed(runs)).then_some(Directory {
+            log,
+            bytes,
+            segment,
+        })
+    }
+
+    /// The log whose id seeds its hashes.
+    pub fn log(&self) -> LogId {
+        self.log
     }
 
     pub fn bytes(&self) -> &Bytes {

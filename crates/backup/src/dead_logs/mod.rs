@@ -48,7 +48,8 @@ pub struct DeadLogs {
     for_segment: BTreeMap<Name, Vec<Request>>,
     /// The requests whose segment has been read.
     to_cut: VecDeque<(Request, Arc<Segment>)>,
-    runs: Cache<Name, Runs>,
+    /// Each with its author. A link and a copy of one segment have different ones.
+    runs: Cache<Name, (Runs, LogId)>,
     block_tables: Cache<Name, BlockTable>,
     /// Keys that were written together are often wanted together.
     blocks: Cache<(Name, u16), Bytes>,
@@ -177,9 +178,10 @@ impl DeadLogs {
     ) -> Result<(), Box<Request>> {
         let name = request.name();
         if let ReadPart::Directory(slots) = &request.read.part
-            && let Some(runs) = self.runs.get(name, now)
+            && let Some((runs, author)) = self.runs.get(name, now)
         {
-            out.send(request.owner, select_runs(runs, slots, &request));
+            let answer = select_runs(runs, *author, slots, &request.read);
+            out.send(request.owner, answer);
         } else if let ReadPart::Key { block, .. } = request.read.part
             && let Some(table) = self.block_tables.get(name, now)
         {
@@ -246,7 +248,8 @@ impl DeadLogs {
             let (table, bytes) = (directory.block_table(), directory.bytes().len());
             let table_bytes = table.memory_bytes();
             self.block_tables.insert(name, table, table_bytes, now);
-            self.runs.insert(name, directory.runs(), bytes, now);
+            let runs = (directory.runs(), directory.log());
+            self.runs.insert(name, runs, bytes, now);
         }
         for request in requests {
             if let Err(request) = self.answer_from_directory(request, now, out) {
@@ -411,7 +414,7 @@ fn enlist(requests: &mut Vec<Request>, request: Request) -> bool {
     is_first
 }
 
-fn select_runs(all: &Runs, slots: &[SlotRange], Request { read, place, .. }: &Request) -> ToMaster {
+fn select_runs(all: &Runs, author: LogId, slots: &[SlotRange], read: &Read) -> ToMaster {
     let runs = all.select(slots);
     let share = runs.words() as f64 / all.words().max(1) as f64;
     ToMaster::Directory(DirectoryRuns {
@@ -420,7 +423,7 @@ fn select_runs(all: &Runs, slots: &[SlotRange], Request { read, place, .. }: &Re
         entry_bytes: (f64::from(read.segment.length) * share) as u32,
         checksum: checksum(runs.bytes()),
         runs: runs.bytes().clone(),
-        author: Some(place.author).filter(|&author| author != read.source),
+        author: Some(author).filter(|&author| author != read.source),
     })
 }
 
@@ -441,4 +444,41 @@ fn last_entry<'a>(mut block: &'a [u8], wanted: &ReadPart) -> &'a [u8] {
         }
     }
     last.map_or(&[], Encoded::bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{LOG, PEER, at, head, segment};
+    use scatterback_protocol::message::Message;
+    use scatterback_protocol::takeover::Ticket;
+
+    /// Hashed with the wrong author, every key of the segment would seem to be absent.
+    #[test]
+    fn a_cached_directory_keeps_its_author_when_a_copy_replaces_the_link() {
+        let (old, segment) = (LogId(3), segment(b""));
+        let mut logs = DeadLogs::new(1 << 20, 1 << 10, Timing::default());
+        for (number, author) in [(1, old), (2, LOG)] {
+            let owner = LogId(9);
+            let read = Read {
+                ticket: Ticket { owner, number },
+                source: LOG,
+                segment,
+                part: ReadPart::Directory(Vec::new()),
+            };
+            let place = Place {
+                file: head(1),
+                author,
+                records_start: 0,
+                directory: 0..0,
+            };
+            let directory = || Builder::new(author).finish(segment);
+            let mut out = Outbox::default();
+            logs.serve((PEER, read), place, directory, at(number), &mut out);
+            let [(_, Message::Master(ToMaster::Directory(answer)))] = &out.messages[..] else {
+                panic!("no directory was sent");
+            };
+            assert_eq!(answer.author, Some(old));
+        }
+    }
 }
