@@ -69,7 +69,8 @@ We built only the last.
 - **A crash or a second verdict at any step** leaves an ordinary chain of sources. The node then keeps nothing, until
   the sources have been dropped once.
 - **The heirs' replay** needed no new timer. It already pauses for 150 ms after the first key can be answered, and ends
-  when the slots leave.
+  when the slots leave. But it used to run while the old lease was waited out. With quick verdicts, simulated heirs then
+  read the whole log for a pause of 110 ms, so they now pause at the start too.
 - **With `rebalance` off** the slots return too, since that only cuts their recovery short. The heirs then do not put
   off their copies, so a master must wake within about a second of the end of their replay.
 

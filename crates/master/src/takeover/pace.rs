@@ -1,10 +1,11 @@
 //! When the replay of a dead log gives way to clients.
 //!
 //! Hardly anybody waits for the replay, and it would take disks, links and processors from those
-//! who wait for single keys. So it begins only after the directories have come, and it pauses once
-//! more when the dead master's lease has ended, which is when the requests that have piled up can
-//! be answered. That pause is longer if their writes have had to queue for the disks. It does not
-//! end with this master's queue, since the other recovery masters use the same disks.
+//! who wait for single keys. So it begins only a pause after the directories have come, and not at all
+//! if the dead master wakes by then. It pauses once more if that master's lease ends later, which is
+//! when the requests that have piled up can be answered. A pause is longer if their writes have had to
+//! queue for the disks. It does not end with this master's queue, since the other recovery masters use
+//! the same disks.
 
 use scatterback_protocol::{Time, Timing};
 use std::time::Duration;
@@ -68,8 +69,8 @@ impl Pace {
             true => self.timing.replay_pause_max(),
             false => self.timing.replay_pause(),
         };
-        let pause = answers_from..answers_from + length;
-        pause.contains(&now).then_some(pause.end)
+        let pauses = [answers_from, self.directories_until].map(|start| start..start + length);
+        pauses.iter().find(|it| it.contains(&now)).map(|it| it.end)
     }
 }
 

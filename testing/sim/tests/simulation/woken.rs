@@ -86,6 +86,8 @@ fn begin(world: &mut World, node: Id, commands: &str) -> usize {
 /// The master sleeps with unsaved writes, while these packets are lost.
 fn sleep_on_writes(world: &mut World, is_lost: fn(&Packet) -> bool) -> (Subject, Id) {
     let subject = world.subject();
+    // The writes must not have to wait for a new head.
+    world.fill_heads(subject, 1);
     expect(world, subject.master, "MSET @changed 1 @deleted 1", "OK");
     world.obstruct(Fate::Lost, SECOND / 100, is_lost);
     let writes = "INCR @changed; INCR @changed; DEL @deleted; SET @new 1";
