@@ -11,7 +11,6 @@ Each of these but `untaken-write` still has a test that is expected to fail.
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
 - [drain-under-overload](drain-under-overload.md): A drain during an overload made reads of the moving slots wait for seconds
-- [fetches-fill-a-slow-link](fetches-fill-a-slow-link.md): Repeated fetches fill a slow link, so that the end of a log is not copied
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
@@ -63,6 +62,7 @@ Each of these but `untaken-write` still has a test that is expected to fail.
 - [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
 - [fatal-request-repeated](fatal-request-repeated.md): The proxy and the Rust client repeated a request that killed one master after another
 - [fence-on-used-ids](fence-on-used-ids.md): A fence that came after the last change of the map kept a node from backing up living masters
+- [fetches-fill-a-slow-link](fetches-fill-a-slow-link.md): Repeated fetches filled a slow link, so that the end of a log was not copied
 - [few-backups-keeps-slots](few-backups-keeps-slots.md): A master that reached too few backups kept its slots for about 3 s
 - [first-clock-decides](first-clock-decides.md): After a restart of everything, one wrong clock could set the cluster's time, and keys expired early
 - [flip-overwrites-harm](flip-overwrites-harm.md): In the simulator, a bit flip could overwrite the record of a harmed disk

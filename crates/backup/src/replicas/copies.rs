@@ -29,6 +29,7 @@ use std::collections::BTreeMap;
 const RUNNING_MAX: usize = 3;
 /// A fetch is asked for this many times before its origin is given up.
 const TRIES_MAX: u32 = 6;
+const HALVINGS_MAX: u32 = 5;
 
 pub struct Copies {
     timing: Timing,
@@ -57,6 +58,9 @@ struct Job {
     turn: u64,
     received: u32,
     checksum: u32,
+    /// A chunk is halved so many times: once for each that had to be asked for again. Each repeat is
+    /// answered too, and would otherwise fill a link that is merely slow.
+    halvings: u32,
     stage: Stage,
     source: Source,
 }
@@ -143,6 +147,7 @@ impl Copies {
             turn: self.next_turn(order.purpose),
             received: 0,
             checksum: 0,
+            halvings: 0,
             stage: Stage::Queued,
             source: Source::Origin,
         };
@@ -243,7 +248,10 @@ impl Copies {
     pub fn fetch(&mut self, now: Time, chunk_bytes: usize, out: &mut Outbox) -> (Time, Vec<Ended>) {
         let (mut deadline, mut failed) = (Time::NEVER, Vec::new());
         for (&key, job) in &mut self.jobs {
-            let fetch = job.next_fetch(chunk_bytes);
+            if matches!(job.stage, Stage::Fetching(it) if it.tries() > 0 && it.is_due(now)) {
+                job.halvings = (job.halvings + 1).min(HALVINGS_MAX);
+            }
+            let fetch = job.next_fetch(chunk_bytes.div_ceil(1 << job.halvings));
             let retry = match &mut job.stage {
                 Stage::Fetching(retry) => retry,
                 Stage::Queued if now >= job.expires => {

@@ -51,9 +51,8 @@ fn an_unsaved_tail_is_copied_at_100_megabits_a_second() {
     restart_with_an_unsaved_tail(100);
 }
 
-/// Each repeat of a fetch is answered with the whole chunk, and the repeats fill the link.
+/// Each repeat of a fetch is answered too, so chunks must become smaller.
 #[test]
-#[should_panic(expected = "the key was not served within 20 s")]
-fn known_bug_repeated_fetches_fill_a_slow_link_and_keep_keys_unavailable() {
+fn repeated_fetches_do_not_fill_a_slow_link() {
     restart_with_an_unsaved_tail(10);
 }
