@@ -28,8 +28,8 @@ We built both ways. One of twelve nodes lost 5% in each direction under 36,000 r
 
 | | the longest write to its slots, 25 MB | with 750 MB more in 41 slots |
 |---|---|---|
-| Move them, as in a drain (MOVE_HASH). | 515, 833 and 1,422 ms | It still had 2 slots after 30 s. |
-| **Declare it dead**, if its segments have all their copies (the next commit). | 422 ms | It had none left, in both runs. |
+| Move them, as in a drain (8cfdbb19). | 515, 833 and 1,422 ms | It still had 2 slots after 30 s. |
+| **Declare it dead**, if its segments have all their copies (0900580c). | 422 ms | It had none left, in both runs. |
 
 At these sizes the difference is small, and the longest waits include the seconds before the loss is noticed. We chose by what happens at 60 GB, which we did not run: a move sends every byte over the bad link,
 and each key that is asked for meanwhile risks TCP's timer. A recovery does not use that link at all. The move remains for a node whose log lacks a copy.
