@@ -38,5 +38,11 @@ We paused one of ten nodes, and sent an `INCR` every 10 ms, each from a thread o
 | go-redis 9.24.1, defaults | the same | 23 to 37 |
 | go-redis with a `MaintNotificationsConfig` | not run | 0 |
 
-We had guessed that go-redis would follow by default, since it asks for the notices by default. Its cluster client acts on them only if that option is set, and only if the push names its sender as an old owner, so ours does.
+We had guessed that go-redis would follow by default, since it asks for the notices by default. Its cluster client acts on them only if that option is set, and only if the push names its sender as an old owner.
 A library may still choose the silent node to read the map from. That did not happen in these twelve runs. We did not try Lettuce, and ioredis does not ask.
+
+## The first push sold a sword twice
+
+In 84d4fc12 the push named the true old owner, and the sender as well for go-redis. The redis-py example then failed its test with a stock of -1.
+That library replaces every connection to an old owner between two commands, without an error, and the example's `WATCH` went with it. We had read that code, and taken the reconnection for harmless.
+The push now names an address that is nobody's, and the sender only to a client that calls itself go-redis.

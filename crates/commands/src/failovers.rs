@@ -5,13 +5,16 @@
 //! any living node, and reads the map again:
 //!
 //! ```text
-//! [SMIGRATED, id, [[old address, new address, first slot-last slot], ...]]
+//! [SMIGRATED, id, [[old address, new address, first slot-last slot]]]
 //! ```
+//!
+//! The old address is nobody's. redis-py would silently replace its connections to that node between two
+//! commands, and so lose a `WATCH` or half of a `MULTI`.
 
 use crate::reply::Reply;
 use crate::request::Request;
-use scatterback_protocol::map::{ClusterMap, Member};
-use scatterback_protocol::{Addr, LogId, Slot};
+use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::{Addr, LogId, Slot, SlotRange};
 
 /// The last failover that this node has noticed.
 #[derive(Default)]
@@ -21,7 +24,8 @@ pub struct Failovers {
     owners: Vec<(Slot, LogId, Addr)>,
     /// That of the newest assignment which it made. All nodes give the same, so a client acts once.
     id: u64,
-    push: Vec<u8>,
+    /// One of the heirs, and its slots.
+    heir: Option<(Addr, SlotRange)>,
 }
 
 /// From now on, the connection is told of each failover, or of none.
@@ -34,10 +38,24 @@ pub fn announce(request: &mut Request) {
     if let Some(told) = request.session.last_failover
         && request.reply.resp3
         && refresh(request) != told
+        && let Some((heir, slots)) = request.shared.failovers.heir
+        && let Some(myself) = request.host.myself()
     {
-        let failovers = &request.shared.failovers;
-        request.session.last_failover = Some(failovers.id);
-        request.reply.prepend(&failovers.push);
+        // go-redis keeps its connections, but heeds only a push that names its sender.
+        let old = match request.session.library.as_deref() {
+            Some([name, _]) if name.starts_with(b"go-redis") => myself.profile.client_addr,
+            _ => Addr::from(([0; 4], 0)),
+        };
+        let (id, mut push) = (request.shared.failovers.id, Reply::default());
+        push.resp3 = true;
+        push.push(3);
+        push.bulk("SMIGRATED");
+        push.integer(id);
+        push.array(1);
+        let slots = format!("{}-{}", slots.first.index(), slots.last.index());
+        push.bulks(&[old.to_string(), heir.to_string(), slots]);
+        request.session.last_failover = Some(id);
+        request.reply.prepend(&push.bytes);
     }
 }
 
@@ -45,16 +63,15 @@ fn refresh(request: &mut Request) -> u64 {
     let failovers = &mut request.shared.failovers;
     if let Some(map) = request.host.map()
         && failovers.map_version.replace(map.version) != Some(map.version)
-        && let Some(myself) = request.host.myself()
     {
-        failovers.compare_with(map, myself);
+        failovers.compare_with(map);
     }
     failovers.id
 }
 
 impl Failovers {
-    fn compare_with(&mut self, map: &ClusterMap, myself: &Member) {
-        let (mut owners, mut moves, mut id) = (Vec::new(), Vec::new(), self.id);
+    fn compare_with(&mut self, map: &ClusterMap) {
+        let (mut owners, mut heir, mut id) = (Vec::new(), self.heir, self.id);
         for assignment in map.assignments() {
             let (slots, Some(owner)) = (assignment.slots, map.owner(assignment)) else {
                 return;
@@ -67,27 +84,10 @@ impl Failovers {
                 && old != addr
                 && map.master_of(log).is_none()
             {
-                moves.push((old, addr, slots));
+                heir = Some((addr, slots));
                 id = id.max(assignment.id.0.into());
             }
         }
-        let Some(&(_, heir, slots)) = moves.first() else {
-            self.owners = owners;
-            return;
-        };
-        // go-redis heeds only a push that names its sender as an old owner.
-        moves.push((myself.profile.client_addr, heir, slots));
-        moves.dedup_by_key(|it| it.0);
-        let mut push = Reply::default();
-        push.resp3 = true;
-        push.push(3);
-        push.bulk("SMIGRATED");
-        push.integer(id);
-        push.array(moves.len());
-        for (old, new, slots) in moves {
-            let slots = format!("{}-{}", slots.first.index(), slots.last.index());
-            push.bulks(&[old.to_string(), new.to_string(), slots]);
-        }
-        (self.owners, self.id, self.push) = (owners, id, push.bytes);
+        (self.owners, self.id, self.heir) = (owners, id, heir);
     }
 }

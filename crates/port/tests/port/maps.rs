@@ -153,6 +153,10 @@ fn a_client_that_asks_is_told_once_of_a_failover_and_never_of_a_move() {
         rig.ask("CLIENT MAINT_NOTIFICATIONS ON moving-endpoint-type none"),
         "+OK"
     );
+    rig.send(
+        2,
+        "HELLO 3;CLIENT SETINFO LIB-NAME go-redis(,go1);CLIENT MAINT_NOTIFICATIONS ON",
+    );
     change(&mut rig, [assignment(2, 0, 9)]);
     assert_eq!(rig.ask("PING"), "+PONG");
 
@@ -166,14 +170,16 @@ fn a_client_that_asks_is_told_once_of_a_failover_and_never_of_a_move() {
     assert_eq!(rig.ask("PING"), "+PONG");
     change(&mut rig, [assignment(3, 0, 9)]);
     rig.send(1, "PING");
-    let [own, old, new] = [1, 2, 3].map(|it| member(it).profile.client_addr);
+    let [own, new] = [1, 3].map(|it| member(it).profile.client_addr);
     let reply = rig.ask("PING;PING");
     let words = Vec::from_iter(reply.split(' ').filter(|it| !it.starts_with(['$', ':'])));
     assert_eq!(
         words.join(" "),
-        format!(">3 SMIGRATED *2 *3 {old} {new} 0-9 *3 {own} {new} 0-9 +PONG +PONG")
+        format!(">3 SMIGRATED *1 *3 0.0.0.0:0 {new} 0-9 +PONG +PONG")
     );
     assert_eq!(rig.read(1), "+PONG");
+    rig.send(2, "PING");
+    assert!(rig.read(2).contains(&format!(" {own} ")));
 }
 
 #[test]

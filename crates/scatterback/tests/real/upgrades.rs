@@ -13,12 +13,17 @@ use scatterback_protocol::{Addr, FeatureLevel, FeatureLevels, LogId};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::Mutex;
 use std::time::{Duration, SystemTime};
 use tempfile::TempDir;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const LEVELS: FeatureLevels = FeatureLevels::OF_THIS_BUILD;
 const CAP: &str = "--feature-level-max";
+
+/// An archived store names its old coordinator's address, which another test may have now. A process of
+/// release 0.1.0 there would stop the new coordinator.
+static OUTDATED_OR_ARCHIVED: Mutex<()> = Mutex::new(());
 
 /// A release of this build's own version is this build, or differs from it in no format.
 #[test]
@@ -60,6 +65,7 @@ fn a_running_cluster_below_the_lowest_level_is_told_to_raise_it() {
 
 #[test]
 fn this_build_does_not_join_a_cluster_of_release_0_1_0() {
+    let _turn = OUTDATED_OR_ARCHIVED.lock();
     // This build cannot ask such a cluster for its status, so only the keys show that it serves.
     let (mut fixture, old) = lay_out(&program_of("0.1.0"), None);
     fixture.write_data();
@@ -175,6 +181,7 @@ fn a_wrong_clock_is_outvoted_in_every_mix_with_the_last_release() {
 
 #[test]
 fn the_files_and_the_store_of_every_release_give_the_same_answers() {
+    let _turn = OUTDATED_OR_ARCHIVED.lock();
     for (_, hash) in releases() {
         let folder = Path::new(ROOT).join("testing/fixtures").join(hash);
         let files = fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path());
