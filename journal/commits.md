@@ -50,34 +50,43 @@ With the limit on work lifted and nothing else changed, removing 500,000 of a mi
 
 - A batch of 16 or more changes now goes through each tree once, and writes each page once.
 - A tree is filled leaf by leaf. It used to be cut from one leaf that held everything, with three more copies of all items.
-- `COPY` copies pages under their own numbers, so it sorts and hashes nothing.
+- `COPY` copies pages under their own numbers, so it sorts and hashes nothing. For a sorted set that takes more memory than building it did, 980 MB against 760, since both trees are read.
 - The sweeper frees a large collection as fast as the disks allow. At its old 25,000 entries a second, a board of five million would have taken 50 s, and a job makes one in a few.
 
-A script's or a transaction's *separate* edits still leave their old versions in the arena. Not copying each leaf twice, nor keeping the key of each page that is read, took 300,000 `ZADD`s from 296 MB to 146 MB.
+A script's or a transaction's *separate* edits still leave their old versions in the arena. Not copying each leaf twice, nor keeping the key of each page that is read, took 300,000 `ZADD`s from 296 MB to under 190 MB.
 Freeing the rest needs an arena for each command, which was not built.
 
 ## Measurements
 
-Collections have five million members such as `player:123456`. Four nodes share one machine, with disks of 100 MB/s. Two other clients each send a `GET` or a `SET` to the same slot every millisecond. Each figure is from one run.
+Collections have five million members such as `player:123456`. Four nodes share one machine, with disks of 100 MB/s. Two other clients each send a `GET` or a `SET` to the same slot every millisecond. There were two runs.
 Valkey 9 saved nothing, and ran on a busy machine, so its times are too high by an unknown share. Its other clients waited for the whole of each command.
 
 | request | seconds | Valkey | more memory at the peak, MB | other reads' p99, ms | other writes' p99, ms |
 |---|---|---|---|---|---|
-| none | | | | 0.4 | 0.8 |
-| `COPY` of a sorted set, which writes about 260 MB | 6.2 | 2.8 | 978 | 0.9 | 12.6 |
-| `COPY` of a set | 2.0 | 1.2 | 259 | 3.2 | 12.4 |
-| `COPY` of a list | 1.9 | 0.1 | 166 | 1.2 | 11.6 |
-| `ZUNIONSTORE` of a sorted set with itself | 11.4 | 20.7 | 1,114 | 0.7 | 11.4 |
-| `ZRANGE 0 -1 WITHSCORES` | 1.3 | 1.1 | 507 | 0.9 | 1.1 |
-| `ZREMRANGEBYRANK` of 500,000 | 3.8 | 0.2 | 329 | 1.0 | 12.3 |
-| `ZREMRANGEBYRANK` of 2,500,000 | 2.9 | 0.8 | 279 | 2.0 | 11.3 |
-| `SPOP` of 500,000 | 3.3 | 2.3 | 296 | 1.6 | 12.3 |
-| a script of 100,000 `SET`s | 0.34 | 0.34 | 14 | 2.0 | 11.1 |
-| a script of 300,000 `ZADD`s | 2.0 | 1.2 | 146 | 0.7 | 2.3 |
-| `SET` of 64 MiB | 1.0 | 0.1 | 216 | 2.5 | 12.5 |
-| `GET` of 64 MiB, to its first byte | 0.17 | 0.001 | 162 | 1.2 | 1.2 |
+| none | | | | 0.4, 0.5 | 0.8, 0.9 |
+| `COPY` of a sorted set, which writes about 260 MB | 6.2, 7.8 | 2.8 | 978, 992 | 0.9, 0.9 | 12.6, 4.6 |
+| `COPY` of a set | 2.0, 2.0 | 1.2 | 259, 182 | 3.2, 2.8 | 12.4, 3.9 |
+| `COPY` of a list | 1.9, 1.2 | 0.1 | 166, 205 | 1.2, 0.7 | 11.6, 2.8 |
+| `ZUNIONSTORE` of a sorted set with itself | 11.4, 11.5 | 20.7 | 1,114, 1,015 | 0.7, 0.8 | 11.4, 2.9 |
+| `ZRANGE 0 -1 WITHSCORES` | 1.3, 2.0 | 1.1 | 507, 388 | 0.9, 1.4 | 1.1, 1.7 |
+| `ZREMRANGEBYRANK` of 10,000 | 0.11, 0.13 | 0.25 | 8, 8 | 2.4, 2.9 | 2.3, 6.0 |
+| `ZREMRANGEBYRANK` of 500,000 | 3.8, 3.6 | 0.2 | 329, 319 | 1.0, 0.9 | 12.3, 4.1 |
+| `ZREMRANGEBYRANK` of 2,500,000 | 2.9, 2.5 | 0.8 | 279, 321 | 2.0, 0.8 | 11.3, 3.9 |
+| `SPOP` of 500,000 | 3.3, 3.4 | 2.3 | 296, 272 | 1.6, 0.9 | 12.3, 4.5 |
+| a script of 100,000 `SET`s | 0.34, 0.24 | 0.34 | 14, 19 | 2.0, 3.3 | 11.1, 4.3 |
+| a script of 300,000 `ZADD`s | 2.0, 2.2 | 1.2 | 146, 183 | 0.7, 0.7 | 2.3, 2.9 |
+| `SET` of 64 MiB | 1.0, 1.0 | 0.1 | 216, 209 | 2.5, 2.3 | 12.5, 5.6 |
+| `GET` of 64 MiB, to its first byte | 0.17, 0.17 | 0.001 | 162, 162 | 1.2, 0.8 | 1.2, 1.6 |
+| sweeping a deleted sorted set | | | | 2.3, 3.5 | 2.6, 3.6 |
+
+The longest wait of any other request was 65 ms, during a union of 100 sets. Its cause was not found.
+
+**The first run's writes waited 12 ms, although at most 192 kB were unsaved.** With no limit on the disks they did not. Heads may run 10 ms ahead of a backup's limit. When they then owed another job its turn, that job first waited out those 10 ms, and the heads waited behind it. It now has the heads' own head start.
+Records also grew from 32 to 48 KiB, since backups write smaller ones twice. The second run has both changes. A try at telling them apart, on a busy machine, showed only noise.
 
 ## What is left
 
 - A reply within `ONCE` must fit one entry, so the proxy refuses a pop of a million items, and a `GETDEL` of a string of over 1 MiB.
+- A trim of a tenth of a sorted set takes 18 times as long as in Valkey. Its members lie in half of the leaves by name, and each of those is staged.
+- Other reads wait up to 3 ms more at the p99, where the aim was 1 ms.
 - A trim needs room for its intents. At the limit of memory it may overdraw by one segment, and a larger one gets `-OOM`.

@@ -44,7 +44,7 @@ impl Commit {
     }
 
     /// Appends one small record at most. If it is held, the request has to run again.
-    pub fn prepare(&mut self, host: &mut dyn Host, shared: &mut Shared) -> Outcome<Progress> {
+    pub fn prepare(&mut self, host: &mut dyn Host) -> Outcome<Progress> {
         let slot = self.plan.slot;
         let again = Err(Stop::Held(slot, Cause::NotReady));
         let is_ready = self.plan.ahead.is_empty() && self.plan.staged.is_empty();
@@ -101,7 +101,6 @@ impl Commit {
         }
         self.has_staged_keys |= writes.last().is_some_and(|it| Slot::of(it.key) == slot);
         let count = writes.len();
-        shared.pages_written += if intents.is_none() { count } else { 0 };
         parts[0].drop_first(count);
         parts.pop_front_if(|it| it.bytes() == 0);
         Ok(Progress::Again)

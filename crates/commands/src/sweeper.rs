@@ -93,7 +93,7 @@ impl PageSweeper {
         }
         (self.next_turn, self.is_hindered) = (context.clock.now + BETWEEN_TURNS, false);
         let allowed = self.credit.clamp(TURN_WORK, CREDIT_PER_TURN_MAX);
-        let (mut work, mut wasted, mut is_amid_collection) = (0, 0, false);
+        let (mut work, mut wasted, last_seq) = (0, 0, context.host.log().last_seq());
         while let Some(candidate) = next.filter(|_| work < allowed && wasted < TURN_WORK)
             && context.host.writes() != Writes::Backlogged
         {
@@ -111,7 +111,6 @@ impl PageSweeper {
                 }
                 scatterback_keyspace::sweep(&mut call.keys, candidate.collection)
             });
-            is_amid_collection = is_unfinished == Some(true);
             let candidates = context.host.log().orphan_candidates();
             next = match is_unfinished {
                 Some(true) => Some(candidate),
@@ -123,8 +122,9 @@ impl PageSweeper {
                 None => (wasted, self.is_hindered) = (wasted + cost, true),
             }
         }
-        // A job can make pages as fast as the disks take them, so those of a large collection go as fast.
-        if is_amid_collection && context.host.log().has_few_unsaved() {
+        // A job can make pages as fast as the disks take them, so they must be able to go as fast.
+        let log = context.host.log();
+        if work >= allowed && log.last_seq() > last_seq && log.has_few_unsaved() {
             self.next_turn = context.clock.now;
         }
         // The log is backlogged after every large write, which is just when the credit is needed.

@@ -217,7 +217,7 @@ impl Job {
             stage => stage,
         };
         match &mut self.stage {
-            Stage::Finished(_, it) if !it.is_handed_over => Some(it.prepare(host, shared)),
+            Stage::Finished(_, it) if !it.is_handed_over => Some(it.prepare(host)),
             _ => None,
         }
     }
@@ -353,7 +353,7 @@ impl Job {
         if is_broken {
             finished.commit = Err(CALLED_IN);
         }
-        if finished.prepare(request.host, request.shared) != Progress::Ready {
+        if finished.prepare(request.host) != Progress::Ready {
             return Err(held);
         }
         let mut is_adopted = false;
@@ -385,8 +385,8 @@ impl Job {
 
 impl Finished {
     /// An error is ready too.
-    fn prepare(&mut self, host: &mut dyn Host, shared: &mut Shared) -> Progress {
-        let prepared = self.commit.as_mut().map(|it| it.prepare(host, shared));
+    fn prepare(&mut self, host: &mut dyn Host) -> Progress {
+        let prepared = self.commit.as_mut().map(|it| it.prepare(host));
         let progress = match prepared {
             Ok(Ok(progress)) => progress,
             Ok(Err(stop)) => {
