@@ -29,7 +29,7 @@ The threads are not given a low priority, as the first design had it, because on
 - **A job that is refused as late is kept for 250 ms.** Its stamp has always expired by its end. On a node that has forgotten 131,072 writes since, each new run would be late again.
 - **Memory is counted by the allocator,** for each thread. Accounting in every command would have missed some vector. It did miss one kind: `LCS` of two strings of 1 MB asked for 4 TB at once, which the search for expensive requests found as an abort. Such allocations are now announced first.
 - **A crowd shares the memory by doubling back.** A job that finds no room is stopped, and runs again once four times what it had can be set aside.
-- **`KEYS` is no job,** since it covers all slots. It walks 1,000 entries a turn and follows the writes made meanwhile.
+- **`KEYS` is no job,** since it covers all slots. It walks 500 entries a turn and follows the writes made meanwhile.
 - **A shared connection says so with a new command.** `CLIENT NO-HOLD ON` could not mean it, because proxies of 0.2.0 send that and cannot move a request to another connection. Their jobs run in place.
 
 ## In the simulator

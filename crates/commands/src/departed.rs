@@ -86,6 +86,11 @@ impl Departed {
         self.are_awaited[&place.number].then_some(since)
     }
 
+    /// Whether a write has had to wait for this client.
+    pub fn is_awaited(&self, client: ClientId) -> bool {
+        (self.places.get(&client)).is_some_and(|it| self.are_awaited[&it.number])
+    }
+
     pub fn set_date(&mut self, client: ClientId, date: Time) {
         self.date = Some((client, date));
     }

@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! hidden 'r' client  -> Receipts: that client's unacknowledged replies in this slot
+//! hidden 'q' seq n client -> Page: part n of a reply that is too long to be among those
 //! hidden 'h'         -> Dedup watermark:  the latest sending time in any receipts that this slot
 //! has dropped
 //! ```
@@ -15,13 +16,15 @@
 
 use crate::outcome::{CORRUPT, Cause, Outcome, Stop, refused};
 use crate::request::Call;
-use crate::view::View;
+use crate::view::{REQUEST_WORK_MAX, View};
 use scatterback_log::Kind;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::Slot;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
 
+const FORGOTTEN: Stop =
+    refused("FORGOTTEN this request may have run before, and its reply is no longer kept");
 const REPLIES_MAX: usize = 512;
 /// The most that the encoding adds to a list of replies, and to each of them.
 const OVERHEAD_BYTES: usize = 42;
@@ -30,6 +33,10 @@ const REPLY_OVERHEAD_BYTES: usize = 14;
 const GIVEN_UP: &[u8] = b"-ERR this request was given up before it had run\r\n";
 /// A request that runs this long after it was first sent has that time noted in its receipt.
 const LATE_MS: u64 = 10_000;
+/// No reply begins with this. In a receipt, it is followed by the number of the reply's parts.
+const IN_PARTS: u8 = 0;
+/// A duplicate is answered in one turn, and so many take about 10 ms.
+const PARTS_MAX: usize = 64;
 const WITHDRAWN_MAX: usize = 1 << 16;
 
 /// What the node keeps about `ONCE` outside its log.
@@ -133,21 +140,21 @@ pub fn run_once<'a, 'log>(
         .binary_search_by_key(&id.seq, |&(seq, _)| seq)
     {
         Ok(place) if id.is_settling => {
-            answer_settling(call, receipts.replies[place].1);
+            let saved = saved_reply(&mut call.keys, id, receipts.replies[place].1)?;
+            answer_settling(call, saved);
             return Ok(());
         }
         Ok(place) if !Mutant::DuplicateRunsAgain.is_on() => {
             Mark::DuplicateAnswered.hit();
             call.is_repeated = true;
-            call.reply.encoded(receipts.replies[place].1);
+            let saved = saved_reply(&mut call.keys, id, receipts.replies[place].1)?;
+            call.reply.encoded(saved);
             return Ok(());
         }
         Ok(place) | Err(place) => place,
     };
     if id.seq <= receipts.acked {
-        return Err(refused(
-            "FORGOTTEN this request may have run before, and its reply is no longer kept",
-        ));
+        return Err(FORGOTTEN);
     }
     if id.sent_ms <= receipts.dedup_watermark_ms {
         let least = dedup_watermark_ms(&mut call.keys)?.saturating_add(1);
@@ -179,20 +186,66 @@ pub fn run_once<'a, 'log>(
         receipts.ran_late_ms = call.keys.rough_ms();
     }
     receipts.last_sent_ms = receipts.last_sent_ms.max(id.sent_ms);
-    receipts.acknowledge(id.acked);
+    receipts.acked = receipts.acked.max(id.acked);
     receipts.trim(call.keys.value_bytes_max());
+    receipts.drop_acknowledged(&mut call.keys, id.client);
     let encoded = call.keys.keep(&receipts.encode()?);
     call.keys.put(key, Kind::Receipts, None, encoded);
     Ok(())
 }
 
-/// Refuses a reply that is far too large for a receipt, before it is copied. The log has the exact limit.
-pub fn check_reply_size(keys: &View, bytes: usize) -> Outcome {
-    let most = keys.value_bytes_max();
-    let why = || format!("ERR the reply is too large for ONCE, which keeps about {most} bytes");
-    (bytes <= 3 * most)
-        .then_some(())
-        .ok_or_else(|| Stop::Refused(why().into()))
+/// For a job under `ONCE`. If its reply is too long for a receipt, this writes it in parts, and returns what
+/// the receipt is to hold in its place.
+pub fn save_in_parts(
+    keys: &mut View,
+    (client, seq): (&[u8], u64),
+    reply: &[u8],
+) -> Outcome<Option<[u8; 2]>> {
+    if reply.len() <= keys.value_bytes_max() {
+        return Ok(None);
+    }
+    let parts = reply.chunks(keys.value_bytes_max() / 4);
+    if parts.len() > PARTS_MAX {
+        let most = keys.value_bytes_max() / 4 * PARTS_MAX;
+        let why = format!(
+            "ERR within ONCE a reply may have {most} bytes, so the request has had no effect"
+        );
+        return Err(Stop::Refused(why.into()));
+    }
+    let count = parts.len() as u8;
+    for (number, part) in (0..).zip(parts) {
+        let (key, part) = (part_key(keys, client, seq, number), keys.keep(part));
+        keys.put(key, Kind::Page, None, part);
+    }
+    Ok(Some([IN_PARTS, count]))
+}
+
+/// The reply for which a receipt holds this.
+fn saved_reply<'r, 'log: 'r>(
+    keys: &mut View<'_, 'log>,
+    id: RequestId,
+    held: &'r [u8],
+) -> Outcome<&'r [u8]> {
+    let &[IN_PARTS, count] = held else {
+        return Ok(held);
+    };
+    let mut parts = Vec::new();
+    keys.work_max = REQUEST_WORK_MAX;
+    keys.gather(0..count, |keys, number| {
+        let key = part_key(keys, id.client, id.seq, number);
+        parts.push(keys.get(key)?.ok_or(FORGOTTEN)?.bytes);
+        Ok(())
+    })?;
+    Ok(keys.join(&parts))
+}
+
+fn part_key<'a>(keys: &mut View<'a, '_>, client: &[u8], seq: u64, number: u8) -> &'a [u8] {
+    keys.join(&[
+        &keys.hidden_prefix(b'q'),
+        &seq.to_le_bytes(),
+        &[number],
+        client,
+    ])
 }
 
 /// An array of the request's saved reply, or an empty one if it has not run and never will. No
@@ -215,16 +268,15 @@ pub fn foresee(keys: &mut View, client: &[u8]) -> Outcome {
 
 /// Drops a client's receipts, if it has sent nothing for `kept_ms`.
 pub fn sweep<'a>(keys: &mut View<'a, '_>, key: &'a [u8], receipts: &[u8], kept_ms: u64) -> Outcome {
-    let Receipts {
-        last_sent_ms,
-        ran_late_ms,
-        ..
-    } = Receipts::decode(receipts)?;
+    let mut receipts = Receipts::decode(receipts)?;
+    let (last_sent_ms, ran_late_ms) = (receipts.last_sent_ms, receipts.ran_late_ms);
     if !keys.is_past(Some(last_sent_ms.max(ran_late_ms).saturating_add(kept_ms))) {
         return Ok(());
     }
     Mark::ReceiptsDropped.hit();
     keys.delete(key);
+    receipts.acked = u64::MAX;
+    receipts.drop_acknowledged(keys, &key[keys.hidden_prefix(b'r').len()..]);
     if last_sent_ms > dedup_watermark_ms(keys)? && !Mutant::ForgetWithoutDedupWatermark.is_on() {
         let (key, value) = (
             dedup_watermark_key(keys),
@@ -261,9 +313,15 @@ impl<'v> Receipts<'v> {
         Ok(bytes)
     }
 
-    fn acknowledge(&mut self, seq: u64) {
-        self.acked = self.acked.max(seq);
-        self.replies.retain(|&(seq, _)| seq > self.acked);
+    fn drop_acknowledged(&mut self, keys: &mut View, client: &[u8]) {
+        for (seq, held) in self.replies.extract_if(.., |it| it.0 <= self.acked) {
+            if let &[IN_PARTS, count] = held {
+                for number in 0..count {
+                    let key = part_key(keys, client, seq, number);
+                    keys.delete(key);
+                }
+            }
+        }
     }
 
     /// A client that does not acknowledge loses its oldest replies as if it had.
@@ -279,7 +337,7 @@ impl<'v> Receipts<'v> {
                     newer >= REPLIES_MAX || newer > 0 && bytes > bytes_max
                 });
         if let Some((_, &(seq, _))) = first_without_room {
-            self.acknowledge(seq);
+            self.acked = self.acked.max(seq);
         }
     }
 }

@@ -522,7 +522,7 @@ impl<'a> Request<'a> {
     }
 
     #[inline]
-    fn await_turn(&mut self, slot: Option<Slot>) -> Outcome {
+    pub(crate) fn await_turn(&mut self, slot: Option<Slot>) -> Outcome {
         (self.standing.refusals).map_or(Ok(()), Refusals::admit_write)?;
         let (departed, number) = (&mut self.shared.departed, self.standing.number);
         let cause = match departed.ahead_of(number, slot) {

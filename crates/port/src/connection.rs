@@ -240,7 +240,9 @@ impl Connection {
                     .session
                     .began
                     .is_some_and(|it| it + hold::JOB_PATIENCE <= now)
-                    && self.sender.has_given_up(now) =>
+                    && self.output.is_empty()
+                    && self.sender.has_given_up(now)
+                    && self.is_in_the_way(context.shared) =>
             {
                 self.refuse(&request::late(now), tally, context)
             }
@@ -270,6 +272,11 @@ impl Connection {
             }
         }
         None
+    }
+
+    fn is_in_the_way(&self, shared: &Shared) -> bool {
+        shared.departed.is_awaited(self.session.origin.client)
+            || (self.session.job.as_ref()).is_some_and(|it| shared.jobs.is_awaited(it))
     }
 
     /// The front request has its reply. Keeps that back until what it shows is saved, and removes

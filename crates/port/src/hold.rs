@@ -13,7 +13,7 @@ pub const HOLD_MAX: Duration = Duration::from_secs(2);
 /// Waiting for the backups or the cleaner is backpressure, which a refusal would only turn into
 /// retries.
 const FOR_BACKLOG: Duration = Duration::from_secs(30);
-/// A client that hangs up sooner than this has not timed out on a job.
+/// For this long, a job goes on although its client has given up.
 pub const JOB_PATIENCE: Duration = Duration::from_millis(100);
 /// Nothing announces that the cleaner has made room, that a reply is acknowledged, or that a scan may begin.
 const POLL: Duration = Duration::from_millis(1);
@@ -36,6 +36,7 @@ pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Opti
     };
     (now < deadline).then(|| match cause {
         Cause::Cleaner | Cause::Late | Cause::Kept | Cause::OldMap => now + POLL,
+        Cause::OwnJob | Cause::Reserved if session.has_hung_up => now + JOB_PATIENCE,
         _ => deadline,
     })
 }

@@ -13,7 +13,7 @@ use scatterback_protocol::Slot;
 use std::collections::{BTreeMap, VecDeque};
 
 /// So many entries take a few tenths of a millisecond.
-const ENTRIES_PER_STEP: usize = 1000;
+const ENTRIES_PER_STEP: usize = 500;
 /// The slots have changed so often, or so much was written that it could not be followed.
 const BEGINNINGS_MAX: u32 = 4;
 const CHANGE_OVERHEAD_BYTES: usize = 64;

@@ -5,7 +5,7 @@ use super::task::{Task, Words};
 use super::{Jobs, Ticket};
 use crate::commit::{Commit, Progress};
 use crate::host::{Access, Host};
-use crate::outcome::{Cause, Outcome, Stop, refused};
+use crate::outcome::{Cause, Outcome, Stop, refused, too_large};
 use crate::receipts::{self, RequestId};
 use crate::request::{Call, Request};
 use crate::shared::Shared;
@@ -39,8 +39,17 @@ pub struct Job {
     /// The clients whose writes wait for its keys.
     pub waiters: Vec<ClientId>,
     ticket: Weak<Rank>,
-    /// It was refused as late. A request with this client and number may take it over until then.
-    kept_for: Option<(Vec<u8>, u64, Time)>,
+    kept_for: Option<KeptFor>,
+    /// It runs again only after the writes of some clients that have hung up.
+    is_behind_departed: bool,
+}
+
+/// A job was refused as late, and another attempt at its request may take it over.
+struct KeptFor {
+    client: Vec<u8>,
+    /// The slot that it names, its number, and when it was first sent.
+    request: (Option<Slot>, u64, u64),
+    until: Time,
 }
 
 pub enum Stage {
@@ -83,7 +92,7 @@ pub fn perform<'a>(
     let must_stay = request.standing.stamp.finishes || config.limits.time.is_zero();
     let short_work = config.short_work;
     if let Some(id) = id.filter(|_| request.session.job.is_none()) {
-        request.session.job = take_over(&mut request.shared.jobs, id);
+        request.session.job = take_over(&mut request.shared.jobs, slot, id);
     }
     if request.session.job.is_none() && (must_stay || task.bytes() <= short_work / 2) {
         let outcome = request.on_slot(slot, |call| {
@@ -103,8 +112,8 @@ pub fn perform<'a>(
 
 /// Finds the job that an earlier attempt has left.
 #[inline]
-fn take_over(jobs: &mut Jobs, id: RequestId) -> Option<Ticket> {
-    let is_its = |it: &(Vec<u8>, u64, Time)| it.0 == id.client && it.1 == id.seq;
+fn take_over(jobs: &mut Jobs, slot: Option<Slot>, id: RequestId) -> Option<Ticket> {
+    let is_its = |it: &KeptFor| it.client == id.client && it.request == (slot, id.seq, id.sent_ms);
     let job = (jobs.started.values_mut()).find(|it| it.kept_for.as_ref().is_some_and(is_its))?;
     let ticket = Arc::new(job.rank);
     (job.ticket, job.kept_for) = (Arc::downgrade(&ticket), None);
@@ -137,8 +146,12 @@ fn perform_as_job<'a>(
         (Err(Stop::Held(_, cause)), ..) if *cause != Cause::NoSlot => jobs.put(job),
         (Err(Stop::Unfinished), ..) => jobs.put(job),
         (Err(Stop::Refused(text)), Some(id), Stage::Finished(..)) if text.starts_with(LATE) => {
-            let until = request.clock.now + KEPT_FOR_NEW_STAMP;
-            (job.kept_for, request.session.job) = (Some((id.client.into(), id.seq, until)), None);
+            job.kept_for = Some(KeptFor {
+                client: id.client.into(),
+                request: (slot, id.seq, id.sent_ms),
+                until: request.clock.now + KEPT_FOR_NEW_STAMP,
+            });
+            request.session.job = None;
             jobs.put(job);
         }
         _ => {
@@ -166,6 +179,7 @@ impl Job {
             waiters: Vec::new(),
             ticket: Arc::downgrade(&ticket),
             kept_for: None,
+            is_behind_departed: false,
         };
         request.session.job = Some(Ticket(ticket));
         jobs.has_changed = true;
@@ -188,7 +202,7 @@ impl Job {
 
     /// Whether no request will come for it any more.
     pub fn is_abandoned(&self, now: Time) -> bool {
-        self.ticket.strong_count() == 0 && self.kept_for.as_ref().is_none_or(|it| it.2 <= now)
+        self.ticket.strong_count() == 0 && self.kept_for.as_ref().is_none_or(|it| it.until <= now)
     }
 
     /// Whether something that it has read may have changed (rule: reserved-keys-stay).
@@ -252,6 +266,9 @@ impl Job {
         else {
             return outcome;
         };
+        if self.is_behind_departed {
+            request.await_turn(Some(slot))?;
+        }
         // It goes by this turn's time to its end, so a pause must show now (rule: clocks-are-outvoted).
         if self.slot.is_some() && !request.session.freshness.confirm_beforehand(request.host) {
             return Err(Stop::Held(slot, Cause::Unconfirmed));
@@ -273,18 +290,16 @@ impl Job {
             &mut *request.shared,
         );
         let (loan, terms) = Loan::open(log, self.rank, slot);
+        let may_stage = shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
         let brief = Brief {
             task: task.with_copy(words),
             setting,
+            receipt: (id.filter(|_| may_stage)).map(|it| (it.client.to_vec(), it.seq)),
             loan,
             final_above: replay.map(|it| it.0),
             wall_ms: request.clock.wall_ms,
             seed,
-            sizes: Sizes::of(
-                log,
-                shared.feature_level >= Some(FeatureLevel::RELEASE_0_3),
-                shared.config.jobs.short_work,
-            ),
+            sizes: Sizes::of(log, may_stage, shared.config.jobs.short_work),
             bytes_max: shared.config.jobs.limits.bytes_of_one(),
             // A longer one could get its connection closed.
             reply_bytes_max: shared.config.buffer_bytes_max / 4 * 3,
@@ -365,7 +380,16 @@ impl Job {
         });
         match (&mut outcome, &finished.commit) {
             _ if !is_adopted => {}
-            (Ok(()), _) => finished.take_effect(request, id.is_some()),
+            (Ok(()), _) => finished.take_effect(request),
+            // The client that it waits for may be waiting for its keys.
+            (Err(Stop::Held(_, cause)), _)
+                if *cause == Cause::Claimed
+                    || *cause == Cause::Departed && !self.waiters.is_empty() =>
+            {
+                self.is_behind_departed = true;
+                request.shared.jobs.counts.repeated += 1;
+                request.shared.jobs.end_run(self, request.host.log());
+            }
             (Err(stop @ (Stop::Unfinished | Stop::Held(_, Cause::NotReady))), Err(_)) => {
                 // Nothing would announce the keys that have come back while it ran.
                 if self.slot.and_then(|slot| replay_of(slot, request.host)) != run.replay {
@@ -407,21 +431,27 @@ impl Finished {
         self.commit.as_ref().map_err(Stop::clone)?;
         call.written.adopt_named(&output.named);
         call.publications.clone_from(&output.publications);
-        if call.first_sent_ms.is_some() {
-            receipts::check_reply_size(&call.keys, output.reply.len())?;
-            call.reply.encoded(&output.reply);
+        if call.first_sent_ms.is_some() && call.slot.is_some() {
+            let held = output
+                .in_receipt
+                .as_ref()
+                .map_or(&output.reply[..], |it| it);
+            // The log has the exact limit, but the reply would be copied twice before that.
+            if held.len() > 3 * call.keys.value_bytes_max() {
+                return Err(too_large(call.keys.value_bytes_max()));
+            }
+            call.reply.encoded(held);
         }
         Ok(())
     }
 
-    fn take_effect(&mut self, request: &mut Request, has_replied: bool) {
+    fn take_effect(&mut self, request: &mut Request) {
         Mark::JobCommitted.hit();
         if let Ok(commit) = std::mem::replace(&mut self.commit, Err(CALLED_IN)) {
             commit.decided(request.host.log(), request.shared);
         }
-        if !has_replied {
-            request.reply.adopt(std::mem::take(&mut self.output.reply));
-        }
+        request.reply.rewind(0);
+        request.reply.adopt(std::mem::take(&mut self.output.reply));
         let (stats, work) = (&self.output.stats, self.output.summary.work);
         (request.shared.stats).add_job(request.tally.command, work, stats);
     }

@@ -164,6 +164,17 @@ impl Jobs {
         Stop::Held(slot, Cause::Reserved)
     }
 
+    /// Whether another request may be waiting for this job, or for its place.
+    pub fn is_awaited(&self, Ticket(rank): &Ticket) -> bool {
+        let is_parked = |it: &Job| it.worker().is_some_and(|it| it.status() == Status::Parked);
+        self.started.get(rank).is_some_and(|job| {
+            let mut younger = self.started.range(job.rank..).skip(1);
+            !job.waiters.is_empty()
+                || !self.queued.is_empty()
+                || younger.any(|(_, it)| it.slot == job.slot && is_parked(it))
+        })
+    }
+
     /// Stops the running jobs that have scripts, and returns whether there were any.
     pub(crate) fn kill_scripts(&self) -> bool {
         let workers = self.started.values().filter_map(|job| match &job.stage {

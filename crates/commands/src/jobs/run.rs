@@ -4,7 +4,7 @@ use super::task::OwnedTask;
 use crate::blocking::Attempt;
 use crate::outcome::{Outcome, TOO_MUCH};
 use crate::pubsub::{PubSub, Publication};
-use crate::receipts::Ledger;
+use crate::receipts::{self, Ledger};
 use crate::reply::Reply;
 use crate::request::{Call, Standing};
 use crate::script_cache::ScriptCache;
@@ -29,6 +29,8 @@ pub enum Reach<'r, T> {
 pub struct Brief {
     pub task: OwnedTask,
     pub setting: Setting,
+    /// The client and the number that `ONCE` has given, if the feature level allows replies in parts.
+    pub receipt: Option<(Vec<u8>, u64)>,
     pub loan: Loan,
     pub final_above: Option<Seq>,
     pub wall_ms: u64,
@@ -65,6 +67,8 @@ pub struct Report {
 /// What counts once the writes do.
 pub struct Output {
     pub reply: Vec<u8>,
+    /// What stands for that in its receipt, if it is too long.
+    pub in_receipt: Option<[u8; 2]>,
     pub summary: Summary,
     pub publications: Vec<Publication>,
     pub named: Named,
@@ -135,13 +139,21 @@ impl Brief {
             written: &mut written,
             stamp: Standing::default().stamp,
         };
+        let mut in_receipt = None;
         let plan = (self.task.borrow(&arena).run(&mut call))
             .and_then(|()| (!call.reply.overflowed()).then_some(()).ok_or(TOO_MUCH))
-            .and_then(|()| call.keys.plan(self.sizes));
+            .and_then(|()| {
+                if let Some((client, seq)) = self.receipt.filter(|_| setting.slot.is_some()) {
+                    let reply = call.reply.written();
+                    in_receipt = receipts::save_in_parts(&mut call.keys, (&client, seq), reply)?;
+                }
+                call.keys.plan(self.sizes)
+            });
         let (summary, publications) = (call.keys.into_summary(), call.publications);
         reply.bytes.shrink_to_fit();
         let output = Output {
             reply: reply.bytes,
+            in_receipt,
             summary,
             publications,
             named: written.into_named(),

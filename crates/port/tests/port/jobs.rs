@@ -3,6 +3,7 @@
 use crate::rig::{Rig, addr, encode};
 use scatterback_commands::jobs::{Limits, Pace};
 use scatterback_commands::{Access, Config, Writes, jobs};
+use scatterback_log::Kind;
 use scatterback_probes::Mutant;
 use scatterback_protocol::late::Stamp;
 use scatterback_protocol::machine::{ClientId, ClientPort};
@@ -128,14 +129,15 @@ fn a_job_whose_stamp_has_expired_commits_under_a_new_one_without_running_again()
 }
 
 #[test]
-fn a_client_that_times_out_ends_its_job() {
+fn the_job_of_a_client_that_has_timed_out_ends_once_a_write_waits_for_it() {
     let rig = &mut rig();
     eval(rig, 1, "redis.call('INCR', '{t}a') while true do end");
-    rig.wait_ms(200);
-    rig.hang_up(1, 200, false);
-    rig.clients.end_input(ClientId(1));
     rig.wait_ms(50);
-    assert_eq!(rig.ask("INCR {t}a"), ":1");
+    rig.hang_up(1, 50, false);
+    rig.clients.end_input(ClientId(1));
+    rig.send(0, "INCR {t}a");
+    rig.wait_ms(150);
+    assert_eq!(rig.ask("PING"), ":1 +PONG");
 }
 
 #[test]
@@ -256,6 +258,50 @@ fn two_attempts_under_one_id_take_effect_once() {
 }
 
 #[test]
+fn a_reply_that_is_too_long_for_a_receipt_is_kept_in_parts_until_it_is_acknowledged() {
+    let rig = &mut rig();
+    let ask = |rig: &mut Rig, acked, bytes: usize| {
+        let script = "return redis.call('INCR', KEYS[1]) .. string.rep('x', ARGV[1])";
+        let words = [
+            "ONCE",
+            "c",
+            "1",
+            acked,
+            "1000000000",
+            "EVAL",
+            script,
+            "1",
+            "k",
+        ];
+        rig.send_bytes(0, &encode(&[&words[..], &[&bytes.to_string()]].concat()));
+        finish_jobs(rig);
+        rig.read(0)
+    };
+    assert!(ask(rig, "0", 17 << 20).ends_with("no effect"));
+    let expected = format!("$3000001 1{}", "x".repeat(3_000_000));
+    for _ in 0..2 {
+        assert!(ask(rig, "0", 3_000_000) == expected);
+        rig.recover();
+    }
+    assert!(ask(rig, "SETTLE", 3_000_000) == format!("*1 {expected}"));
+    assert_eq!(rig.ask("ONCE c 2 1 1000000000 INCR k"), ":2");
+    assert_eq!(rig.count(Kind::Page) + rig.count(Kind::Intent), 0);
+}
+
+/// Writes that arrive after a hang-up wait for the slots that its client has yet to write.
+#[test]
+#[should_panic(expected = "another key has waited")]
+fn known_bug_a_job_whose_client_has_closed_at_once_holds_up_the_writes_of_its_slot() {
+    let rig = &mut rig();
+    eval(rig, 1, "redis.call('INCR', '{t}a') while true do end");
+    rig.hang_up(1, 0, true);
+    rig.clients.end_input(ClientId(1));
+    rig.wait_ms(300);
+    assert_eq!(rig.ask("INCR elsewhere"), ":1");
+    assert_eq!(rig.ask("INCR {t}b"), ":1", "another key has waited");
+}
+
+#[test]
 fn a_job_has_no_effect_if_its_slot_leaves_or_its_connection_closes() {
     let rig = &mut rig();
     eval(rig, 1, &add_slowly("{t}a"));
@@ -360,4 +406,63 @@ fn a_shared_connection_waits_for_no_job() {
         rig.ask("INCR {t}a; INCR {t}b"),
         format!("-{alone} -{alone} :1")
     );
+}
+
+#[test]
+fn a_job_does_not_wait_for_a_departed_client_that_waits_for_the_job() {
+    for is_dated_earlier in [false, true] {
+        let rig = &mut rig();
+        rig.wait_ms(1000);
+        eval(rig, 1, &add_slowly("{t}a"));
+        rig.wait_ms(3);
+        if is_dated_earlier {
+            (rig.clients).date_hang_up(ClientId(2), scatterback_protocol::Time(1));
+        }
+        rig.clients.receive(ClientId(2), b"INCR {t}a\r\n");
+        rig.clients.end_input(ClientId(2));
+        finish_jobs(rig);
+        assert_eq!(rig.read(1), "$-1");
+        assert_eq!(rig.ask("GET {t}a"), "$2 11");
+    }
+}
+
+#[test]
+fn a_loader_that_ends_its_input_during_its_job_loses_no_write() {
+    let rig = &mut rig();
+    rig.wait_ms(1000);
+    eval(rig, 1, &("SPIN ".repeat(10) + &add_slowly("{t}a")));
+    rig.wait_ms(30);
+    rig.hang_up(1, 30, true);
+    rig.clients.end_input(ClientId(1));
+    rig.wait_ms(90);
+    rig.clients.end_input(ClientId(1));
+    finish_jobs(rig);
+    assert_eq!(rig.read(1), "$-1");
+}
+
+#[test]
+fn a_late_job_is_not_taken_over_by_the_same_number_in_another_slot() {
+    let rig = &mut rig();
+    rig.wait_ms(1000);
+    let stamp = crate::late::expiring_stamp(rig);
+    rig.ask("SET {t}a 1");
+    let start = crate::rig::START_MS;
+    let mut sent = start.to_string().into_bytes();
+    stamp.encode(|bytes| sent.extend(bytes));
+    let script = add_slowly("{t}a") + "return 77";
+    let words: [&[u8]; 9] = [
+        b"ONCE",
+        b"me",
+        b"1",
+        b"0",
+        &sent,
+        b"EVAL",
+        script.as_bytes(),
+        b"1",
+        b"{t}",
+    ];
+    rig.send_bytes(1, &encode(&words));
+    rig.wait_ms(100);
+    assert!(rig.read(1).starts_with("-LATE"));
+    assert_eq!(rig.ask(&format!("ONCE me 1 0 {start} INCR other")), ":1");
 }

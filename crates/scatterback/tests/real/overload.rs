@@ -38,12 +38,12 @@ fn a_client_that_never_reads_is_made_to_wait_and_loses_nothing() {
 #[test]
 fn a_request_is_refused_once_it_has_had_its_processor_time() {
     let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
-    // It takes about 30 ms, and is within the limit on work.
+    // It takes about 30 ms.
     let mut script = redis::cmd("EVAL");
     script.arg("for i = 1, 2e6 do end return 1").arg(0);
     assert_eq!(fixture.ask(MASTER, &script), Ok(1));
     let mut argv = fixture.cluster.nodes()[0].argv.clone();
-    argv.extend(["--request-time-limit".into(), "1ms".into()]);
+    argv.extend(["--job-time".into(), "1ms".into()]);
     fixture.cluster.terminate(MASTER).unwrap();
     fixture.cluster.restart_with(MASTER, argv).unwrap();
     // The node's clock moves only with the kernel's ticks, and a quick run may fall between two.

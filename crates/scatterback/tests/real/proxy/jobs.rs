@@ -51,6 +51,24 @@ fn a_script_writes_a_hundred_thousand_keys_and_keys_lists_them() {
     assert_eq!(line.ask("KEYS *99999"), "*1 {t}99999");
 }
 
+/// With these segments, its reply is too long for one receipt.
+#[test]
+fn a_large_transaction_gets_all_its_replies() {
+    let (proxy, _fixture) = start();
+    let mut line = proxy.connect();
+    line.ask("MULTI");
+    for first in (0..30_000).step_by(1000) {
+        line.ask(
+            &Vec::from_iter((first..first + 1000).map(|it| format!("INCR {{t}}{it}"))).join(";"),
+        );
+    }
+    let reply = line.ask("EXEC");
+    assert!(
+        reply == format!("*30000{}", " :1".repeat(30_000)),
+        "{reply:.200}"
+    );
+}
+
 #[test]
 fn a_long_request_holds_up_no_other_of_a_rust_client() {
     let (proxy, fixture) = start();
