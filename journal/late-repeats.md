@@ -48,7 +48,7 @@ Eight half-closing loaders of a hot key shared one core with the cluster and 14 
 Its close then lay behind a full socket for 2.4 s, since the proxy read on only after a `-LATE`. That came 260 ms after the last reply, and so the close looked like a timeout. The proxy had made the evidence itself.
 
 Now a session that has stood still for 20 ms reads on, for up to 8 MiB and while under a quarter of the memory is in use. And a loader's silence counts up to its close, and not up to the verdict.
-The same load then cost 1 loader of 64 a write, and nine in the first minutes of a traced run on a busier machine. In each trace that we read, the proxy had had hardly a turn on the core for over 250 ms while the socket was full.
+The same load then cost 1 loader of 64 a write, and 9 of 80 in a traced run on a busier machine. In each trace that we read, the proxy had had hardly a turn on the core for over 250 ms while the socket was full.
 That is what a paused proxy sees of a loader that has timed out, whose write must not run, so it stays in the guarantees.
 Keeping back the last byte of a reply, to send as a probe, would tell the two apart. But it would delay that reply, and nearly all these losses were of a first write. It was not built.
 
@@ -75,3 +75,17 @@ A late part is to act as if it had run before the newer writes. That can be comp
 Any command but a script is skipped if all its keys have been overwritten. The first version hashed the key anew for each member, and the test of costly requests found one that took 1.2 s.
 
 **A push after a newer push stays a known issue.** Skipping every command on a changed key would tear transactions on each hot counter. Only intents that are saved before the first part runs can serve both.
+
+## Cost
+
+`scatterback-bench sidecar speed --seconds 0.7` ran three times each, in turns, on a quiet virtual machine with 32 cores. It compared 5fd96c81 with the four commits above on top of it. These are the medians and ranges of nine rounds, and all ranges overlap.
+
+| | before | after |
+|---|---|---|
+| lone `GET` through the proxy, µs | 75 (59–82) | 75 (68–97) |
+| lone `SET` | 291 (218–309) | 272 (246–319) |
+| pipelined `GET`s, thousands a second | 832 (712–906) | 843 (795–901) |
+| pipelined `SET`s | 241 (169–257) | 227 (173–255) |
+| the same directly | 481 (408–506) | 522 (387–562) |
+
+`HSET`, `SADD` and `ZADD` now hash and note each member, which was not measured.
