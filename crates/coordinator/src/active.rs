@@ -130,6 +130,7 @@ impl Active {
                 if !was_walked && self.detector.reports_walks(node) {
                     self.detector.ping(node, store.committed(), turn);
                 }
+                duty::note_drained(node, &self.detector, &mut self.store);
             }
             // Only nodes ask for the time.
             ToCoordinator::Clock(_) => {}
@@ -311,6 +312,7 @@ impl Active {
         admission::form_if_complete(&mut self.store, turn.config.initial_nodes);
         self.detector.tick(self.store.committed(), turn);
         self.keep_sight_of_store(turn);
+        duty::announce_moves(&self.store, turn.out);
         self.start_recoveries(turn);
         let (assigner, store, inputs) = self.assigning();
         assigner.answer_complaints(store, inputs, turn);

@@ -97,6 +97,7 @@ pub fn member(node: u32) -> Member {
         is_disk_low: false,
         is_disk_failed: false,
         trust: Default::default(),
+        is_drained: false,
     }
 }
 

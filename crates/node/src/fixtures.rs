@@ -28,6 +28,7 @@ pub fn member(number: u16) -> Member {
         is_disk_low: false,
         is_disk_failed: false,
         trust: Default::default(),
+        is_drained: false,
     }
 }
 

@@ -507,13 +507,16 @@ impl NodeStatus {
 
     /// It holds nothing, and will be given nothing unless a recovery has nowhere else to turn.
     pub fn is_drained(&self) -> bool {
-        let is_empty =
-            |health: Figures| health.is_draining && health.slots_kept == 0 && health.replicas == 0;
+        let is_empty = |health: Figures| health.is_drained();
         self.member.duty == Duty::Draining && self.slots == 0 && self.health.is_some_and(is_empty)
     }
 }
 
 impl Figures {
+    pub fn is_drained(&self) -> bool {
+        self.is_draining && self.slots_kept == 0 && self.replicas == 0
+    }
+
     pub fn is_copying(&self) -> bool {
         self.segments_short + self.segments_staged > 0
     }

@@ -88,6 +88,10 @@ pub struct Member {
     /// It changes only from feature level 6 on.
     #[cbor(n(8), default)]
     pub trust: Trust,
+    /// Its drain has ended, so nobody need wait for its disk once it is down.
+    #[cbor(n(9), default)]
+    #[serde(skip)]
+    pub is_drained: bool,
 }
 
 /// How far the cluster relies on a member's process. A restart clears it.

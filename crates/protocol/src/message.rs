@@ -185,6 +185,9 @@ pub enum ToNode {
         #[n(0)]
         targets: Vec<(LogId, Addr)>,
     },
+    /// The coordinator has taken the node's offer, and is waiting for the store to record the move.
+    #[n(45)]
+    MoveProposed,
     /// From another node that hears no coordinator. It is answered only with a newer `Map`.
     #[n(7)]
     ShareMap {

@@ -264,6 +264,7 @@ pub mod tests {
                 is_disk_low: false,
                 is_disk_failed: false,
                 trust: Default::default(),
+                is_drained: false,
             };
             NodeStatus {
                 member,

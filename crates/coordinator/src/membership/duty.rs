@@ -2,9 +2,11 @@
 //! fails.
 
 use super::Detector;
-use crate::store::Store;
-use scatterback_protocol::map::{Duty, Member};
-use scatterback_protocol::{COPIES, LogId};
+use crate::store::{Change, Store};
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::{Duty, MapChange, Member};
+use scatterback_protocol::message::ToNode;
+use scatterback_protocol::{COPIES, FeatureLevel, LogId, NodeId};
 use std::collections::BTreeSet;
 
 /// The master of this log is stopping, and wants its slots moved away first.
@@ -37,10 +39,46 @@ pub fn drain(name: &str, cancel: bool, store: &mut Store) -> Result<(), String> 
     let duty = if cancel { Duty::Full } else { Duty::Draining };
     if member.duty != duty {
         tracing::info!(node = name, ?duty, "an operator changes its duty");
-        let member = member.clone();
-        store.propose_member(Member { duty, ..member });
+        let (member, is_drained) = (member.clone(), false);
+        store.propose_member(Member {
+            duty,
+            is_drained,
+            ..member
+        });
     }
     Ok(())
+}
+
+/// Tells the nodes that must give their slots away of the moves that the store has yet to record. If
+/// they are overloaded, they hold their writes for that long.
+pub fn announce_moves(store: &Store, out: &mut Outbox) {
+    let state = store.committed();
+    let donors = store.uncommitted().filter_map(|change| match change {
+        Change::Map(MapChange::Assignment(it)) => state.live_log(it.sources.last()?.log),
+        _ => None,
+    });
+    for node in BTreeSet::from_iter(donors.map(|it| it.node)) {
+        let donor = &state.map.members[&node];
+        if donor.duty != Duty::Full && state.map.feature_level >= FeatureLevel::RELEASE_0_3 {
+            out.send(donor.profile.peer_addr, ToNode::MoveProposed);
+        }
+    }
+}
+
+/// Notes in the map whether the drain of a node that has just answered has ended. A recovery that
+/// has nowhere else to turn may give it a replica again.
+pub fn note_drained(node: NodeId, detector: &Detector, store: &mut Store) {
+    let member = store.draft().map.members.get(&node);
+    if let Some(member) = member.filter(|it| it.up && it.duty == Duty::Draining)
+        && let Some(figures) = detector.figures(node)
+        && figures.is_drained() != member.is_drained
+    {
+        let (member, is_drained) = (member.clone(), figures.is_drained());
+        store.propose_member(Member {
+            is_drained,
+            ..member
+        });
+    }
 }
 
 /// Notes in the map which disks are nearly full or have failed, so that masters place no replicas

@@ -103,6 +103,7 @@ impl Membership {
             is_disk_low: false,
             is_disk_failed: false,
             trust: trust.unwrap_or_default(),
+            is_drained: false,
         });
         witnesses::drop_needless(&name, store);
         let watch = request.watch;

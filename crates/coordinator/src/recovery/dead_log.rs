@@ -19,7 +19,7 @@ use crate::{ConfirmDisks, Turn};
 use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{Consent, IncompleteLog, LossEstimate, RecoveryReport};
-use scatterback_protocol::map::Assignment;
+use scatterback_protocol::map::{Assignment, Member};
 use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
@@ -376,12 +376,7 @@ impl Recovery {
         {
             return None;
         }
-        let silent = view
-            .state
-            .map
-            .members
-            .values()
-            .filter(|member| !self.replica_map.has_answered(member.id));
+        let silent = self.silent_backups(view);
         let awaits_confirmation = !end_proven && has_end(Restarted::Confirmed);
         Some(IncompleteLog {
             log: self.log,
@@ -530,9 +525,14 @@ impl Recovery {
     /// Whether the log's master has exited, or has been succeeded at its address while every backup
     /// that it could use has sealed the log.
     fn is_gone(&self, record: &LogRecord, view: View) -> bool {
-        let mut nodes = view.state.map.members.keys();
         record.process == Process::Exited
-            || record.has_successor && nodes.all(|&node| self.replica_map.has_answered(node))
+            || record.has_successor && self.silent_backups(view).next().is_none()
+    }
+
+    /// A node whose drain has ended holds nothing, and opens no head.
+    fn silent_backups<'a>(&self, view: View<'a>) -> impl Iterator<Item = &'a Member> {
+        let members = view.state.map.members.values();
+        members.filter(|it| !it.is_drained && !self.replica_map.has_answered(it.id))
     }
 
     fn check_prefixes(&mut self, record: &LogRecord, turn: &mut Turn) {

@@ -39,6 +39,8 @@ pub struct StoreCheck {
     fences: BTreeMap<Addr, u64>,
     /// Those that were asked for a fence in vain, and have answered no ping since.
     mute: BTreeSet<Addr>,
+    /// Those that have asked to join since they were last asked for a fence in vain.
+    still_asking: BTreeSet<Addr>,
     fencing: Option<Fencing>,
 }
 
@@ -105,6 +107,7 @@ impl StoreCheck {
                 replaces,
                 ..
             } => {
+                self.still_asking.insert(from);
                 // A node goes on as a backup between two incarnations.
                 if replaces.is_some() && doubt.is_none() {
                     self.fences.entry(from).or_default();
@@ -147,14 +150,22 @@ impl StoreCheck {
                 Some(false) => lacking.doubtful.push(name.clone()),
                 // It has answered, so an operator need not wait for it. A node that has lost its
                 // disk answers no ping, and so would otherwise pass for silent for ever.
-                None if self.answer(name, member, nonce) == Some(false) => {
+                None if self.answer(name, member, nonce) == Some(false)
+                    || member
+                        .is_some_and(|it| self.still_asking.contains(&it.profile.peer_addr)) =>
+                {
                     lacking.doubtful.push(name.clone())
                 }
                 None => lacking.silent.push(name.clone()),
             }
             machines.insert(machine);
         }
-        match machines.len() < witnesses::machines_that_know(state) {
+        // Nodes that restart before they hear of their cluster have empty disks. A state in which no
+        // log has begun deserves as much trust as the one before it, in which there was no cluster.
+        let is_new = !state.logs.values().any(|it| it.has_min_open_segment())
+            && lacking.silent.is_empty()
+            && self.mute.is_empty();
+        match is_new || machines.len() < witnesses::machines_that_know(state) {
             true => Lacking::default(),
             false => lacking,
         }
@@ -212,7 +223,10 @@ impl StoreCheck {
         let awaited = Vec::from_iter(state.map.members.values().filter(is_awaited));
         if !awaited.is_empty() && !fencing.ask(&awaited, state, inquiry, turn) {
             // They have fallen silent since they answered, so the next fence is for them too.
-            (self.mute).extend(awaited.iter().map(|it| it.profile.peer_addr));
+            for addr in awaited.iter().map(|it| it.profile.peer_addr) {
+                self.mute.insert(addr);
+                self.still_asking.remove(&addr);
+            }
             self.fencing = None;
         }
         // No node is declared dead after less silence than usual.
@@ -313,8 +327,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a node that asks to join is named as silent")]
-    fn known_bug_a_node_that_missed_a_fence_and_asks_to_join_without_a_doubt_is_named_as_silent() {
+    fn a_node_that_missed_a_fence_and_asks_to_join_without_a_doubt_is_not_named_as_silent() {
         let (mut config, store) = (Driver::new().config, crate::testing::store(4));
         config.confirm_disks = ConfirmDisks::InDoubt;
         let (state, mut check) = (store.committed(), StoreCheck::default());

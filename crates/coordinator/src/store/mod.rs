@@ -118,6 +118,10 @@ impl Store {
         self.writing.as_deref().unwrap_or_default()
     }
 
+    pub fn uncommitted(&self) -> impl Iterator<Item = &Change> {
+        self.current_write().iter().chain(&self.proposed)
+    }
+
     pub fn is_writing(&self) -> bool {
         self.writing.is_some()
     }

@@ -23,10 +23,28 @@ fn files_that_wait_to_be_deleted_still_count() {
     });
 }
 
-/// The store does not record that a drain has ended, so the node might have died in the middle of it.
 #[test]
-#[should_panic(expected = "the operator is told to wait for a drained node")]
-fn known_bug_a_node_that_is_drained_and_gone_is_named_as_a_silent_backup() {
+fn a_node_that_died_during_its_drain_is_named_as_a_silent_backup() {
+    play(9, |world| {
+        let subject = world.subject();
+        let (gone, others) = (subject.backups[0], world.nodes());
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            it.to == gone && others.contains(&it.from)
+        });
+        world.operator().drain(gone, false);
+        world.run_for(SECOND / 10);
+        let subject = world.subject();
+        (subject.backups.into_iter().chain([subject.master, gone]))
+            .for_each(|node| world.kill(node));
+        world.run_for(SECOND * 8);
+        let status = world.operator().status().expect("a coordinator answers");
+        let lost = status.incomplete.first().expect("its end is away");
+        assert!(lost.silent_backups.contains(&format!("n{gone}")));
+    });
+}
+
+#[test]
+fn a_node_that_is_drained_and_gone_is_not_named_as_a_silent_backup() {
     play(9, |world| {
         let gone = world.subject().master;
         world.operator().drain(gone, false);

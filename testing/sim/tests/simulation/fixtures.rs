@@ -58,6 +58,7 @@ fn rare_messages() -> Vec<Message> {
     let (prefix, incarnation, matches) = (segment, LogId(9), true);
     vec![
         ToBackup::CheckPrefix { log, prefix }.into(),
+        ToNode::MoveProposed.into(),
         ToCoordinator::PrefixChecked {
             log,
             prefix,

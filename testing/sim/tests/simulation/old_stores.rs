@@ -139,8 +139,7 @@ fn nodes_that_were_declared_dead_before_they_heard_of_their_cluster_vouch_for_th
 
 /// Their disks are still empty, as if they had been wiped.
 #[test]
-#[should_panic(expected = "no coordinator has taken over")]
-fn known_bug_a_new_cluster_needs_an_operator_if_its_nodes_restart_before_they_hear_of_it() {
+fn a_new_cluster_needs_no_operator_if_its_nodes_restart_before_they_hear_of_it() {
     restart_coordinators_of_a_new_cluster(kill_everything);
 }
 

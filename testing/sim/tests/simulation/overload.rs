@@ -199,10 +199,9 @@ fn a_drain_during_an_overload_makes_no_read_wait_for_seconds() {
     read_during_a_drain(MS * 2);
 }
 
-/// The node takes writes again before it hears that its slots move.
+/// The node must not take writes again before it hears that its slots move.
 #[test]
-#[should_panic(expected = "a read of a moving slot took")]
-fn known_bug_with_a_slow_store_a_drain_during_an_overload_makes_reads_wait_for_seconds() {
+fn with_a_slow_store_a_drain_during_an_overload_makes_no_read_wait_for_seconds() {
     read_during_a_drain(MS * 600);
 }
 
