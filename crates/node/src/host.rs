@@ -85,7 +85,7 @@ impl Host for NodeHost<'_> {
         };
         let lease = if master.has_lease(self.now) {
             Lease::Held
-        } else if self.now < master.lease_until() + self.config.timing.stall() {
+        } else if self.now < master.lease_until() + self.neighbours.patience(self.now) {
             Lease::JustLapsed
         } else {
             Lease::Lost

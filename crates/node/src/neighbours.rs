@@ -8,24 +8,35 @@
 //! Those that answer may be cut off with it. If the cluster goes on elsewhere, it does so on nodes
 //! that are silent here. So the master looks for such nodes in the rest of the map too, and sends
 //! its clients to them.
+//!
+//! In an overload, renewals still come, but too late to give a lease. Redirections would then only add
+//! to the load, so such a master holds its clients' requests for longer.
 
+use scatterback_probes::Mutant;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::ToNode;
-use scatterback_protocol::{Addr, LogId, Slot, Time, Timing};
+use scatterback_protocol::{Addr, LogId, Peak, Slot, Time, Timing};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 const NEIGHBOURS: usize = 8;
 /// So many nodes beyond the neighbours are newly asked in one round. Each may cost a connection.
 const DRAWN_PER_ROUND: usize = 2;
 /// One node alone can serve no keys, because it needs a backup for its lease.
 const SILENT_MIN: usize = 2;
+/// Requests are held for so many times as long as renewals have lately taken.
+const RENEWALS_AWAITED: u32 = 8;
 
 pub struct Neighbours {
     timing: Timing,
     /// Until then a coordinator is taken to be there, and able to record its decisions.
     supervised_until: Time,
     asked: BTreeMap<LogId, Asked>,
+    lease_until: Time,
+    /// How long the last renewal took, and the most that two in a row have lately taken.
+    last_renewal: Duration,
+    slow_renewals: Peak,
 }
 
 #[derive(Clone, Copy)]
@@ -69,7 +80,27 @@ impl Neighbours {
             timing,
             supervised_until: Time::NEVER,
             asked: BTreeMap::new(),
+            lease_until: Time(0),
+            last_renewal: Duration::ZERO,
+            slow_renewals: Peak::default(),
         }
+    }
+
+    pub fn follow_lease(&mut self, until: Time, now: Time) {
+        if std::mem::replace(&mut self.lease_until, until) < until {
+            let took = now + self.timing.lease() - until;
+            // One alone may have waited for a master that was paused, and is dead by now.
+            let both = std::mem::replace(&mut self.last_renewal, took).min(took);
+            if both > self.timing.renewal() && !Mutant::RedirectWhenLate.is_on() {
+                (self.slow_renewals).add(both, now, self.timing.lag_half_life());
+            }
+        }
+    }
+
+    /// For how long after its lease has ended the master holds requests, and sends no client away.
+    pub fn patience(&self, now: Time) -> Duration {
+        let slow = self.slow_renewals.get(now, self.timing.lag_half_life());
+        (slow * RENEWALS_AWAITED).clamp(self.timing.stall(), self.timing.doubt())
     }
 
     pub fn set_supervised_until(&mut self, until: Time) {

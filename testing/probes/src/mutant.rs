@@ -48,6 +48,12 @@ listed_enum! {
         RecoverOneByOne,
         /// Slots go to nodes that have not answered the seal.
         HeirsUnheard,
+        /// A standby takes over from a coordinator that the nodes still hear.
+        Duel,
+        /// A node's first answer to a coordinator never counts as slow.
+        FirstAnswersAreQuick,
+        /// A master redirects its clients as soon when its renewals are late as when they have stopped.
+        RedirectWhenLate,
         /// A key that expired without a write is left to its next owner's own clock
         /// (rule: only-saved-is-shown).
         IgnoreExpiryWatermark,

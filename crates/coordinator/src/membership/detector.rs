@@ -12,7 +12,7 @@ use crate::balance::Reserve;
 use crate::store::State;
 use crate::{Ticks, Turn};
 use bytes::Bytes;
-use scatterback_probes::Mark;
+use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::Figures;
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Member;
@@ -25,6 +25,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const WITNESSES: usize = 5;
 /// So many nodes are asked to probe one that only the coordinator misses.
 const SECOND_OPINIONS: usize = 2;
+/// They are chosen among so many.
+const HELPERS_DRAWN: usize = 32;
 
 pub struct Detector {
     /// One for each member that is up.
@@ -208,7 +210,8 @@ impl Detector {
         if let Some(took) = contact
             .asked
             .map(|asked| turn.ticks - asked)
-            .filter(|&took| took > 1 && contact.health.is_some())
+            .filter(|&took| took > 1)
+            && (contact.health.is_some() || !Mutant::FirstAnswersAreQuick.is_on())
         {
             let slowest = self.slow_answers.entry(node).or_default();
             *slowest = (took, turn.ticks).max(*slowest);
@@ -289,8 +292,18 @@ impl Detector {
             .into_iter()
             .for_each(|node| self.ping(node, state, turn));
         ping_the_dead(state, turn);
+        if to_check.is_empty() {
+            return;
+        }
+        // In an overload hundreds are overdue, and each must not cost a look at all nodes.
+        let well = self
+            .contacts
+            .keys()
+            .copied()
+            .filter(|&it| !self.is_in_doubt(it));
+        let well = turn.rng.choose_multiple(well, HELPERS_DRAWN);
         for suspect in to_check.iter().map(|node| &state.map.members[node]) {
-            for helper in self.sample(suspect, SECOND_OPINIONS, state, turn) {
+            for helper in helpers(suspect, &well, state, turn) {
                 let check = ToNode::Check {
                     log: suspect.log,
                     addr: suspect.profile.peer_addr,
@@ -399,29 +412,6 @@ impl Detector {
         witnesses
     }
 
-    /// Some nodes that are not in doubt, outside the suspect's machine and rack if there are any.
-    fn sample(
-        &self,
-        suspect: &Member,
-        count: usize,
-        state: &State,
-        turn: &mut Turn,
-    ) -> Vec<NodeId> {
-        let others = || {
-            self.contacts
-                .keys()
-                .copied()
-                .filter(|&node| node != suspect.id && !self.is_in_doubt(node))
-        };
-        let elsewhere = others().filter(|node| {
-            let other = &state.map.members[node].profile;
-            other.machine != suspect.profile.machine && !other.shares_rack_with(&suspect.profile)
-        });
-        Some(turn.rng.choose_multiple(elsewhere, count))
-            .filter(|found| !found.is_empty())
-            .unwrap_or_else(|| turn.rng.choose_multiple(others(), count))
-    }
-
     pub fn ping(&mut self, node: NodeId, state: &State, turn: &mut Turn) {
         let Some(contact) = self.contacts.get_mut(&node) else {
             return;
@@ -480,6 +470,17 @@ impl Probe {
             witnesses_heard: heard.count(),
         }
     }
+}
+
+/// Some of the nodes that are `well`, outside the suspect's machine and rack if there are any.
+fn helpers(suspect: &Member, well: &[NodeId], state: &State, turn: &mut Turn) -> Vec<NodeId> {
+    let elsewhere = well.iter().copied().filter(|node| {
+        let other = &state.map.members[node].profile;
+        other.machine != suspect.profile.machine && !other.shares_rack_with(&suspect.profile)
+    });
+    Some(turn.rng.choose_multiple(elsewhere, SECOND_OPINIONS))
+        .filter(|found| !found.is_empty())
+        .unwrap_or_else(|| (turn.rng).choose_multiple(well.iter().copied(), SECOND_OPINIONS))
 }
 
 /// Pings nodes that were declared dead. One may still follow a deposed coordinator, and would

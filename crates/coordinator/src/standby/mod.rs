@@ -25,6 +25,8 @@ const NODES_SAMPLED: usize = 8;
 /// Far more ids of logs than the commits can have given out of which fewer than three machines have
 /// heard. The distance is drawn from so many that two takeovers from one state do not meet.
 const LOGS_SKIPPED: Range<u64> = 1000..1 << 24;
+/// A coordinator that only the nodes hear may yet be stuck, so it is replaced after so many timeouts.
+const UNREACHED_TIMEOUTS_MAX: Ticks = 64;
 
 pub struct Standby {
     step: Step,
@@ -36,6 +38,8 @@ pub struct Standby {
     level: FeatureLevel,
     /// Its timeout with the active coordinator is doubled this many times, until it has heard it.
     backoff: u32,
+    /// Until then the active coordinator's silence is put down to the link between the two.
+    link_blamed_until: Ticks,
     /// Reads of the store that have failed in a row. The log tells of ever fewer of them.
     failed_loads: u64,
     /// The active coordinator has told this one the store's counter so lately that, until this
@@ -87,6 +91,7 @@ impl Standby {
             known: None,
             level: FeatureLevel::default(),
             backoff,
+            link_blamed_until: 0,
             failed_loads: 0,
             trusts_store_until: Time(0),
             knew_store_at,
@@ -235,8 +240,16 @@ impl Standby {
         let standing = turn.pulses.standing;
         let is_failing = self.backoff == 0
             && [standing.silent_leader, standing.lossy_leader].contains(&self.leader);
+        // A connection takes longer to heal than the pulse.
+        if self.leader.is_some()
+            && standing.unreached_leader == self.leader
+            && !Mutant::Duel.is_on()
+        {
+            self.link_blamed_until = turn.ticks + timeout * 2;
+        }
         let patience = match (is_failing, standing.is_lossy) {
             (true, _) => 0,
+            _ if turn.ticks < self.link_blamed_until => timeout * UNREACHED_TIMEOUTS_MAX,
             // The silence of a connection then says little, and a healthy coordinator is the better one.
             (false, true) => turn.config.ticks_in(Timing::doubt) << self.backoff,
             (false, false) => timeout << self.backoff,
@@ -392,6 +405,11 @@ impl Standby {
         let is_still_gone = std::mem::replace(&mut self.leader, leader) == leader && leader_is_gone;
         if let Some(leader) = leader.filter(|&leader| leader != turn.config.addr && !is_still_gone)
         {
+            // It would take over from this state unasked. If it had to earn that trust again once the
+            // cluster forms, it could fence all the nodes that are still starting.
+            if !state.map.is_formed() {
+                self.knew_store_at = Some(turn.now);
+            }
             turn.out.send(leader, watching());
             self.step = Step::Watching { heard: turn.ticks };
             self.store_check = StoreCheck::default();
@@ -532,6 +550,22 @@ mod tests {
                 standby.poll(true, 0, &mut driver.turn());
             }
             assert_eq!(!driver.out.store.is_empty(), takes_over);
+        }
+    }
+
+    #[test]
+    fn only_a_standby_that_has_seen_the_cluster_unformed_follows_the_store_from_its_start() {
+        for (mut state, follows) in [(State::default(), true), (founded(), false)] {
+            let (mut standby, mut driver) = (Standby::new(0, None), Driver::new());
+            let (name, addr, hash_secret) = ("other".into(), testing::addr(9), None);
+            state.map.coordinator = Some(Leader {
+                name,
+                addr,
+                hash_secret,
+            });
+            standby.loaded(state, false, &mut driver.turn());
+            assert_eq!(standby.has_followed_store(driver.now), follows);
+            assert!(!standby.has_followed_store(driver.now + RESTART_MIN));
         }
     }
 

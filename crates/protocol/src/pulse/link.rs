@@ -4,7 +4,7 @@
 
 use super::pace::MISSES;
 use super::{Beat, Loss, first_report};
-use crate::{LogId, Timing};
+use crate::{Addr, LogId, Timing};
 use std::time::Duration;
 
 /// Each pulse that arrives has one part in so many in the estimate of the loss.
@@ -77,6 +77,14 @@ impl Link {
 
     pub fn is_heard(&self, limit: Duration) -> bool {
         self.last.is_some() && self.since_last < first_report(limit)
+    }
+
+    pub fn works_both_ways(&self, limit: Duration) -> bool {
+        self.silence.is_some_and(|it| it < first_report(limit))
+    }
+
+    pub fn heard_leader(&self) -> Option<Addr> {
+        self.last?.heard_leader
     }
 
     pub fn has_stopped(&self, limit: Duration) -> bool {

@@ -99,6 +99,7 @@ impl Pulse {
         }
         self.number = self.number.wrapping_add(1);
         let (interval, own_loss) = (self.pace.interval(), self.own_loss());
+        let heard_leader = self.order.leader.filter(|&it| self.reaches(it));
         for (&addr, link) in &mut self.links {
             let limit = link.limit(interval, self.timing);
             let beat = Beat {
@@ -109,6 +110,7 @@ impl Pulse {
                 is_echo: link.is_heard(limit),
                 link_loss: link.inward_loss,
                 own_loss: own_loss.unwrap_or_default(),
+                heard_leader,
             };
             out.push((addr, PulseMessage::Beat(beat)));
             if let Some((observer, log)) = self.order.log.zip(link.log)
@@ -142,13 +144,29 @@ impl Pulse {
             links.find_map(|(&addr, it)| (it.is_chosen && holds(it)).then_some(addr))
         };
         let too_lossy = own_loss.map(|own| LOSSY.max(Loss(own.0.saturating_mul(LOSSIER))));
+        let leader = leader_if(&|_| true);
+        let unreached_leader = leader.filter(|&it| !self.reaches(it) && self.do_nodes_hear(it));
         Standing {
             hears_nodes: (self.links.values()).any(|it| it.log.and(it.loss()).is_some()),
             is_lossy: own_loss >= Some(LOSSY),
             loss: own_loss.unwrap_or_default().rounded(),
-            silent_leader: leader_if(&|it| it.has_stopped(self.limit(it))),
+            silent_leader: leader_if(&|it| {
+                it.has_stopped(self.limit(it)) && unreached_leader.is_none()
+            }),
+            unreached_leader,
             lossy_leader: leader_if(&|it| too_lossy.is_some_and(|l| it.partners_own_loss() >= l)),
         }
+    }
+
+    fn reaches(&self, partner: Addr) -> bool {
+        (self.links.get(&partner)).is_some_and(|it| it.works_both_ways(self.limit(it)))
+    }
+
+    fn do_nodes_hear(&self, leader: Addr) -> bool {
+        let nodes =
+            (self.links.values()).filter(|it| it.log.is_some() && it.is_heard(self.limit(it)));
+        let hearing = nodes.clone().filter(|it| it.heard_leader() == Some(leader));
+        hearing.count() * 2 > nodes.count()
     }
 
     fn limit(&self, link: &Link) -> Duration {
@@ -181,6 +199,7 @@ mod tests {
         1,
     );
     const BEAT: Beat = Beat {
+        heard_leader: None,
         log: Some(LogId(2)),
         number: 1,
         interval: Duration::from_millis(10),

@@ -66,6 +66,9 @@ pub struct Beat {
     /// What most of the sender's links lose.
     #[n(6)]
     pub own_loss: Loss,
+    /// From a node: the active coordinator, if the two hear each other.
+    #[n(9)]
+    pub heard_leader: Option<Addr>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -100,6 +103,8 @@ pub struct PulseOrder {
     /// A node heeds no other nodes than these.
     pub living: Vec<LogId>,
     pub coordinators: Vec<Addr>,
+    /// The active one, by a node's map.
+    pub leader: Option<Addr>,
 }
 
 /// From a pulse to its own node or coordinator, whenever it changes.
@@ -113,6 +118,8 @@ pub struct Standing {
     pub loss: Loss,
     /// The coordinator that this one stands by for, if its pulse has stopped.
     pub silent_leader: Option<Addr>,
+    /// The same if only this one misses it, and most of the nodes that pulse to both do not.
+    pub unreached_leader: Option<Addr>,
     /// The same if it is lossy, and this one is far less so.
     pub lossy_leader: Option<Addr>,
 }

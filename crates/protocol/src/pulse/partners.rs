@@ -37,6 +37,7 @@ impl PulseOrder {
             partners,
             living: up.iter().map(|it| it.log).collect(),
             coordinators: coordinators.to_vec(),
+            leader: map.coordinator.as_ref().map(|it| it.addr),
         }
     }
 
@@ -109,6 +110,7 @@ mod tests {
             duty: Duty::Full,
             is_disk_low: false,
             is_disk_failed: false,
+            is_drained: false,
             trust: Default::default(),
         }));
         let (up, mut links) = (Vec::from_iter(&members), BTreeSet::new());

@@ -4,7 +4,9 @@ use crate::stage::{SECOND, Stage, play_with};
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{Message, ToMaster, ToNode, decode};
 use scatterback_protocol::{LogId, Time};
+use scatterback_sim::clients::Reply;
 use scatterback_sim::world::Id;
+use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -167,4 +169,131 @@ pub fn master_crashes_as_another_machine_falls_silent(world: &mut World) {
 #[test]
 fn a_node_that_has_not_answered_the_seal_inherits_nothing() {
     play_with(watched, master_crashes_as_another_machine_falls_silent);
+}
+
+#[test]
+fn a_zone_that_takes_the_active_coordinator_with_it_has_manifests_within_a_tenth_of_a_second() {
+    play_with(three_zones, |world| {
+        let (began, course) = lose_zone(world, true);
+        assert!(course.told - began < MS * 100, "from {began:?}: {course:?}");
+        world.read_keys(|_| true);
+    });
+}
+
+/// Returns how often another coordinator has become the active one meanwhile.
+fn count_takeovers(world: &mut World, duration: Duration) -> usize {
+    let (end, mut count) = (world.now + duration, 0);
+    loop {
+        let active = world.active_coordinator();
+        if !world.run_until(end - world.now, |it| it.active_coordinator() != active) {
+            return count;
+        }
+        count += 1;
+    }
+}
+
+fn part_coordinators(world: &mut World, duration: Duration) {
+    let all = world.coordinators();
+    world.obstruct(Fate::Lost, duration, move |it| {
+        all.contains(&it.from) && all.contains(&it.to)
+    });
+}
+
+pub fn coordinators_lose_touch(world: &mut World) {
+    world.add_traffic();
+    part_coordinators(world, SECOND * 10);
+    let count = count_takeovers(world, SECOND * 12);
+    if count > 0 {
+        Promise::Recovery.fail(format!("the coordinators took turns {count} times"));
+    }
+}
+
+#[test]
+fn coordinators_that_cannot_hear_each_other_do_not_take_turns() {
+    play_with(watched, coordinators_lose_touch);
+}
+
+#[test]
+fn a_coordinator_that_only_the_nodes_heard_is_replaced_when_it_dies_or_hangs() {
+    play_with(watched, |world| {
+        part_coordinators(world, SECOND * 60);
+        world.run_for(SECOND * 2);
+        let active = world.active_coordinator();
+        let limit = if world.setup.seed.is_multiple_of(4) {
+            world.stall_serving_thread(active, SECOND * 18);
+            SECOND * 17
+        } else {
+            world.freeze(active, SECOND * 5);
+            SECOND
+        };
+        assert!(world.run_until(limit, |it| it.active_coordinator() != active));
+    });
+}
+
+#[test]
+fn a_coordinator_that_hiccups_is_replaced_at_most_once_and_no_write_waits() {
+    play_with(watched, |world| {
+        let (key, deaths) = (world.subject().key, world.observer.deaths.len());
+        for ms in [20, 45, 55, 70, 100, 300, 300, 1000] {
+            let (active, end) = (world.active_coordinator(), world.now + MS * (ms + 50));
+            world.freeze(active, MS * ms);
+            let mut leaders = vec![active];
+            while world.now < end {
+                let began = world.now;
+                world.set(key);
+                assert!(world.now - began < MS * 15, "{:?}", world.now - began);
+                leaders.push(world.active_coordinator());
+                world.run_for(MS * 2);
+            }
+            leaders.dedup();
+            let count = leaders.len() - 1 + count_takeovers(world, SECOND * 2);
+            assert!(
+                (usize::from(ms >= 1000)..=usize::from(ms > 20)).contains(&count),
+                "{count} in {ms} ms"
+            );
+        }
+        assert_eq!(world.observer.deaths.len(), deaths);
+    });
+}
+
+/// Each node is held up a little longer than the last, as on a machine with too few cores.
+pub fn new_coordinator_meets_slow_nodes(world: &mut World) {
+    let deaths = world.observer.deaths.len();
+    world.run_for(SECOND);
+    world.kill(world.active_coordinator());
+    for node in 12..27 {
+        world.stall_serving_thread(node, MS * 50 * (node as u32 - 11));
+    }
+    if world.run_until(SECOND * 3, |it| it.observer.deaths.len() > deaths) {
+        Promise::Recovery.fail("a node was declared dead for being as slow as the others");
+    }
+}
+
+#[test]
+fn a_new_coordinator_learns_from_the_first_answers_that_many_nodes_are_slow() {
+    play_with(three_zones, new_coordinator_meets_slow_nodes);
+}
+
+/// The backups' answers take ever longer, until they give no lease.
+pub fn renewals_are_late(world: &mut World) {
+    let (subject, mut readers) = (world.subject(), Vec::new());
+    for ms in (60..330).step_by(10).chain([330; 8]) {
+        for node in world.nodes() {
+            world.stall_serving_thread(node, MS * (ms - 1));
+            world.run_for(MS * ms / world.nodes().len() as u32);
+        }
+        readers.push(world.begin_at(subject.master, world.workload.read(subject.key)));
+    }
+    for reader in readers {
+        if let Some(Reply::Error(error)) = world.finish(reader, SECOND * 5)
+            && error.starts_with("MOVED")
+        {
+            Promise::Recovery.fail("a living master has sent its client away");
+        }
+    }
+}
+
+#[test]
+fn a_master_whose_renewals_are_only_late_does_not_send_its_clients_around() {
+    play_with(watched, renewals_are_late);
 }

@@ -40,6 +40,14 @@ fn script(mutant: Mutant) -> Option<Script> {
                 hidden_pauses::backups_restart_during_a_hidden_pause,
             ));
         }
+        Duel => return Some((events::watched, events::coordinators_lose_touch)),
+        FirstAnswersAreQuick => {
+            return Some((
+                events::three_zones,
+                events::new_coordinator_meets_slow_nodes,
+            ));
+        }
+        RedirectWhenLate => return Some((events::watched, events::renewals_are_late)),
         RecoverOneByOne => return Some((events::three_zones, events::zone_loses_power)),
         HeirsUnheard => {
             return Some((
