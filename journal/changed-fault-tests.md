@@ -673,6 +673,7 @@ With nodes that believe every message, both tests lose a write, as do `a_late_pi
 
 Each file lists the changes and their verdicts. Their second and third readers are models that had not written the change, and they went by reading unless they say otherwise.
 
+- [many-deaths.md](changed-fault-tests/many-deaths.md)
 - [order-of-closes.md](changed-fault-tests/order-of-closes.md) and [late-repeats.md](changed-fault-tests/late-repeats.md)
 - [late-writes-at-a-node.md](changed-fault-tests/late-writes-at-a-node.md) and [late-writes-at-the-proxy.md](changed-fault-tests/late-writes-at-the-proxy.md), which have changes that were **not approved**
 - [leases.md](changed-fault-tests/leases.md)

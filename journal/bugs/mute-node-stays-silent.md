@@ -1,6 +1,6 @@
 # A standby named a running node as silent, and the operator waited for it
 
-**State:** partly fixed.
+**State:** fixed.
 
 **How it showed.** At f1c3988f, no coordinator took over in the simulator's seeds 86250283, 86680378, 2000086000369, 2000086020291 and 2000086220696. The simulated operator gives `confirm-disks` only once every node that runs has answered.
 
@@ -14,5 +14,5 @@
 
 **Attacked.** An attack on 5fccc5cf compared 1,048,576 combinations of states before and after it, and found the same verdict on taking over in each.
 
-**What is left.** A node that missed a fence and asks to join with no doubt is still named as silent until it answers a ping (`known_bug_a_node_that_missed_a_fence_and_asks_to_join_without_a_doubt_is_named_as_silent`). This was found by reading, and no run has shown it.
+**A second case** was found by reading: a node that missed a fence, and then asks to join with no doubt. It is now named as doubtful too, and counts against the takeover as before (`a_node_that_missed_a_fence_and_asks_to_join_without_a_doubt_is_not_named_as_silent`).
 The standby does not note whether the request came before or after the missed fence, and only in the second case is the node known to be running.

@@ -47,7 +47,8 @@ By reading, `confirm-disks` showed one coordinator's doubts, but gave its word t
 
 A new cluster could still need an operator after a restart of its coordinators alone, as one of 1,500 random stories of that kind showed. Nodes that were declared dead before they heard of their admission asked again with new nonces and no cluster.
 Such a node now takes the cluster for its own, as an admitted one does (`nodes_that_were_declared_dead_before_they_heard_of_their_cluster_vouch_for_the_store`).
-The case in which the nodes restart too stays open (`known_bug_a_new_cluster_needs_an_operator_if_its_nodes_restart_before_they_hear_of_it`). To trust empty disks would weaken the proof, and a process that took over its predecessor's nonce would be taken for dead on that one's exit.
+If the nodes restart too, their disks are still empty. A standby now trusts those if every witness has answered, and no log of its state has had a head (`a_new_cluster_needs_no_operator_if_its_nodes_restart_before_they_hear_of_it`).
+We had rejected that as weakening the proof. It does so only for a store that goes back to the moment of forming while all three disks that know better are lost, and the state one write earlier was always trusted without any question.
 
 The cost is one write to the store each heartbeat while a node is silent and not declared dead. A coordinator that wakes from a long pause needs the nodes' word, like one that has just started.
 
