@@ -7,21 +7,23 @@ use scatterback_sim::{Setup, World, storm_through_proxies, through_proxies};
 use std::cell::Cell;
 
 /// A random storm can fail four machines so that a log's end has no proof, and the keys then show no order.
-/// So this plays twice as many worlds as other scripts, and nearly all must keep their data.
+/// Further worlds take the place of those, which must be rare.
 #[test]
 fn no_abandoned_write_follows_its_successor_through_any_proxy() {
-    let beyond_limits = Cell::new(0);
-    for offset in [0, 1000] {
+    let (checked, beyond_limits) = (Cell::new(0), Cell::new(0));
+    for offset in (0..).step_by(1000).take_while(|_| checked.get() < 24) {
         play_with(
             |seed| Setup::plain(seed + offset, 6),
             |world| {
                 storm_through_proxies(world);
-                let met = std::mem::take(&mut world.observer.known_limits_met);
-                beyond_limits.update(|it| it + met.min(1));
+                match std::mem::take(&mut world.observer.known_limits_met) {
+                    0 => checked.update(|it| it + 1),
+                    _ => beyond_limits.update(|it| it + 1),
+                }
             },
         );
+        assert!(beyond_limits.get() <= 2);
     }
-    assert!(beyond_limits.get() <= 2);
 }
 
 /// Each master in turn stands still for less than it takes to be declared dead.
