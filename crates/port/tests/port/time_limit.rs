@@ -94,7 +94,7 @@ fn a_pipeline_that_is_priced_too_low_is_spread_over_turns_and_none_of_it_is_refu
 
 #[test]
 fn a_script_that_runs_no_command_is_stopped_too() {
-    let script = encode(&["EVAL", "for i = 1, 3e5 do end return 1", "0"]);
+    let script = encode(&["EVAL", "for i = 1, 1e6 do end return 1", "0"]);
     assert_eq!(run(&mut slow_rig(), &script).0, ":1");
     // Here a millisecond passes between any two looks at the clock.
     let mut rig = rig_with(|| {
