@@ -68,6 +68,7 @@ What is left are pairs of clients that send the same packets.
 
 For the first, a node runs the rest without replies. The proxy keeps the replies and refuses the write, as its tests have demanded since 0.1.0.
 In the third, waiting until no connection is left would keep the order, but would turn away the next clients, whose writes are then lost without their knowing. A write that goes first is never acknowledged.
+We first put the last two in the guarantees. A reviewer objected that waiting would serve both clients for as long as any room is left, so they are a known issue.
 
 ## The rest of a split transaction
 

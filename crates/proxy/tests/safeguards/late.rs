@@ -761,3 +761,27 @@ fn a_client_that_closes_at_once_after_a_lull_loses_no_large_value() {
         assert_eq!(node.finally("STRLEN k"), ":40000");
     }
 }
+
+#[test]
+#[should_panic(expected = "an older value has come back")]
+fn known_bug_a_crowded_proxy_lets_a_departed_clients_write_overtake_anothers() {
+    let node = Node::with(Fault::Refuses, |it| it.clients_max = 8);
+    let idle = [(); 4].map(|()| node.rig.connect());
+    node.close_at_once("SET k old");
+    node.close_at_once("CLIENT REPLY OFF;SET k new");
+    sleep(PATIENCE);
+    drop(idle);
+    assert_eq!(node.finally("GET k"), NEW, "an older value has come back");
+}
+
+#[test]
+#[should_panic(expected = "an uncontested write was dropped")]
+fn known_bug_a_crowded_proxy_drops_the_write_of_a_client_that_has_ended_its_input_after_a_wait() {
+    let node = Node::with(Fault::Refuses, |it| it.clients_max = 8);
+    let _idle = [(); 4].map(|()| node.rig.connect());
+    let mut client = node.waiting("SET k old");
+    client.0.shutdown(Shutdown::Write).unwrap();
+    await_clients(&node.rig, 4, 20);
+    node.is_over.store(true, SeqCst);
+    assert_eq!(client.read(1), "+OK", "an uncontested write was dropped");
+}
