@@ -1,7 +1,7 @@
 # How clients hear of a new owner
 
 **Summary.** A freeze of 100 ms is worth nothing to a client that finds out later. The Rust client now has the map pushed to it by the proxy's code, both add informants
-while a request is overdue, and nodes push a notice to stock clients that ask for one. With its defaults, redis-py then sends no further request to a silent master.
+while a request is overdue, and nodes push a notice to stock clients that ask for one. With its defaults, redis-py then usually sends no further request to a silent master.
 
 ## The problem
 
@@ -46,3 +46,4 @@ A library may still choose the silent node to read the map from. That did not ha
 In 84d4fc12 the push named the true old owner, and the sender as well for go-redis. The redis-py example then failed its test with a stock of -1.
 That library replaces every connection to an old owner between two commands, without an error, and the example's `WATCH` went with it. We had read that code, and taken the reconnection for harmless.
 The push now names an address that is nobody's, and the sender only to a client that calls itself go-redis.
+In six more runs each, go-redis again had no such request. redis-py had 23 in one run, probably because it asked the silent node for the map, and none in the others.
