@@ -69,13 +69,21 @@ fn this_build_does_not_join_a_cluster_of_release_0_1_0() {
     // This build cannot ask such a cluster for its status, so only the keys show that it serves.
     let (mut fixture, old) = lay_out(&program_of("0.1.0"), None);
     fixture.write_data();
+    let traffic = fixture.traffic();
     for name in ["coordinator-2", "node-0"] {
-        let mut argv = old.iter().find(|it| it.name == name).unwrap().argv.clone();
-        argv[0] = PROGRAM.into();
+        let old_argv = old.iter().find(|it| it.name == name).unwrap().argv.clone();
+        let argv = [&[PROGRAM.into()], &old_argv[1..]].concat();
         assert!(fixture.cluster.terminate(name).unwrap().success());
         fixture.cluster.restart_with(name, argv).unwrap();
         await_stop(&mut fixture, name, UPGRADE_STEP);
+        fixture.cluster.restart_with(name, old_argv).unwrap();
+        traffic.await_writes();
     }
+    eventually("the old node serves keys again", || {
+        let keys = fixture.ask::<usize>("node-0", &redis::cmd("DBSIZE"));
+        keys.ok().filter(|&it| it > 0).ok_or("it has none")
+    });
+    assert_eq!(fixture.cluster.unasked_death(), None);
 
     // The snapshot is taken with the Rust client.
     let (node, home) = (fixture.cluster.client_addrs()[1], &fixture.home);
@@ -93,6 +101,7 @@ fn this_build_does_not_join_a_cluster_of_release_0_1_0() {
         );
     }
     fixture.check_data();
+    traffic.check();
 }
 
 #[test]
