@@ -84,17 +84,19 @@ mod tests {
         let mut pace = Pace::new(at(0), Timing::default());
         pace.directory_came(1_000_000_000, at(10));
         assert_eq!(pace.pause_ends(false, at(500)), Some(at(2010)));
-        assert_eq!(pace.pause_ends(true, at(600)), None);
+        assert_eq!(pace.pause_ends(true, at(600)), Some(at(750)));
+        assert_eq!(pace.pause_ends(true, at(750)), None);
     }
 
     #[test]
-    fn the_replay_uses_the_wait_for_the_lease_and_pauses_after_it() {
+    fn the_replay_pauses_after_the_directories_and_after_the_lease() {
         let at = |ms| Time(0) + Duration::from_millis(ms);
         let mut pace = Pace::new(at(0), Timing::default());
         pace.fence_at(at(250));
         pace.directory_came(1000, at(10));
         assert_eq!(pace.pause_ends(false, at(10)), Some(at(110)));
-        assert_eq!(pace.pause_ends(true, at(20)), None);
+        assert_eq!(pace.pause_ends(true, at(20)), Some(at(170)));
+        assert_eq!(pace.pause_ends(true, at(170)), None);
         assert_eq!(pace.pause_ends(true, at(250)), Some(at(400)));
         assert_eq!(pace.pause_ends(true, at(400)), None);
         pace.note_unsaved(QUEUED_BYTES_MIN);
