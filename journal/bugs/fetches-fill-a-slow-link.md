@@ -25,5 +25,5 @@ Repairs and the copies of side segments use the same code, so they should stall 
 
 We kept neither, since both only move the limit. With three tries, fewer lost messages end a copy. With six, a copy from a silent holder keeps one of its backup's three places ten times as long, which could delay repairs after ordinary failures.
 
-**The fix.** Each repeat asks for half as much as the try before, and the copy keeps the smaller size. All repeats of a chunk together then add less than one chunk to the holder's queue. A silent holder is given up as soon as before, and no message changed.
+**The fix.** Each repeat asks for half as much as the try before, and the copy keeps the smaller size, down to a quarter. All repeats of a chunk together then add less than one chunk to the holder's queue. A silent holder is given up as soon as before, and no message changed.
 The test passes at 10 Mbit/s. We have not run real nodes again, nor slower links.

@@ -29,7 +29,8 @@ use std::collections::BTreeMap;
 const RUNNING_MAX: usize = 3;
 /// A fetch is asked for this many times before its origin is given up.
 const TRIES_MAX: u32 = 6;
-const HALVINGS_MAX: u32 = 5;
+/// So many halvings outlast their chunk. If answers are late at any size, more would slow the copy.
+const HALVINGS_KEPT: u32 = 2;
 
 pub struct Copies {
     timing: Timing,
@@ -249,7 +250,7 @@ impl Copies {
         let (mut deadline, mut failed) = (Time::NEVER, Vec::new());
         for (&key, job) in &mut self.jobs {
             if matches!(job.stage, Stage::Fetching(it) if it.tries() > 0 && it.is_due(now)) {
-                job.halvings = (job.halvings + 1).min(HALVINGS_MAX);
+                job.halvings += 1;
             }
             let fetch = job.next_fetch(chunk_bytes.div_ceil(1 << job.halvings));
             let retry = match &mut job.stage {
@@ -308,6 +309,7 @@ impl Copies {
         if matches!(job.source, Source::Origin) {
             directories.add(key, job.received, &bytes);
         }
+        job.halvings = job.halvings.min(HALVINGS_KEPT);
         job.receive(bytes);
         if job.received == segment.length && job.checksum != segment.checksum {
             Mark::FetchedDamage.hit();
