@@ -51,6 +51,8 @@ pub struct DeadLog {
     backups: Backups,
     directories: Schedule,
     chunks: Schedule,
+    /// It has not been told of the present holders. That can wait, while no key does.
+    has_stale_chunks: bool,
     /// The chunks that have come and are not replayed yet, each with its segment's position.
     waiting: VecDeque<(usize, Chunk)>,
     /// Memory is short, so a chunk waits until all newer segments have been replayed.
@@ -150,6 +152,7 @@ impl DeadLog {
                 timing,
             ),
             chunks,
+            has_stale_chunks: false,
             waiting: VecDeque::new(),
             is_in_order: false,
             tally: Tally {
@@ -502,6 +505,11 @@ impl DeadLog {
         let (asks, deadline) = self.directories.poll(now, &mut room);
         self.send(asks, ReadPart::Directory, out);
         let pause_ends = self.pace.pause_ends(self.directories.is_idle(), now);
+        if pause_ends.is_none() && std::mem::take(&mut self.has_stale_chunks) {
+            for (position, segment) in self.segments.iter().enumerate() {
+                (self.chunks).set_holders(position, &self.backups.up(&segment.holders));
+            }
+        }
         let (asks, chunks_due) = match pause_ends {
             Some(_) => self.chunks.poll(now, &mut 0),
             None => self.chunks.poll(now, window),
@@ -564,9 +572,9 @@ impl DeadLog {
     }
 
     fn tell_schedules(&mut self) {
+        self.has_stale_chunks = true;
         for (position, segment) in self.segments.iter().enumerate() {
             let mut holders = self.backups.up(&segment.holders);
-            self.chunks.set_holders(position, &holders);
             holders.sort_by_key(|holder| self.backups.is_busy(*holder));
             self.directories.set_holders(position, &holders);
         }

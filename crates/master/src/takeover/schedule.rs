@@ -309,11 +309,15 @@ impl Schedule {
     }
 
     fn late_at(&self, request: &Request) -> Time {
+        request.first_sent + self.lateness()
+    }
+
+    fn lateness(&self) -> Duration {
         let twice_usual = match self.usual.samples {
             0 => self.timing.retry(),
             _ => self.usual.mean * 2,
         };
-        request.first_sent + twice_usual.max(self.late_min)
+        twice_usual.max(self.late_min)
     }
 
     fn repeat_interval(&self) -> Duration {
@@ -326,12 +330,12 @@ impl Schedule {
     }
 
     fn deadline(&self, now: Time) -> Time {
-        let interval = self.repeat_interval();
+        let (interval, lateness) = (self.repeat_interval(), self.lateness());
         let requests = self.backups.iter().flat_map(|backup| &backup.requests);
         requests
             .flat_map(|request| {
                 [
-                    self.late_at(request),
+                    request.first_sent + lateness,
                     request.repeat_at(self.last_answer, interval),
                 ]
             })
