@@ -35,6 +35,7 @@ pub struct DeadLogs {
     /// If nobody looks up a key, these runs and their checksum stand for all. That saves making
     /// millions.
     pub stand_in: Option<(Bytes, u32)>,
+    pub has_directories_in_memory: bool,
 }
 
 pub struct Backup {
@@ -203,7 +204,8 @@ impl Backup {
             Goal::Directory(read.source, id),
             Goal::Segment(read.source, id),
         );
-        let has_directory = self.directories_read.contains(&directory);
+        let has_directory =
+            dead.has_directories_in_memory || self.directories_read.contains(&directory);
         let has_segment = self.segments_kept.iter().any(|&(kept, _)| kept == segment);
         let (goal, bytes) = match &read.part {
             ReadPart::Entries(_) if !has_segment => (segment, read.segment.length.into()),
@@ -259,7 +261,7 @@ impl Backup {
     }
 }
 
-fn answer(read: &Read, dead: &DeadLogs) -> ToMaster {
+pub fn answer(read: &Read, dead: &DeadLogs) -> ToMaster {
     let &Read {
         ticket,
         source,
