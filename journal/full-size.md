@@ -107,3 +107,18 @@ manifest came at 85 ms. All look-ups then end together, and late.
 **Merging a slot's directories into one table** was not built. It would make a look-up take microseconds, and would
 bring *every key* close to the column *directories*. It costs a pass over all of the directories' cells before the first
 answer.
+
+**Having the directories in memory before the crash** was modelled in 9e160cc2 and taken out again. These are crashes
+with entries of 590 bytes, for two seeds. They ran in a test build on a busy machine, so compare them only with each
+other. Among 1,000, one seed's death was declared only after 142 ms.
+
+| who has the directories | 400: directories | every key | 1,000: directories | every key |
+|---|---|---|---|---|
+| the backups' disks, as now | 132 | 174, 196 | 354 | 704, 707 |
+| the backups' memory, as if loaded on suspicion | 147 | 202, 207 | 358 | 796, 790 |
+| the recovery masters | 62 | 88, 92 | 231 | 202, 528 |
+
+Loading on suspicion gains nothing, since the time goes to the recovery master's thread and not to the disks. Recovery
+masters that hold the directories would halve it. But the model simply gives them the directories. A real cluster would
+have to choose them beforehand, keep them up to date through cleaning and moves, and spend about 1% of its memory. We
+have not built that, nor look-ups that ask every backup while the directories load.

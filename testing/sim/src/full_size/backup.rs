@@ -35,7 +35,6 @@ pub struct DeadLogs {
     /// If nobody looks up a key, these runs and their checksum stand for all. That saves making
     /// millions.
     pub stand_in: Option<(Bytes, u32)>,
-    pub has_directories_in_memory: bool,
 }
 
 pub struct Backup {
@@ -204,8 +203,7 @@ impl Backup {
             Goal::Directory(read.source, id),
             Goal::Segment(read.source, id),
         );
-        let has_directory =
-            dead.has_directories_in_memory || self.directories_read.contains(&directory);
+        let has_directory = self.directories_read.contains(&directory);
         let has_segment = self.segments_kept.iter().any(|&(kept, _)| kept == segment);
         let (goal, bytes) = match &read.part {
             ReadPart::Entries(_) if !has_segment => (segment, read.segment.length.into()),
@@ -261,7 +259,7 @@ impl Backup {
     }
 }
 
-pub fn answer(read: &Read, dead: &DeadLogs) -> ToMaster {
+fn answer(read: &Read, dead: &DeadLogs) -> ToMaster {
     let &Read {
         ticket,
         source,

@@ -22,9 +22,6 @@ use scatterback_protocol::segment::{Custody, OpenHead, Replica, ReplicaState};
 use scatterback_protocol::{COPIES, Clock, FeatureLevels, LogId, NodeId, SegmentId, Time, Timing};
 use std::time::Duration;
 
-use super::Directories;
-use scatterback_protocol::takeover::{Manifest, Read, ReadPart, Ticket};
-
 const TIMEOUT: Duration = Duration::from_secs(600);
 /// Clients go on asking for this long after any key answers.
 const LATER_REQUESTS: Duration = Duration::from_millis(500);
@@ -88,10 +85,7 @@ impl<'a> Cluster<'a> {
             store: Store::default(),
             map: ClusterMap::default(),
             nodes: (0..scenario.nodes).map(node).collect(),
-            dead: DeadLogs {
-                has_directories_in_memory: scenario.directories == Directories::AtBackups,
-                ..DeadLogs::default()
-            },
+            dead: DeadLogs::default(),
             fault_at: Time::NEVER,
             slots_left: (0, 0),
             requests: Requests::default(),
@@ -434,16 +428,7 @@ impl<'a> Cluster<'a> {
                     map: &self.map,
                     out,
                 };
-                let held = match (self.scenario.directories, node.incarnation) {
-                    (Directories::AtHeirs, Some((_, heir))) => {
-                        held_directories(&message, heir, &self.map, &self.dead)
-                    }
-                    _ => Vec::new(),
-                };
                 node.thread.time(|| master.handle(from, message, turn));
-                for (backup, directory) in held {
-                    master.handle(backup, directory, turn);
-                }
             }
             _ => {}
         }
@@ -553,39 +538,6 @@ fn coordinator(scenario: &Scenario, seed: u64) -> Coordinator {
         timing: Timing::default(),
         seed,
     })
-}
-
-/// The answers that an heir would have had before this message, if it is a manifest.
-fn held_directories(
-    message: &ToMaster,
-    owner: LogId,
-    map: &ClusterMap,
-    dead: &DeadLogs,
-) -> Vec<(scatterback_protocol::Addr, ToMaster)> {
-    let ToMaster::Manifest {
-        source, manifest, ..
-    } = message
-    else {
-        return Vec::new();
-    };
-    let mut manifest: Manifest = decode(manifest).expect("the coordinator's own");
-    manifest.segments.sort_by_key(|it| it.info.id);
-    manifest.segments.pop();
-    let inherited = (map.assignments()).filter(|it| it.log == owner && !it.sources.is_empty());
-    let slots = Vec::from_iter(inherited.map(|it| it.slots));
-    let answers = manifest.segments.iter().map(|located| {
-        let read = Read {
-            ticket: Ticket { owner, number: 1 },
-            source: *source,
-            segment: located.info,
-            part: ReadPart::Directory(slots.clone()),
-        };
-        (
-            manifest.backups[located.holders[0] as usize],
-            super::backup::answer(&read, dead),
-        )
-    });
-    answers.collect()
 }
 
 fn secret_of(place: Place, nonce: u64) -> ExitSecret {

@@ -113,7 +113,6 @@ pub fn customer(nodes: usize, entry_bytes: u32) -> Scenario {
         link_rate: 25.0 * GBIT,
         all_are_connected: false,
         has_tls: false,
-        directories: super::Directories::OnDisks,
         replay_rate: replay_rate(nodes, entry_bytes),
         cpu_clock: None,
     }

@@ -44,7 +44,6 @@ pub struct Scenario {
     /// Otherwise nodes are connected only to the coordinator when the fault strikes.
     pub all_are_connected: bool,
     pub has_tls: bool,
-    pub directories: Directories,
     pub replay_rate: f64,
     /// A clock of the CPU time used. With it the real code takes as long as it really does, and a
     /// seed no longer replays exactly. Without it that code takes no time.
@@ -60,17 +59,6 @@ pub enum Fault {
     /// Every process starts anew, at the same moment. No clients are modelled, and the run ends
     /// when any key could be answered.
     Restart,
-}
-
-/// Where the key directories are when the fault strikes. Only the first is what nodes do. The others
-/// show the most that could be gained, since getting them there costs nothing here.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Directories {
-    OnDisks,
-    /// In the backups' memory, as if they had been read on suspicion.
-    AtBackups,
-    /// Each heir has its part of all but the head's.
-    AtHeirs,
 }
 
 #[derive(Clone, Copy)]

@@ -2,7 +2,7 @@
 
 use rustix::time::{ClockId, clock_gettime};
 use scatterback_sim::full_size::figures::{self, MB};
-use scatterback_sim::full_size::{Directories, Fault, Outcome, Scenario};
+use scatterback_sim::full_size::{Fault, Outcome, Scenario};
 use std::time::Duration;
 
 #[derive(clap::Args)]
@@ -24,8 +24,7 @@ pub struct Options {
 
 const CASES_HELP: &str = "Each case is one or more of these words, joined by `+`: crash, dark, \
     restart, tls, connected (all nodes have connections to each other), seeks (of 8 ms), garbage \
-    (1.3 times the live data on disk), slow (two disks in a hundred do 10 MB/s), at-backups and \
-    at-heirs (who has the directories in memory beforehand)";
+    (1.3 times the live data on disk), slow (two disks in a hundred do 10 MB/s)";
 
 /// Returns whether every recovery ended.
 pub fn run(options: &Options) -> bool {
@@ -62,8 +61,6 @@ fn scenario(mut scenario: Scenario, case: &str) -> Option<Scenario> {
             "crash" => scenario.fault = Fault::Crash,
             "dark" => scenario.fault = Fault::Dark,
             "restart" => scenario.fault = Fault::Restart,
-            "at-backups" => scenario.directories = Directories::AtBackups,
-            "at-heirs" => scenario.directories = Directories::AtHeirs,
             "tls" => scenario.has_tls = true,
             "connected" => scenario.all_are_connected = true,
             // Heads seek too.
