@@ -8,6 +8,7 @@
 //! counterexample for them.
 //!
 //! [`leases`] shows in the same way that no read is stale although a master's clock stands still.
+//! [`jury`] adds a head's spares to both, and has leases of two lengths.
 //!
 //! [`late`] does the same for the write of a client that has given up, and [`commits`] for a request
 //! whose writes take several records.
@@ -15,6 +16,7 @@
 pub mod clocks;
 pub mod commits;
 pub mod fencing;
+pub mod jury;
 pub mod late;
 pub mod leases;
 pub mod quorum;
