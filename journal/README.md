@@ -44,6 +44,7 @@ master's keys waited until its whole log had been replayed.
 - [repeated-faults.md](repeated-faults.md): a fault every 10 s on slow machines
 - [under-stress.md](under-stress.md): overload, a shared disk, large values, and the pace of background copies
 - [moves-under-overload.md](moves-under-overload.md): putting off rebalancing while masters are overloaded, so that reads go on
+- [jury.md](jury.md): two spares for each head, a lease of 40 ms, and trying a disk before changing to it
 - [late-backups.md](late-backups.md): replacing a backup that is 5 ms late, against waiting for any three of four
 - [old-disks.md](old-disks.md): finding out disks that have gone back in time
 - [racks.md](racks.md): surviving the loss of a whole rack

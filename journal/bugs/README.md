@@ -27,7 +27,6 @@ Each of these but `untaken-write` still has a test that is expected to fail.
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
 - [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
-- [straggler-holds-writes](straggler-holds-writes.md): After a crash, a living master's writes waited over a second for one slow or hung disk
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
 
@@ -150,6 +149,7 @@ Each of these but `untaken-write` still has a test that is expected to fail.
 - [script-error-text](script-error-text.md): A script ran twice if its own error read like a refusal of `ONCE`
 - [script-error](script-error.md): A script's own error passed for a refusal by the cluster
 - [script-twice](script-twice.md): A script without declared keys could run twice
+- [straggler-holds-writes](straggler-holds-writes.md): After a crash, a living master's writes waited over a second for one slow or hung disk
 - [scrubs-hold-up-writes](scrubs-hold-up-writes.md): On a slow disk without a limit, scrubbing held writes up
 - [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 - [second-end-unchecked](second-end-unchecked.md): After `accept-loss` of a recorded end and a change of coordinator, half of a transaction was served

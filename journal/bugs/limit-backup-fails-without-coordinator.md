@@ -1,6 +1,6 @@
 # A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 
-**State:** partly fixed.
+**State:** fixed by [the jury](../jury.md) for any two failed nodes among six machines or more. What follows still holds for a master that has fewer than three jurors left.
 
 **How it showed.** In `control/limit_backup_fails_without_coordinator` and the audit's `no-coordinator`, living masters
 answered `-MOVED` to nodes that sent the client straight back.

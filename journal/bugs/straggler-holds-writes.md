@@ -1,6 +1,6 @@
 # After a crash, a living master's writes waited over a second for one slow or hung disk
 
-**State:** partly fixed. The second cause is fixed. The fix for the first, 1bb15eea, was undone, because it caused a bug that was no better.
+**State:** fixed by [trials](../jury.md#trials), which replaced every rule below. The expected failures that this page names are now ordinary tests.
 
 **How it showed.** At decfd94, the audit's `straggler` broke P5 with seed 8401 and two threads. One disk was slow, another node crashed, and a write at a living master waited 1.36 s, where 1 s is allowed. The logs were lost.
 We ran the scenario again on an overloaded machine, with a build that logged what each master was waiting for. That showed two causes. Either could explain the first run, and we cannot say which did.

@@ -16,6 +16,7 @@ use crate::replicas::scrubber::Scrubber;
 use crate::replicas::startup::{Startup, Step};
 use crate::scheduler::Scheduler;
 use crate::seals::Seals;
+use crate::seats::Seats;
 use crate::spares::Spares;
 use crate::{Config, Identity};
 use scatterback_format::replica::{BLOCKS_BYTES, Block, IDENTITY_FILE, Key, Unread};
@@ -46,6 +47,7 @@ pub struct Backup {
     startup: Startup,
     catalog: Catalog,
     seals: Seals,
+    seats: Seats,
     fenced: FencedLogs,
     heads: Heads,
     journal: Journal,
@@ -69,7 +71,8 @@ pub struct Backup {
 impl Backup {
     /// A backup that has yet to look at its disk.
     pub fn new(config: Config) -> Backup {
-        let timing = config.timing;
+        let (timing, mut seats) = (config.timing, Seats::default());
+        seats.inherit(&config.notes.seats);
         Backup {
             membership: None,
             is_stopping: false,
@@ -77,6 +80,7 @@ impl Backup {
             startup: Startup::new(config.durability, timing.disk_retry()),
             catalog: Catalog::default(),
             seals: Seals::default(),
+            seats,
             fenced: FencedLogs::default(),
             heads: Heads::new(&config),
             journal: Journal::new(config.journal_bytes, config.seed),
@@ -156,6 +160,8 @@ impl Backup {
         assert!(self.is_loaded(), "no inventory may leave out a replica");
         self.membership = Some(Membership::new(node, incarnation, self.membership));
         self.identity.admit(cluster, incarnation);
+        self.identity.keep_seats(self.seats.end_all(cluster));
+        self.seats.disk_since = self.identity().since;
         // Masters count a replica only for one incarnation (rule: replicas-are-rechecked).
         let heard_at = now + self.config.timing.first_inventory();
         self.inventories.announce_all(&self.catalog, heard_at);
@@ -180,8 +186,14 @@ impl Backup {
                 let (heads, mut cx) = self.heads(now);
                 heads.append(from, append, &mut cx, out);
             }
-            ToBackup::Confirm(it) => self.seals.confirm((from, it), me, now, out),
+            ToBackup::Confirm(it) if it.is_trial => self.identity.begin_trial(from, it),
+            ToBackup::Confirm(it) => {
+                let me = (self.identity().cluster, me);
+                self.seals
+                    .confirm((from, it), me, &mut self.seats, now, out)
+            }
             ToBackup::Close { log, segment } => {
+                (out.notes).extend(self.seats.pass(log, me.incarnation(), segment.id));
                 let (heads, mut cx) = self.heads(now);
                 heads.close(from, log, segment, &mut cx, out)
             }
@@ -205,7 +217,8 @@ impl Backup {
             }
             ToBackup::Seal { log } => {
                 self.seal(now, log);
-                let inventory = inventory::take(now, log, me, &self.seals, &mut self.catalog);
+                let inventory =
+                    inventory::take(now, log, me, (&self.seals, &self.seats), &mut self.catalog);
                 out.send(from, ToCoordinator::Inventory(inventory));
             }
             ToBackup::ReadDigest { log, segment } => {
@@ -286,6 +299,7 @@ impl Backup {
         let unwanted = self.unwanted_notes.drain(..);
         (out.notes).extend(unwanted.map(|key| NoteChange::Clear(key.log, key.segment)));
         out.notes.extend(self.identity.take_note());
+        out.notes.extend(self.seats.take_unwanted_notes());
         let (files, scheduler) = ((&mut self.journal, &mut self.identity), &mut self.scheduler);
         let deadlines = [
             self.heads.start_batches(now, files, scheduler, out),
@@ -307,6 +321,8 @@ impl Backup {
         let (heads, mut cx) = self.heads(now);
         heads.give_up(|_| true, &mut cx);
         if self.is_loaded() {
+            let seats = self.seats.end_all(self.identity().cluster);
+            self.identity.keep_seats(seats);
             self.identity.stop();
         }
     }
@@ -402,7 +418,8 @@ impl Backup {
             let Some(log) = self.inventories.take_due(now) else {
                 break;
             };
-            let inventory = inventory::take(now, log, me, &self.seals, &mut self.catalog);
+            let inventory =
+                inventory::take(now, log, me, (&self.seals, &self.seats), &mut self.catalog);
             if let Some(master) = map.master_of(log).filter(|_| inventory.sealed.is_none()) {
                 out.send(master.profile.peer_addr, ToMaster::Inventory(inventory));
             } else if Mutant::FreeWhenMapLacksLog.is_on() {
@@ -436,6 +453,7 @@ impl Backup {
 
     fn retire(&mut self, log: LogId) {
         self.dead_logs.forget(log);
+        self.seats.retire(log);
         self.cancel_copies(log);
         let files: Vec<Key> = self.catalog.of_log(log).map(|(key, _)| key).collect();
         files.into_iter().for_each(|key| self.delete(key));
@@ -617,6 +635,10 @@ impl Backup {
                     Err(_) => {}
                 }
                 self.identity.loaded_second(&bytes);
+                if self.config.durability == Durability::Disk && self.startup.lacks_journal() {
+                    self.identity.note_lost_journal();
+                }
+                (self.seats).inherit(&IdentityFile::seats_in(&bytes).unwrap_or_default());
             }
             Finished::Read(Subject::Identify { key, whole }, read) => {
                 self.identify(now, key, whole, read, out)
@@ -648,8 +670,8 @@ impl Backup {
     fn read_files(&mut self, now: Time, files: &[(FileName, u64)]) {
         self.checkpoints.request_folder_sync();
         // The identity comes first, since it says which cluster's replicas belong here.
-        if files.iter().any(|(name, _)| **name == *IDENTITY_FILE) {
-            self.reads.identity();
+        if let Some(&(_, length)) = files.iter().find(|(name, _)| **name == *IDENTITY_FILE) {
+            (self.reads).identity(IdentityFile::BYTES_MAX.min(length as usize));
         }
         for (name, length) in files {
             if let Some(key) = Key::from_file_name(name) {
@@ -687,7 +709,7 @@ impl Backup {
             Contents::Holds(header, segment, mut state) => {
                 self.startup.doubt(&header, &bytes, &mut state);
                 self.identity.set_cluster(header.cluster);
-                self.catalog.set_header(key, header);
+                self.catalog.set_header(key, *header);
                 self.catalog.set_verified(key, whole);
                 if let ReplicaState::Open(head) = &state {
                     // An earlier process may have granted a lease until the moment this one began.

@@ -36,6 +36,7 @@ pub fn segment(bytes: &[u8]) -> SegmentInfo {
 pub fn head_header(key: Key, boot_id: Option<u64>) -> Header {
     let terms = HeadHeader {
         backups: Vec::new(),
+        spares: Vec::new(),
         lease: LEASE,
         boot_id,
         skips_journal: false,
@@ -46,6 +47,7 @@ pub fn head_header(key: Key, boot_id: Option<u64>) -> Header {
 pub fn open(custody: Custody) -> ReplicaState {
     ReplicaState::Open(OpenHead {
         backups: Vec::new(),
+        spares: Vec::new(),
         lease: LEASE,
         custody,
         is_whole: false,

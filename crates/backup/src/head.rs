@@ -103,6 +103,7 @@ impl Head {
                 lease: terms.lease,
                 custody: Custody::Unbroken,
                 is_whole: false,
+                spares: terms.spares.clone(),
             },
             received,
             whole: received,

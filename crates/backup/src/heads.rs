@@ -20,7 +20,9 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, Durability};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Append, Open, ToCoordinator, ToMaster};
-use scatterback_protocol::segment::{HeadNote, Note, NoteChange, ReplicaState, SegmentInfo};
+use scatterback_protocol::segment::{
+    HeadNote, Note, NoteChange, ReplicaState, SPARES_MAX, SegmentInfo,
+};
 use scatterback_protocol::{Addr, COPIES, ClusterId, LogId, Retry, SegmentId, Time, Timing};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -142,6 +144,7 @@ impl Heads {
             lease: open.lease,
             boot_id: (self.durability == Durability::Memory).then_some(self.boot_id),
             skips_journal: !cx.journal.is_in_use(),
+            spares: open.spares,
         };
         let header = Header::new(cx.cluster, key, &open.digest, Some(terms));
         let spare = cx.spares.take().map(spares::file_name);
@@ -369,6 +372,7 @@ impl Heads {
         let counter = counter.filter(|(_, ops)| results[ops.clone()].iter().all(Result::is_ok));
         if let Some((counter, _)) = counter {
             cx.identity.hold(counter);
+            cx.identity.pass_trials(cx.now, out);
             cx.disk.counter = cx.identity.held_counter();
             for watched in self.open.values_mut().filter(|it| it.awaits_counter) {
                 watched.awaits_counter = cx.identity.has_demand();
@@ -534,7 +538,7 @@ fn may_open(open: &Open, standing: Standing) -> bool {
     // A draining backup refuses heads only once it is empty, since a master that is refused needs
     // a coordinator to move on (rule: close-before-count).
     let is_drained = standing.me.is_draining() && standing.replicas == 0;
-    let fits_header = open.backups.len() <= COPIES;
+    let fits_header = open.backups.len() <= COPIES && open.spares.len() <= SPARES_MAX;
     // The master may mean another node that has, or had, this address. It may even be that node.
     let is_for_another = open.log == standing.me.incarnation()
         || !open.backups.is_empty() && !open.backups.contains(&standing.me.node());
@@ -562,6 +566,7 @@ mod tests {
             segment: SegmentId(5),
             incarnation: LogId(20),
             backups: vec![NodeId(1); COPIES],
+            spares: Vec::new(),
             lease: LEASE,
             ticket: 0,
             digest: DIGEST.into(),

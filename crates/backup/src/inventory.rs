@@ -7,6 +7,7 @@
 use crate::catalog::Catalog;
 use crate::membership::Membership;
 use crate::seals::Seals;
+use crate::seats::Seats;
 use scatterback_protocol::segment::Inventory;
 use scatterback_protocol::{LogId, Retry, Time};
 use std::collections::BTreeSet;
@@ -84,13 +85,14 @@ pub fn take(
     now: Time,
     log: LogId,
     me: Membership,
-    seals: &Seals,
+    (seals, seats): (&Seals, &Seats),
     catalog: &mut Catalog,
 ) -> Inventory {
     // Of a replica that it has found on its disk, this process knows only that its lease is over.
     let lease_until = catalog
         .lease_until(log)
         .filter(|&it| it > Time(0))
+        .max(seats.lease_until(log))
         .unwrap_or(now);
     let stamp = catalog.next_stamp();
     let replicas = catalog.of_log(log).filter_map(|(_, it)| it.replica());
@@ -102,6 +104,8 @@ pub fn take(
         sealed: seals.is_sealed(log).then_some(lease_until - now),
         since_lease: now - lease_until,
         replicas: replicas.cloned().collect(),
+        seats: seats.of_log(log),
+        disk_since: seats.disk_since,
     }
 }
 
@@ -145,9 +149,13 @@ mod tests {
         let me = Membership::new(NodeId(1), LogId(1), None);
         catalog.set_lease(head(1), at(300));
         catalog.set_lease(head(2), at(200));
-        assert_eq!(take(at(0), LOG, me, &seals, &mut catalog).sealed, None);
+        let seats = Seats::default();
+        assert_eq!(
+            take(at(0), LOG, me, (&seals, &seats), &mut catalog).sealed,
+            None
+        );
         seals.seal(LOG);
-        let inventory = take(at(200), LOG, me, &seals, &mut catalog);
+        let inventory = take(at(200), LOG, me, (&seals, &seats), &mut catalog);
         assert_eq!((inventory.sealed, inventory.stamp), (Some(PAUSE), 2));
     }
 }

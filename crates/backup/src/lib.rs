@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `catalog` | which replica files there are, and what each holds |
 //! | `seals`, `membership` | the logs that are sealed, and who this backup is |
+//! | `seats` | what masters have told it as a juror |
 //! | `heads`, `head` | the replicas that masters are still writing, and their leases |
 //! | `batch`, `journal` | one sync for the small writes to all heads |
 //! | `spares` | blank files for the next heads |
@@ -37,6 +38,7 @@ mod pace;
 mod replicas;
 mod scheduler;
 mod seals;
+mod seats;
 mod spares;
 mod syncs;
 mod throughput;

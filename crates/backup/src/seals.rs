@@ -4,11 +4,12 @@
 //! an earlier one opened (rule: seal-survives-restart). There is no way to remove a seal.
 
 use crate::membership::Membership;
+use crate::seats::Seats;
 use scatterback_probes::Mutant;
 use scatterback_protocol::lease::Confirm;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::ToMaster;
-use scatterback_protocol::{Addr, LogId, Time};
+use scatterback_protocol::{Addr, ClusterId, LogId, Time};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
@@ -29,7 +30,8 @@ impl Seals {
     pub fn confirm(
         &self,
         (master, question): (Addr, Confirm),
-        me: Membership,
+        (cluster, me): (ClusterId, Membership),
+        seats: &mut Seats,
         now: Time,
         out: &mut Outbox,
     ) {
@@ -37,6 +39,9 @@ impl Seals {
         if self.is_sealed(log) && !Mutant::SealedBackupConfirms.is_on() {
             out.send(master, ToMaster::Sealed { log });
         } else if question.incarnation == me.incarnation() || Mutant::AnyProcessConfirms.is_on() {
+            if let Some(brief) = question.brief {
+                (out.notes).extend(seats.brief(cluster, (question, brief), now));
+            }
             out.send(master, ToMaster::Confirmed { question, clock });
         }
     }

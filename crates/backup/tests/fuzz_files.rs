@@ -418,6 +418,7 @@ impl Truth {
             segment: SEGMENT,
             incarnation: LogId(9),
             backups,
+            spares: Vec::new(),
             lease,
             ticket: 1,
             digest: DIGEST.into(),

@@ -76,6 +76,7 @@ impl Rig {
                 segment,
                 incarnation: INCARNATION,
                 backups: vec![NodeId(1); 3],
+                spares: Vec::new(),
                 lease: Duration::from_millis(250),
                 ticket: 0,
                 digest: vec![7; 300].into(),

@@ -17,7 +17,7 @@ use minicbor::{Decode, Encode};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskOp, FileName};
 use scatterback_protocol::message::{decode, encode};
-use scatterback_protocol::segment::SegmentInfo;
+use scatterback_protocol::segment::{SegmentInfo, Spare};
 use scatterback_protocol::{ClusterId, LogId, NodeId, SegmentId};
 use std::ops::Range;
 use std::time::Duration;
@@ -79,6 +79,9 @@ pub struct HeadHeader {
     /// Its backup had no journal in use, so it lacks nothing if a journal is lost.
     #[cbor(n(3), default)]
     pub skips_journal: bool,
+    /// A head has these from feature level 6 on.
+    #[cbor(n(4), default)]
+    pub spares: Vec<Spare>,
 }
 
 /// This block is written last in a copy, which is therefore invisible until it is complete
@@ -117,6 +120,9 @@ pub struct Identity {
     /// This incarnation stopped cleanly, and had seen no higher counter.
     #[n(2)]
     pub stopped_as: Option<LogId>,
+    /// The first incarnation that is known to have used this disk (rule: proof-of-end).
+    #[n(3)]
+    pub since: Option<LogId>,
 }
 
 /// Why a block could not be read.
@@ -309,11 +315,13 @@ mod tests {
 
     #[test]
     fn the_largest_header_fits_and_any_flipped_bit_is_noticed() {
+        let (node, incarnation) = (NodeId(!0), LogId(!0));
         let head = HeadHeader {
             backups: vec![NodeId(!0); 3],
             lease: Duration::MAX,
             boot_id: Some(!0),
             skips_journal: true,
+            spares: vec![Spare { node, incarnation }; 2],
         };
         let key = Key::head(LogId(!0), SegmentId(!0));
         let header = Header::new(ClusterId(!0), key, b"digest", Some(head));

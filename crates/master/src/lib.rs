@@ -205,7 +205,7 @@ impl Master {
         self.is_sealed || map.alive(self.me.id, self.me.log).is_none()
     }
 
-    /// Until then, no other node answers for this master's slots.
+    /// Until then, it takes requests for its slots. Each still needs a grant or a confirmation.
     pub fn lease_until(&self) -> Time {
         self.replication.lease_until()
     }
@@ -296,6 +296,10 @@ impl Master {
 
     pub fn head_backups(&self) -> impl Iterator<Item = NodeId> {
         self.replication.head_backups()
+    }
+
+    pub fn head_spares(&self) -> impl Iterator<Item = NodeId> {
+        self.replication.head_spares()
     }
 
     pub fn slot_sizes(&self) -> Vec<(Slot, Size)> {

@@ -170,13 +170,11 @@ impl Host for NodeHost<'_> {
 
     fn info(&self) -> Vec<(&'static str, String)> {
         let (master, disk) = (self.master.as_deref(), self.backup.status(self.now).disk);
-        let backups = master
-            .into_iter()
-            .flat_map(Master::head_backups)
-            .filter_map(|node| self.map.members.get(&node));
-        let backups: Vec<String> = backups
-            .map(|member| member.profile.client_addr.to_string())
-            .collect();
+        let address = |node| Some(self.map.members.get(&node)?.profile.client_addr.to_string());
+        let backups = master.into_iter().flat_map(Master::head_backups);
+        let backups = Vec::from_iter(backups.filter_map(address));
+        let spares = master.into_iter().flat_map(Master::head_spares);
+        let spares = Vec::from_iter(spares.filter_map(address));
         let health = master
             .map(|master| master.health(self.now))
             .unwrap_or_default();
@@ -205,6 +203,7 @@ impl Host for NodeHost<'_> {
                 master.map_or(0, Master::slots_restoring).to_string(),
             ),
             ("head_backups", backups.join(",")),
+            ("head_spares", spares.join(",")),
             ("confirmations_by_datagram", answers.by_datagram.to_string()),
             (
                 "confirmations_by_connection",

@@ -3,11 +3,14 @@
 //! A master's own clock may have stood still during a pause, so it cannot say that the lease still
 //! runs. The clock of a request's sender can, and so can those of backups. No clocks are synchronised.
 
-use crate::{LogId, Time};
+use crate::{LogId, SegmentId, Time};
 use minicbor::{Decode, Encode};
 use std::time::Duration;
 
-/// Asks one incarnation of a backup whether it has sealed a log.
+/// The other clock may have stood still since an older sample, and so hide a later pause here.
+const SAMPLE_AGE_MAX: Duration = Duration::from_millis(250);
+
+/// Asks one incarnation of a juror whether it has sealed a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Confirm {
     #[n(0)]
@@ -20,12 +23,32 @@ pub struct Confirm {
     /// Otherwise it goes by the urgent lane, and so does its answer.
     #[n(3)]
     pub is_datagram: bool,
+    /// Set while one of the master's heads has spares. The answer then renews the lease.
+    #[n(4)]
+    pub brief: Option<Brief>,
+    /// The answer is to wait for a sync of the disk, like that to an append. It then shows only how
+    /// quick a backup this node would be.
+    #[cbor(n(5), default)]
+    pub is_trial: bool,
+}
+
+/// What a juror takes to heart before it answers (rule: any-three-jurors).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Brief {
+    /// This head is open on all its backups, so the juror is to vote for no earlier one.
+    #[n(0)]
+    pub open_head: SegmentId,
+    /// The newest head of which the juror is a spare, or 0.
+    #[n(1)]
+    pub spare_of: SegmentId,
+    #[n(2)]
+    pub lease: Duration,
 }
 
 /// A lease, as its master knows it.
 #[derive(Clone, Copy, Debug)]
 pub struct Grant {
-    /// When the request was sent that every backup has answered.
+    /// When the request was sent that enough jurors have answered.
     pub from: Time,
     pub length: Duration,
 }
@@ -46,6 +69,18 @@ struct Sample {
     seen: Time,
 }
 
+impl Grant {
+    /// By the master's own clock, which is right unless it has stood still.
+    pub fn runs_at(self, now: Time) -> bool {
+        now < self.from + self.length * 5 / 6
+    }
+
+    /// A read that relies on it from then on has it renewed, so that later ones need not wait.
+    pub fn renewal_due(self) -> Time {
+        self.from + self.length / 4
+    }
+}
+
 impl OtherClock {
     /// The other clock has shown this, at some time before `now`.
     pub fn note(&mut self, reading: Time, now: Time, grant: Grant) {
@@ -57,8 +92,8 @@ impl OtherClock {
     #[inline]
     pub fn is_within(&mut self, reading: Time, grant: Grant) -> Option<bool> {
         self.follow(grant);
-        // The other clock may have stood still since an old sample, and so hide a later pause here.
-        let sample = (self.usable).filter(|it| grant.from < it.seen + grant.length)?;
+        let age_max = grant.length.max(SAMPLE_AGE_MAX);
+        let sample = (self.usable).filter(|it| grant.from < it.seen + age_max)?;
         // A daemon may slew a clock by a twelfth. If that one is slow, and those that time the
         // lease are fast, they measure 13/11 of what it does.
         let since = reading.0.saturating_sub(sample.reading.0);

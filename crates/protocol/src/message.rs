@@ -253,7 +253,7 @@ pub enum ToMaster {
         clock: Option<u64>,
     },
     /// The backup had not sealed the log when it got this question, and its monotonic clock showed
-    /// `clock`. That renews no lease.
+    /// `clock`. That renews the lease only if the question has a brief.
     #[n(30)]
     Confirmed {
         #[n(0)]
@@ -652,6 +652,9 @@ pub struct Open {
     /// An encoded [`Digest`](crate::segment::Digest).
     #[cbor(n(6), with = "blob")]
     pub digest: Bytes,
+    /// A head has these from feature level 6 on.
+    #[cbor(n(7), default)]
+    pub spares: Vec<crate::segment::Spare>,
 }
 
 /// Records for a head. Without any, it only renews the lease.

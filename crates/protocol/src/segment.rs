@@ -52,12 +52,40 @@ pub struct CounterNote {
     pub counter: u64,
 }
 
+/// With its three backups, a head's spares make up its jury (rule: any-three-jurors).
+pub const SPARES_MAX: usize = 2;
+
+/// A juror that holds nothing of the head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Spare {
+    #[n(0)]
+    pub node: NodeId,
+    #[n(1)]
+    pub incarnation: LogId,
+}
+
+/// The newest open head of a log that one incarnation of a juror has been told of. It is kept like a
+/// [`HeadNote`], and on the disk once that incarnation has ended (rule: any-three-jurors).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Seat {
+    #[n(0)]
+    pub cluster: ClusterId,
+    #[n(1)]
+    pub log: LogId,
+    #[n(2)]
+    pub incarnation: LogId,
+    #[n(3)]
+    pub open_head: SegmentId,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Note {
     #[n(0)]
     Head(#[n(0)] HeadNote),
     #[n(1)]
     Counter(#[n(0)] CounterNote),
+    #[n(2)]
+    Seat(#[n(0)] Seat),
 }
 
 /// The notes that earlier processes have left since the machine booted.
@@ -65,12 +93,14 @@ pub enum Note {
 pub struct EarlierNotes {
     pub heads: Vec<HeadNote>,
     pub counter: Option<CounterNote>,
+    pub seats: Vec<Seat>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NoteChange {
     Set(Note),
     Clear(LogId, SegmentId),
+    ClearSeat(Seat),
 }
 
 /// Stored with each head: everything else that the log consists of.
@@ -141,6 +171,13 @@ pub struct Inventory {
     /// How long ago the last lease that it granted has ended, if it has (rule: no-late-writes).
     #[cbor(n(6), default)]
     pub since_lease: Duration,
+    /// What its incarnations have been told as jurors. The present one is left out only if it has
+    /// been told nothing, but an earlier one may have been forgotten.
+    #[cbor(n(7), default)]
+    pub seats: Vec<Seat>,
+    /// Its disk has not been emptied since this incarnation began.
+    #[n(8)]
+    pub disk_since: Option<LogId>,
 }
 
 /// One of a backup's files. It may have several of one segment.
@@ -183,6 +220,8 @@ pub struct OpenHead {
     /// and that it never closed the head (rule: proof-of-end).
     #[cbor(n(3), default)]
     pub is_whole: bool,
+    #[cbor(n(4), default)]
+    pub spares: Vec<Spare>,
 }
 
 /// How far an open replica can be trusted to hold all that its backup confirmed.

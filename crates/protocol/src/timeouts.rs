@@ -63,6 +63,11 @@ impl Timing {
         /// How long a renewal lets a master answer. It outlasts a renewal, a stall and a change of
         /// head.
         lease = 5;
+        /// How long it lets a master answer unconfirmed reads, if the head has spares. New owners wait
+        /// for that, so it ends before a verdict can come.
+        short_lease = 4 / 5;
+        /// Before a spare is told of a new head again.
+        briefing = 1..=16;
         /// How long reads wait for a backup that is later than the others, and before the backups are
         /// asked again.
         confirmation = 1 / 25;
@@ -122,18 +127,10 @@ impl Timing {
 
     // Changing heads.
     timeouts! {
-        /// The least time by which a backup may be later than the other two before its head is left.
+        /// The least time by which a backup may be later than the others before other disks are tried.
         hedge = 1 / 10;
-        /// The same when two backups are later than the third.
-        slow_disk = 4;
-        /// The most that either of those grows to, among disks that are all slow.
+        /// The most that grows to, among disks that are all slow.
         slow_disk_max = 64;
-        /// The most that one slow write makes a master wait for its backups.
-        slow_disk_unproven = 20;
-        /// How long one quick write shows that the disks are not all slow.
-        lately_quick = 32;
-        /// After this, a lone late backup among quick ones is left for a machine that was slow before.
-        overdue = 8;
         /// How soon the lags that backups have shown count for half as much.
         lag_half_life = 80;
         /// Between the tries of each step of a change of head.

@@ -1,5 +1,5 @@
-//! A backup's notes of its open heads and of the store's counter, which outlive its process but
-//! not a reboot.
+//! A backup's notes of its open heads, its seats and the store's counter, which outlive its process
+//! but not a reboot.
 //!
 //! They are in a file system that lives in memory, so they cannot be restored together with the
 //! disk. A missing note costs only an operator's confirmation, but one that is out of date could
@@ -29,8 +29,14 @@ const CELL_BYTES: usize = 64;
 /// A process that was just killed lets go of its files one by one.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The head that a note is about. None stands for the counter.
-type Subject = Option<(LogId, SegmentId)>;
+/// What a note is about.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Head(LogId, SegmentId),
+    /// The log, and the juror's incarnation.
+    Seat(LogId, LogId),
+    Counter,
+}
 
 pub struct Notes {
     /// Its lock shows that the process which wrote the earlier notes has ended.
@@ -83,6 +89,7 @@ impl Notes {
             match note {
                 Note::Head(note) => found.heads.push(note),
                 Note::Counter(note) => found.counter = Some(note),
+                Note::Seat(seat) => found.seats.push(seat),
             }
         }
         let notes = Notes {
@@ -116,12 +123,16 @@ impl Notes {
                     self.cells.insert(key, cell);
                 }
             }
-            NoteChange::Clear(log, segment) => {
-                if let Some(cell) = self.cells.remove(&Some((log, segment))) {
-                    self.write(cell, &[0; CELL_BYTES])?;
-                    self.free.push(cell);
-                }
-            }
+            NoteChange::Clear(log, segment) => self.clear(Subject::Head(log, segment))?,
+            NoteChange::ClearSeat(seat) => self.clear(subject_of(Note::Seat(seat)))?,
+        }
+        Ok(())
+    }
+
+    fn clear(&mut self, subject: Subject) -> io::Result<()> {
+        if let Some(cell) = self.cells.remove(&subject) {
+            self.write(cell, &[0; CELL_BYTES])?;
+            self.free.push(cell);
         }
         Ok(())
     }
@@ -144,8 +155,9 @@ impl Notes {
 
 fn subject_of(note: Note) -> Subject {
     match note {
-        Note::Head(note) => Some((note.log, note.confirmed.id)),
-        Note::Counter(_) => None,
+        Note::Head(note) => Subject::Head(note.log, note.confirmed.id),
+        Note::Seat(seat) => Subject::Seat(seat.log, seat.incarnation),
+        Note::Counter(_) => Subject::Counter,
     }
 }
 
@@ -160,7 +172,7 @@ fn read_cell(bytes: &[u8], boot_id: u64) -> Option<Note> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use scatterback_protocol::segment::{CounterNote, HeadNote, SegmentInfo};
+    use scatterback_protocol::segment::{CounterNote, HeadNote, Seat, SegmentInfo};
     use scatterback_protocol::{ClusterId, Seq};
     use std::os::unix::fs::PermissionsExt;
 
@@ -188,6 +200,12 @@ mod tests {
             incarnation: LogId(!0),
             counter,
         };
+        let seat = |log: u64| Seat {
+            cluster: ClusterId(!0),
+            log: LogId(!log),
+            incarnation: LogId(!0),
+            open_head: SegmentId(!0),
+        };
         for change in [
             NoteChange::Set(Note::Head(note(1, 10))),
             NoteChange::Set(Note::Head(note(2, 10))),
@@ -197,6 +215,9 @@ mod tests {
             NoteChange::Set(Note::Head(note(2, 20))),
             NoteChange::Set(Note::Counter(counter(1))),
             NoteChange::Set(Note::Counter(counter(!0))),
+            NoteChange::Set(Note::Seat(seat(0))),
+            NoteChange::Set(Note::Seat(seat(1))),
+            NoteChange::ClearSeat(seat(0)),
         ] {
             notes.apply(change).unwrap();
         }
@@ -205,6 +226,7 @@ mod tests {
         let found = open(1).unwrap().1;
         assert_eq!(found.heads, [note(3, 10), note(2, 20), note(4, 10)]);
         assert_eq!(found.counter, Some(counter(!0)));
+        assert_eq!(found.seats, [seat(1)]);
         assert_eq!(open(2).unwrap().1, EarlierNotes::default());
 
         let path = Notes::path_for(temp.path()).unwrap();

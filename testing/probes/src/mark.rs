@@ -41,6 +41,10 @@ listed_enum! {
         WokenSlotInDoubt,
         ReplicaLinked,
         HeadAbandoned,
+        /// A head had lost a backup, and its jury ruled it out without a coordinator.
+        BackupReplacedUnaided,
+        /// The end of a log rests on the vote of a spare.
+        EndProvenWithSpares,
         /// Reads did without a late backup, on the word of other backups' clocks.
         ConfirmedByClocks,
         SmallWritePassedLarge,

@@ -165,6 +165,28 @@ listed_enum! {
         /// A head that does not count yet gives a lease without the old one's backups
         /// (rule: wait-out-the-lease).
         LeaseFromNewHeadAlone,
+        /// Two jurors grant a lease and confirm reads (rule: any-three-jurors).
+        LeaseFromTwoJurors,
+        /// Two jurors rule a head out (rule: any-three-jurors).
+        RuledOutByTwoJurors,
+        /// A spare helps to rule a head out before it has been told to (rule: any-three-jurors).
+        SpareCountsUntold,
+        /// A spare helps although its disk shows nothing of a later head (rule: any-three-jurors).
+        SpareCountsWithoutHead,
+        /// An end is proven with one vote too few (rule: any-three-jurors).
+        ProofLacksOneJuror,
+        /// A spare votes for a head although it was told of a later one (rule: any-three-jurors).
+        ToldSpareVotes,
+        /// A spare votes although it has forgotten what it was told (rule: any-three-jurors).
+        RestartedSpareVotes,
+        /// A spare's note stays when it is told of a later head (rule: any-three-jurors).
+        SeatOutlivesNotice,
+        /// A spare's empty disk shows that it has opened no later head (rule: proof-of-end).
+        EmptySpareVotes,
+        /// One rack may hold three jurors (rule: any-three-jurors).
+        JuryIgnoresRacks,
+        /// New owners wait only for the earliest of the jurors' grants (rule: wait-out-the-lease).
+        WaitForEarliestGrant,
         /// The old head is closed before the new one is open (rule: close-before-count).
         CloseBeforeOpen,
         /// A dead master is told that its min open segment was raised (rule: close-before-count).

@@ -4,6 +4,7 @@
 use crate::world::network::id_of;
 use crate::world::place::Place;
 use crate::world::{Id, World};
+use scatterback_protocol::COPIES;
 use scatterback_protocol::admin::{IncompleteLog, Status};
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::slot::SLOT_COUNT;
@@ -75,15 +76,16 @@ pub(crate) fn is_excused(world: &World, lost: &IncompleteLog) -> bool {
     world.observer.is_known_limit(lost) || awaits_the_gone(world, lost)
 }
 
-/// Once none of a head's backups has run without a break, all three must answer (rule:
+/// Once three of a head's jurors have not run without a break, all must answer (rule:
 /// proof-of-end). If one is gone for good, only an operator can end the wait.
 fn awaits_the_gone(world: &World, lost: &IncompleteLog) -> bool {
     let is_gone = |id: Id| world.processes[id].is_gone();
     let mut heads = world.observer.heads.get(&lost.log).into_iter().flatten();
     !lost.end_proven
         && heads.any(|head| {
-            let backups = world.observer.backups(head);
-            let has_ended = |&id: &Id| is_gone(id) || world.observer.ended[id] >= head.opened_at;
-            backups.iter().any(|&id| is_gone(id)) && backups.iter().all(has_ended)
+            let jurors = world.observer.jury(head);
+            let has_ended = |&&id: &&Id| is_gone(id) || world.observer.ended[id] >= head.opened_at;
+            jurors.iter().any(|&id| is_gone(id))
+                && jurors.iter().filter(has_ended).count() >= COPIES
         })
 }

@@ -11,7 +11,7 @@ use scatterback_protocol::message::{
     Message, Open, ToBackup, ToCoordinator, ToMaster, ToNode, decode,
 };
 use scatterback_protocol::segment::{Digest, Inventory, ReplicaState};
-use scatterback_protocol::{COPIES, LogId, SegmentId, Slot, Time};
+use scatterback_protocol::{COPIES, LogId, NodeId, SegmentId, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Is shown every message that is sent.
@@ -123,14 +123,18 @@ impl Observer {
     }
 
     pub fn backups(&self, head: &Head) -> Vec<Id> {
-        let members = head
-            .open
-            .backups
-            .iter()
-            .filter_map(|backup| self.map.members.get(backup));
-        members
-            .map(|member| id_of(member.profile.peer_addr))
-            .collect()
+        self.processes(head.open.backups.iter())
+    }
+
+    /// The backups, and then the spares.
+    pub fn jury(&self, head: &Head) -> Vec<Id> {
+        let spares = head.open.spares.iter().map(|it| &it.node);
+        self.processes(head.open.backups.iter().chain(spares))
+    }
+
+    fn processes<'a>(&self, nodes: impl Iterator<Item = &'a NodeId>) -> Vec<Id> {
+        let members = nodes.filter_map(|node| self.map.members.get(node));
+        members.map(|it| id_of(it.profile.peer_addr)).collect()
     }
 
     /// The two cases in which the design lets a log stay incomplete although only two disks were

@@ -2,14 +2,23 @@
 //!
 //! Housekeeping saves it at leisure, in the first sector. When a master waits for a counter, the
 //! lane of the heads writes the second sector, so that neither lane can undo the other's write.
-//! Each counter also goes into a note at once, which cannot go back with the disk.
+//! Each counter also goes into a note at once, which cannot go back with the disk. From the third
+//! sector on, the file has the [seats](crate::seats) of ended incarnations.
 
+use crate::seats;
 use scatterback_format::replica::{Block, IDENTITY_FILE, Identity};
+use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskOp, Durability, FileName, SECTOR_BYTES};
-use scatterback_protocol::message::CounterDoubt;
-use scatterback_protocol::segment::{CounterNote, Note, NoteChange};
-use scatterback_protocol::{ClusterId, LogId, Retry, Time};
+use scatterback_protocol::lease::Confirm;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::message::{CounterDoubt, ToMaster, decode, encode};
+use scatterback_protocol::segment::{CounterNote, Note, NoteChange, Seat};
+use scatterback_protocol::{Addr, ClusterId, LogId, Retry, Time};
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+const SEATS_START: usize = 2 * SECTOR_BYTES;
+const SEAT_BYTES_MAX: usize = 40;
 
 #[derive(Default)]
 pub struct IdentityFile {
@@ -28,9 +37,17 @@ pub struct IdentityFile {
     /// The node's latest incarnation, if it is sure to know of every counter that this one heard.
     incarnation: Option<LogId>,
     awaits_last_save: bool,
+    seats: Vec<Seat>,
+    has_unsaved_seats: bool,
+    /// Each master's newest trial that waits for the next write of the second sector, and those that
+    /// wait for the one under way.
+    next_trials: BTreeMap<Addr, Confirm>,
+    trials: BTreeMap<Addr, Confirm>,
 }
 
 impl IdentityFile {
+    pub const BYTES_MAX: usize = SEATS_START + seats::ENDED_MAX * SEAT_BYTES_MAX;
+
     pub fn new(note: Option<CounterNote>) -> IdentityFile {
         IdentityFile {
             note,
@@ -62,6 +79,22 @@ impl IdentityFile {
         }
     }
 
+    /// The seats that this file holds, unless they are damaged.
+    pub fn seats_in(file: &[u8]) -> Option<Vec<Seat>> {
+        let (sum, seats): (u32, Vec<Seat>) = decode(file.get(SEATS_START..)?).ok()?;
+        (sum == checksum(&encode(&seats))).then_some(seats)
+    }
+
+    /// A head may have been in the journal alone, so the disk shows no more than an empty one.
+    pub fn note_lost_journal(&mut self) {
+        self.current.since = None;
+    }
+
+    pub fn keep_seats(&mut self, seats: Vec<Seat>) {
+        self.has_unsaved_seats |= seats != self.seats;
+        self.seats = seats;
+    }
+
     pub fn held_counter(&self) -> u64 {
         self.held_counter
     }
@@ -75,6 +108,25 @@ impl IdentityFile {
         }
     }
 
+    /// A master wants to see how soon the lane of the heads can sync something.
+    pub fn begin_trial(&mut self, master: Addr, question: Confirm) {
+        self.next_trials.insert(master, question);
+        self.is_demanded = true;
+    }
+
+    /// The last demand has been met.
+    pub fn pass_trials(&mut self, now: Time, out: &mut Outbox) {
+        for (master, question) in std::mem::take(&mut self.trials) {
+            out.send(
+                master,
+                ToMaster::Confirmed {
+                    question,
+                    clock: now.0,
+                },
+            );
+        }
+    }
+
     pub fn has_demand(&self) -> bool {
         self.is_demanded && self.exists
     }
@@ -83,6 +135,7 @@ impl IdentityFile {
     /// again.
     pub fn meet_demand(&mut self, durability: Durability) -> (u64, Vec<DiskOp>) {
         self.is_demanded = false;
+        self.trials = std::mem::take(&mut self.next_trials);
         let file = FileName::from(IDENTITY_FILE);
         let mut ops = vec![DiskOp::Write {
             file: file.clone(),
@@ -114,7 +167,8 @@ impl IdentityFile {
     pub fn admit(&mut self, cluster: ClusterId, incarnation: LogId) {
         self.set_cluster(cluster);
         self.incarnation = Some(incarnation);
-        if self.current.stopped_as.take().is_some() {
+        let is_first = *self.current.since.get_or_insert(incarnation) == incarnation;
+        if self.current.stopped_as.take().is_some() || is_first {
             self.hurry();
         }
     }
@@ -164,12 +218,21 @@ impl IdentityFile {
     /// The operations that save the identity, if it has changed and the last save is `pause` ago.
     pub fn save(&mut self, now: Time, pause: Duration) -> Option<Vec<DiskOp>> {
         self.awaits_last_save = false;
-        if self.saved.unwrap_or_default() == self.current || !self.next_save.fire(now, pause) {
+        let is_saved = self.saved.unwrap_or_default() == self.current && !self.has_unsaved_seats;
+        if is_saved || !self.next_save.fire(now, pause) {
             return None;
         }
         let (file, mut ops) = (FileName::from(IDENTITY_FILE), Vec::new());
         if self.saved.replace(self.current).is_none() {
             ops.extend([DiskOp::Create(file.clone()), DiskOp::SyncFolder]);
+        }
+        self.has_unsaved_seats = false;
+        if !self.seats.is_empty() {
+            ops.push(DiskOp::Write {
+                file: file.clone(),
+                offset: SEATS_START as u64,
+                bytes: encode(&(checksum(&encode(&self.seats)), &self.seats)),
+            });
         }
         ops.extend([self.current.write_to(&file), DiskOp::Sync(file)]);
         Some(ops)

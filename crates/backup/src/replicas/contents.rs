@@ -12,7 +12,7 @@ use scatterback_protocol::segment::{Custody, HeadNote, OpenHead, ReplicaState, S
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Contents {
-    Holds(Header, SegmentInfo, ReplicaState),
+    Holds(Box<Header>, SegmentInfo, ReplicaState),
     /// The blocks alone do not tell.
     NeedsWholeFile,
     Damaged,
@@ -63,13 +63,13 @@ pub fn identify(key: Key, file: &[u8], whole: bool, setting: Setting) -> Content
             } else {
                 ReplicaState::Copy
             };
-            Contents::Holds(header, segment, state)
+            Contents::Holds(header.into(), segment, state)
         }
         (Err(_), None) => Contents::Damaged,
         (Err(_), Some(_)) if !whole => Contents::NeedsWholeFile,
         (Err(closing), Some(head)) => {
             let (segment, state) = unclosed_head(&header, head, closing, file, setting);
-            Contents::Holds(header, segment, state)
+            Contents::Holds(header.into(), segment, state)
         }
     }
 }
@@ -97,6 +97,7 @@ fn unclosed_head(
             lease: head.lease,
             custody,
             is_whole,
+            spares: head.spares.clone(),
         })
     };
     // A process that did not see the note has offered more, and an end may be recorded with that.

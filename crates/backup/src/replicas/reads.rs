@@ -7,10 +7,9 @@ use crate::catalog::Catalog;
 use crate::journal;
 use crate::scheduler::Scheduler;
 use bytes::Bytes;
-use scatterback_format::replica::{BLOCKS_BYTES, Block, IDENTITY_FILE, Identity, Key};
+use scatterback_format::replica::{BLOCKS_BYTES, IDENTITY_FILE, Key};
 use scatterback_probes::Mark;
 use scatterback_protocol::checksum::checksum;
-use scatterback_protocol::disk::SECTOR_BYTES;
 use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, DiskValue, FileName};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Fetch, ToBackup, ToCoordinator};
@@ -105,14 +104,9 @@ impl Reads {
         self.add(journal::FILE.into(), 0..length, DiskClass::Lookup, goal);
     }
 
-    pub fn identity(&mut self) {
+    pub fn identity(&mut self, length: usize) {
         let (file, goal) = (IDENTITY_FILE.into(), Goal::Own(Subject::Identity));
-        self.add(
-            file,
-            0..SECTOR_BYTES + Identity::PLACE.end,
-            DiskClass::Lookup,
-            goal,
-        );
+        self.add(file, 0..length, DiskClass::Lookup, goal);
     }
 
     /// Reads the blocks at the start of a file of which nothing is known.

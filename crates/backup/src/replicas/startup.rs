@@ -195,6 +195,10 @@ impl Startup {
         }
     }
 
+    pub fn lacks_journal(&self) -> bool {
+        self.is_journal_lost || self.failed_redos == TRIES_MAX
+    }
+
     /// Takes away the custody of an open head, read from this whole `file`, that may be short.
     pub fn doubt(&self, header: &Header, file: &[u8], state: &mut ReplicaState) {
         let (ReplicaState::Open(head), Some(terms)) = (state, &header.head) else {
@@ -204,9 +208,8 @@ impl Startup {
         let needs_journal = terms.boot_id.is_none()
             && !terms.skips_journal
             && !watermark.is_some_and(|it| it.is_final);
-        let lacks_journal = self.is_journal_lost || self.failed_redos == TRIES_MAX;
         let is_marked = watermark.is_some_and(|it| it.may_be_short);
-        if (needs_journal && lacks_journal || is_marked) && !head.is_whole {
+        if (needs_journal && self.lacks_journal() || is_marked) && !head.is_whole {
             let (log, segment) = (header.log, header.segment);
             tracing::warn!(%log, %segment, "a head may lack writes that were in the journal");
             head.custody = Custody::Rebooted;

@@ -102,6 +102,9 @@ impl Freshness {
             && sender.clock.is_within(sender.until, grant) == Some(true)
         {
             Mark::ReadByStamp.hit();
+            if self.newest.ticket >= grant.renewal_due() {
+                host.ask_confirmation(grant.renewal_due());
+            }
             return true;
         }
         let confirmed_at = host.confirmed_at();

@@ -84,6 +84,8 @@ mod tests {
             stamp,
             sealed: Some(Duration::ZERO),
             since_lease: Duration::ZERO,
+            seats: Vec::new(),
+            disk_since: None,
             replicas: Vec::new(),
         }
     }

@@ -1,15 +1,15 @@
 //! Proving where a dead log ends (rule: proof-of-end).
 //!
-//! A head that is still open on a backup which has sealed the log can never be followed by one that
-//! counts: that backup will not close it, and a dead log's min open segment does not move. So every
-//! saved write is in that head or in its digest. What remains is whether the backup can be
-//! believed.
+//! A later head counts only once three jurors of this one have given it up, or the min open segment
+//! has passed it, which a dead log's does not. So if all but two of its jurors have sealed the log and
+//! still stand by a head, every saved write is in that head or in its digest (rule: any-three-jurors).
+//! What remains is whether they can be believed.
 
 use super::replica_map::{Answer, ReplicaMap};
 use crate::store::{LogRecord, Process};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::segment::{
-    Custody, DurableMark, OpenHead, ReadOnly, Replica, ReplicaState, SegmentInfo,
+    Custody, DurableMark, OpenHead, ReadOnly, Replica, ReplicaState, SegmentInfo, Spare,
 };
 use scatterback_protocol::{Addr, COPIES, NodeId, SegmentId, Time};
 use std::time::Duration;
@@ -224,77 +224,174 @@ fn by_unbroken_replica(
     terms: &OpenHead,
     restarted: Restarted,
 ) -> Option<Proven> {
-    // A head that takes no writes has nothing to lose, and only the min open segment ever passes
-    // it.
-    let any_will_do = terms.backups.len() < COPIES || Mutant::TrustRestartedReplica.is_on();
-    let is_unbroken = |head: &OpenHead| {
-        head.custody == Custody::Unbroken
-            || head.is_whole && restarted >= Restarted::IfWhole
-            || any_will_do
-    };
-    let unbroken = || open_replicas(replica_map, id).filter(|(.., head)| is_unbroken(head));
-    let head = unbroken()
-        .map(|(_, segment, _)| segment)
-        .min_by_key(|segment| segment.length)?;
-    // A lease needs all three backups, so it ends with the earliest of their last grants
+    let unbroken = || unbroken_replicas(replica_map, (id, terms), restarted);
+    let (_, head) = unbroken().min_by_key(|(_, segment)| segment.length)?;
+    let spares = terms.spares.iter();
+    let spares = spares.filter_map(|&it| vote(replica_map, it, (id, terms), restarted));
+    let backups = unbroken().map(|(answer, _)| answer.lease_until);
+    let mut leases = Vec::from_iter(backups.chain(spares));
+    leases.sort_unstable();
+    // A lease needs three jurors, so it has ended once the grants of all but two have
     // (rule: wait-out-the-lease).
-    let fence = unbroken().map(|(answer, ..)| answer.lease_until).min()?;
+    let others = usize::from(Mutant::ProofLacksOneJuror.is_on());
+    let fence = *leases.get(terms.spares.len().saturating_sub(others))?;
+    if unbroken().count() <= terms.spares.len() {
+        Mark::EndProvenWithSpares.hit();
+    }
     Some(Proven {
         head: Some(head),
         backups: terms.backups.clone(),
         lease: terms.lease,
-        fence,
+        fence: match Mutant::WaitForEarliestGrant.is_on() {
+            true => leases[0],
+            false => fence,
+        },
     })
 }
 
-/// A restarted backup may have an old disk, and so may a second. The third would then show it, and
-/// if that is harmed too, the durable mark does.
+fn unbroken_replicas<'a>(
+    replica_map: &'a ReplicaMap,
+    (id, terms): (SegmentId, &'a OpenHead),
+    restarted: Restarted,
+) -> impl Iterator<Item = (&'a Answer, SegmentInfo)> {
+    // A head that takes no writes has nothing to lose, and only the min open segment ever passes
+    // it.
+    let any_will_do = terms.backups.len() < COPIES || Mutant::TrustRestartedReplica.is_on();
+    open_replicas(replica_map, id).filter_map(move |(answer, segment, head)| {
+        let is_unbroken = head.custody == Custody::Unbroken
+            || head.is_whole && restarted >= Restarted::IfWhole
+            || any_will_do;
+        // A disk that was copied to another node must not vote twice.
+        let is_juror = terms.spares.is_empty() || terms.backups.contains(&answer.node);
+        (is_unbroken && is_juror).then_some((answer, segment))
+    })
+}
+
+/// If this spare is sure never to have been told of a later head, when its last lease ends.
+fn vote(
+    replica_map: &ReplicaMap,
+    spare: Spare,
+    (id, terms): (SegmentId, &OpenHead),
+    restarted: Restarted,
+) -> Option<Time> {
+    let answer = replica_map.answer(spare.node)?;
+    let mut seats = answer.seats.iter();
+    let seat = seats.find(|it| it.incarnation == spare.incarnation);
+    if seat.is_some_and(|it| it.open_head > id) && !Mutant::ToldSpareVotes.is_on() {
+        return None;
+    }
+    if answer.incarnation == spare.incarnation || Mutant::RestartedSpareVotes.is_on() {
+        return Some(answer.lease_until);
+    }
+    // It may have granted a lease until its incarnation ended.
+    (seat.is_some() && restarted >= Restarted::IfWhole).then_some(answer.came + terms.lease)
+}
+
+/// Whether no juror is silent that could show that the log went on from this head. Three have that
+/// on their disks, so an operator who vouches for the disks can stand in for two.
+fn has_jury_answered(replica_map: &ReplicaMap, terms: &OpenHead, restarted: Restarted) -> bool {
+    let spares = terms.spares.iter().map(|it| &it.node);
+    let jurors = terms.backups.iter().chain(spares);
+    let silent = jurors.filter(|&&it| !replica_map.has_answered(it)).count();
+    silent == 0 || restarted == Restarted::Confirmed && silent < COPIES
+}
+
+/// Whether the disks leave it open that a later head than this one has saved a write.
+fn may_have_gone_on(
+    replica_map: &ReplicaMap,
+    (id, terms): (SegmentId, &OpenHead),
+    restarted: Restarted,
+) -> bool {
+    // A spare's disk shows only a later head, which may have been left while it was empty. The
+    // jurors of that one then know more.
+    let has_spares = !terms.spares.is_empty();
+    let mut replicas = (replica_map.replicas()).take_while(|(_, it)| it.segment.id >= id);
+    replicas.any(|(_, Replica { segment, state, .. })| match state {
+        ReplicaState::Closed => segment.id == id || segment.length > 0 || has_spares,
+        ReplicaState::Open(_) if segment.id > id && segment.length > 0 => true,
+        // It may look empty only because the power took its records.
+        ReplicaState::Open(head)
+            if segment.id > id && has_spares && head.custody == Custody::Rebooted =>
+        {
+            true
+        }
+        ReplicaState::Open(head) => {
+            (segment.id == id || has_spares && head.backups.len() == COPIES)
+                && !has_jury_answered(replica_map, head, restarted)
+        }
+        ReplicaState::Copy | ReplicaState::Damaged => false,
+    })
+}
+
+/// How many jurors would show it if they had given this head up. An empty or damaged disk would not,
+/// and three of those could hide that two replaced backups have an old head.
+fn disks_that_remember(replica_map: &ReplicaMap, (id, terms): (SegmentId, &OpenHead)) -> usize {
+    let backups = open_replicas(replica_map, id).filter(|(answer, _, head)| {
+        head.custody != Custody::Rebooted && terms.backups.contains(&answer.node)
+    });
+    let remembers = |spare: &&Spare| {
+        let mut later = (replica_map.replicas()).take_while(|(_, it)| it.segment.id > id);
+        let is_harmed = |it: &Replica| {
+            it.state == ReplicaState::Damaged || it.state == ReplicaState::Copy && it.has_digest
+        };
+        let since = replica_map.answer(spare.node).and_then(|it| it.disk_since);
+        since.is_some_and(|it| it <= spare.incarnation || Mutant::EmptySpareVotes.is_on())
+            && !later.any(|(answer, it)| answer.node == spare.node && is_harmed(it))
+    };
+    backups.count() + terms.spares.iter().filter(remembers).count()
+}
+
+/// A restarted juror may have an old disk, and so may a second. A third would then show it, and if
+/// that is harmed too, the durable mark does.
 fn by_all_backups(
     replica_map: &ReplicaMap,
     (id, terms): (SegmentId, &OpenHead),
     durable_mark: DurableMark,
     restarted: Restarted,
 ) -> Option<Proven> {
-    let answers: Vec<&Answer> = terms
-        .backups
-        .iter()
-        .filter_map(|&node| replica_map.answer(node))
-        .collect();
-    if answers.len() < terms.backups.len() && restarted < Restarted::Confirmed {
+    if may_have_gone_on(replica_map, (id, terms), restarted)
+        || disks_that_remember(replica_map, (id, terms)) <= terms.spares.len()
+    {
         return None;
     }
+    let unbroken = unbroken_replicas(replica_map, (id, terms), restarted).map(|(_, it)| it);
+    let head = (unbroken.min_by_key(|it| it.length))
+        .or_else(|| longest_restarted(replica_map, (id, terms)))?;
+    if DurableMark::from(head) < durable_mark && !Mutant::IgnoreDurableMark.is_on() {
+        return None;
+    }
+    Mark::EndProvenAfterRestart.hit();
+    let backups = terms
+        .backups
+        .iter()
+        .filter_map(|&it| replica_map.answer(it));
+    let spares = (terms.spares.iter()).filter_map(|it| replica_map.answer(it.node));
+    let leases = spares.map(|it| it.came + terms.lease);
+    Some(Proven {
+        head: Some(head),
+        backups: terms.backups.clone(),
+        lease: terms.lease,
+        fence: backups.map(|it| it.lease_until).chain(leases).max()?,
+    })
+}
+
+fn longest_restarted(
+    replica_map: &ReplicaMap,
+    (id, terms): (SegmentId, &OpenHead),
+) -> Option<SegmentInfo> {
     let believed = || {
         open_replicas(replica_map, id).filter(|(answer, _, head)| {
             head.custody != Custody::Rebooted && terms.backups.contains(&answer.node)
         })
     };
-    let went_on = replica_map
-        .replicas()
-        .take_while(|(_, replica)| replica.segment.id >= id)
-        .any(|(_, replica)| match replica.state {
-            ReplicaState::Closed => replica.segment.id == id || replica.segment.length > 0,
-            ReplicaState::Open(_) => replica.segment.id > id && replica.segment.length > 0,
-            ReplicaState::Copy | ReplicaState::Damaged => false,
-        });
-    if went_on || believed().count() < 2 {
+    if believed().count() < 2 {
         return None;
     }
     let head = longest(believed().map(|(_, segment, _)| segment).collect())?;
-    let head = corroborated(
+    corroborated(
         head,
         believed().map(|(answer, it, _)| (answer, it)).collect(),
-    )?;
-    if DurableMark::from(head) < durable_mark && !Mutant::IgnoreDurableMark.is_on() {
-        return None;
-    }
-    Mark::EndProvenAfterRestart.hit();
-    let fence = answers.iter().map(|answer| answer.lease_until).max()?;
-    Some(Proven {
-        head: Some(head),
-        backups: terms.backups.clone(),
-        lease: terms.lease,
-        fence,
-    })
+    )
 }
 
 /// Equally long replicas differ only if a disk has put sound entries in the wrong place. Most of
@@ -372,6 +469,7 @@ mod tests {
                 lease: Duration::ZERO,
                 custody,
                 is_whole: false,
+                spares: Vec::new(),
             };
             let held = match says {
                 Says::Open(custody, length) => Some((ReplicaState::Open(open(custody)), length)),
@@ -395,6 +493,8 @@ mod tests {
                 stamp: 1,
                 sealed: Some(Duration::ZERO),
                 since_lease: Duration::ZERO,
+                seats: Vec::new(),
+                disk_since: None,
                 replicas: Vec::from_iter(held.map(replica)),
             };
             replica_map.take(inventory, View::new(&store, &detector), &driver.turn());

@@ -4,7 +4,7 @@ use crate::Turn;
 use crate::view::View;
 use scatterback_probes::Mutant;
 use scatterback_protocol::message::ToBackup;
-use scatterback_protocol::segment::{Inventory, Replica, SegmentInfo};
+use scatterback_protocol::segment::{Inventory, Replica, Seat, SegmentInfo};
 use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,6 +30,9 @@ pub struct Answer {
     pub addr: Addr,
     /// No lease that it granted lasts longer.
     pub lease_until: Time,
+    pub came: Time,
+    pub seats: Vec<Seat>,
+    pub disk_since: Option<LogId>,
     /// Its replicas do not count as copies, and are read only if there is no other.
     pub is_disk_failed: bool,
     stamp: u64,
@@ -49,7 +52,7 @@ impl Answer {
     }
 
     pub fn holds_any(&self) -> bool {
-        !self.replicas.is_empty()
+        !self.replicas.is_empty() || !self.seats.is_empty()
     }
 }
 
@@ -201,6 +204,8 @@ impl ReplicaMap {
             stamp,
             mut replicas,
             since_lease,
+            seats,
+            disk_since,
             ..
         } = inventory;
         let (Some(member), Some(lease_left)) =
@@ -233,6 +238,9 @@ impl ReplicaMap {
                 incarnation,
                 addr: member.profile.peer_addr,
                 lease_until,
+                came: turn.now,
+                seats,
+                disk_since,
                 is_disk_failed: member.is_disk_failed,
                 stamp,
                 replicas,

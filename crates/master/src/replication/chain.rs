@@ -4,7 +4,7 @@
 //! is closed, and it *counts* only when the [`EarlierHeads`] are ruled out. No write is saved before then.
 //!
 //! ```text
-//! end N at what is saved -> open N+1 on all three -> close N, or raise the min open segment -> N+1 counts
+//! end N at what is saved -> open N+1 on all three -> its jury or the coordinator rules N out -> N+1 counts
 //!                                                 -> append to N+1
 //! ```
 
@@ -19,6 +19,7 @@ use crate::{Config, Turn};
 use scatterback_log::{Appended, Log};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::copies::BackupId;
+use scatterback_protocol::lease::Confirm;
 use scatterback_protocol::map::{ClusterMap, Leader};
 use scatterback_protocol::message::{ToCoordinator, encode};
 use scatterback_protocol::segment::{DurableMark, ReadOnly, SegmentInfo};
@@ -150,6 +151,13 @@ impl Chain {
 
     pub fn hear(&mut self, testimony: Testimony, now: Time) {
         self.confirmations.hear(testimony, self.lease.grant(), now);
+        if let Some(brief) = testimony.brief {
+            for head in self.earlier.ended_heads_mut().chain(&mut self.head) {
+                (head.jury).briefed(testimony.incarnation, testimony.ticket.min(now), brief);
+            }
+        } else if let Some(head) = self.head.as_mut().filter(|_| !testimony.is_datagram) {
+            (head.lateness).note_echo(testimony.incarnation, testimony.ticket);
+        }
     }
 
     pub fn last_appended(&self) -> Seq {
@@ -253,6 +261,9 @@ impl Chain {
         placement: &mut Placement,
         turn: &Turn,
     ) {
+        if answer.held.is_some() && !answer.is_unsynced {
+            self.note_synced_head(from, id);
+        }
         let present = self.head.as_mut().filter(|head| head.id() == id);
         let is_present = present.is_some();
         let Some(head) = present.or_else(|| self.earlier.ended(id)) else {
@@ -264,6 +275,7 @@ impl Chain {
                 ticket: Time(answer.ticket),
                 reading,
                 is_datagram: false,
+                brief: None,
             };
             (self.confirmations).hear(testimony, self.lease.grant(), turn.now);
         }
@@ -274,14 +286,8 @@ impl Chain {
         if is_present && head.is_first_without(from, answer, self.read_counter) {
             self.renewal_wanted = self.renewal_wanted.min(turn.now);
         }
-        if let Some(trip) = head.acked(from, answer, turn.now) {
-            self.changes.hedging.note_trip(trip, turn.now);
-        }
+        head.acked(from, answer, turn.now);
         if !is_present {
-            // It cannot be told to close that head while the present one is not open.
-            if is_progress && self.earlier.has_ended_last(id) {
-                placement.note_caught_up(from, turn.now);
-            }
             return;
         }
         if let Some(backup) = head.backup_at(from) {
@@ -298,16 +304,37 @@ impl Chain {
         if head.is_open()
             && let Stage::Opening { after_trouble } = self.stage
         {
-            let wait = if self.earlier.closes_may_do() && takes_writes && !after_trouble {
-                self.changes.hedging.wait_for_closes(turn.now)
-            } else {
-                Duration::ZERO
+            let has_failed = |it| after_trouble && placement.has_failed(it, turn);
+            let may_do = self.earlier.can_do_without(has_failed)
+                && (self.confirmations.has_spares() || !after_trouble);
+            let hedging = &self.changes.hedging;
+            let wait = match self.confirmations.has_spares() {
+                _ if !(may_do && takes_writes) => Duration::ZERO,
+                true => hedging
+                    .wait_for_slow_disk()
+                    .max(self.confirmations.trip() * 2),
+                false => hedging.wait_for_closes(turn.now),
             };
-            let ask = Retry::at(turn.now + wait);
+            // In an ordinary change the closes usually do, so the spares are told only if those are late.
+            let is_ordinary = self.confirmations.has_spares() && !after_trouble;
+            let notices_at = turn.now + wait * u32::from(is_ordinary);
+            self.confirmations.put_off_notices(notices_at);
+            let ask = Retry::at(notices_at + wait);
             self.stage = Stage::RulingOut { ask };
         }
         let (changes, situation) = self.situation();
         changes.look_for_room(situation, placement, turn);
+    }
+
+    fn note_synced_head(&mut self, from: Addr, id: SegmentId) {
+        let heads = || self.earlier.ended_heads().chain(&self.head);
+        let Some(holder) = (heads().find(|it| it.id() == id)).and_then(|it| it.backup_at(from))
+        else {
+            return;
+        };
+        for head in self.earlier.ended_heads_mut().filter(|it| it.id() < id) {
+            head.jury.note_later_head(holder);
+        }
     }
 
     fn situation(&mut self) -> (&mut Changes, Situation<'_>) {
@@ -316,6 +343,7 @@ impl Chain {
             counts: self.stage == Stage::Counts,
             earlier: &self.earlier,
             lease: &self.lease,
+            confirmations: &self.confirmations,
             unsent: &self.unsent,
             may_publish: self.may_publish(),
         };
@@ -348,6 +376,7 @@ impl Chain {
 
     /// A connection to this peer has closed, and whatever was on its way is lost.
     pub fn disconnected(&mut self, peer: Addr, now: Time, placement: &mut Placement) {
+        self.confirmations.disconnected(peer);
         if let Some(head) = self.head().filter(|head| head.backup_at(peer).is_some()) {
             self.refused(peer, head.id(), now, placement);
         }
@@ -368,11 +397,22 @@ impl Chain {
     /// The only place where a write becomes saved, or the lease longer (rule: close-before-count, and rule: wait-out-the-lease).
     pub fn count_confirmations(&mut self, log: &mut Log, placement: &Placement, now: Time) {
         let Some(head) = &mut self.head else { return };
+        // The answer to a question grants only a short lease.
+        let granted = |head: &Head, is_short| match is_short {
+            true => head.jury.granted(),
+            false => head.granted(),
+        };
         if head.takes_writes() || placement.can_expect_no_more_than(head.backups().count()) {
             self.lease.note_full_answer(head.granted());
         }
         if matches!(self.stage, Stage::RulingOut { .. }) && self.earlier.are_ruled_out_by(head) {
             self.stage = Stage::Counts;
+            let lacks_close = |it: &Head| it.jury.has_spares() && it.is_broken();
+            if self.earlier.min_open_segment() < head.id()
+                && self.earlier.ended_heads().any(lacks_close)
+            {
+                Mark::BackupReplacedUnaided.hit();
+            }
             self.changes.note_done(now);
         }
         if self.stage == Stage::Counts {
@@ -389,13 +429,16 @@ impl Chain {
                     self.last_lasting = head.id();
                 }
             }
-            self.lease.extend_from(head.granted());
-        } else if let Some(ended) = self.earlier.granted().filter(|_| head.takes_writes()) {
+            self.lease
+                .extend_from(granted(head, head.jury.has_spares()), head.lease());
+        } else if self.earlier.is_complete() && head.takes_writes() {
             // Reads go on while slow disks open and close heads.
-            if Mutant::LeaseFromNewHeadAlone.is_on() {
-                self.lease.extend_from(head.granted());
-            }
-            self.lease.extend_from(head.granted().min(ended));
+            let is_short = self.confirmations.has_spares();
+            let ended = || self.earlier.ended_heads();
+            let length = ended().map(Head::lease).fold(head.lease(), Duration::min);
+            let asked = ended().filter(|_| !Mutant::LeaseFromNewHeadAlone.is_on());
+            let grants = asked.map(|it| granted(it, is_short));
+            (self.lease).extend_from(grants.fold(granted(head, is_short), Time::min), length);
         }
     }
 
@@ -404,7 +447,7 @@ impl Chain {
         let provers = self.head.as_ref().and_then(|head| {
             let counts = self.stage == Stage::Counts;
             let ended = self.earlier.ended_heads().filter(move |_| !counts);
-            let are_all = counts || head.takes_writes() && self.earlier.granted().is_some();
+            let are_all = counts || head.takes_writes() && self.earlier.is_complete();
             are_all.then(|| ended.chain([head]).flat_map(Head::open_backups))
         });
         self.confirmations.count(provers, self.lease.grant(), now);
@@ -440,23 +483,45 @@ impl Chain {
             Step::Drain => {}
             Step::Change {
                 backups,
+                spares,
                 after_trouble,
-            } => self.change_head(&backups, after_trouble, parts, turn),
+            } => self.change_head((&backups, &spares), after_trouble, parts, turn),
         }
         self.tell_durable_mark(turn);
         let min_open_segment = self.ask_for_min_open_segment(parts.segments, turn);
-        let renewal = self.renew(turn).min(self.ask_backups(turn));
-        closes.min(min_open_segment).min(renewal)
+        let renewal = self.renew(turn).min(self.try_others(parts.placement, turn));
+        let questions = self.confirmations.ask(turn.now, turn.out);
+        let briefs = self.confirmations.tell_spares(turn.now, turn.out);
+        (closes.min(min_open_segment).min(renewal)).min(briefs.min(questions))
     }
 
-    fn ask_backups(&mut self, turn: &mut Turn) -> Time {
-        let (now, earlier) = (turn.now, &self.earlier);
-        self.confirmations.ask(now, turn.out, |backup, out| {
-            let ended = earlier.ended_heads().filter(|_| earlier.closes_may_do());
-            for head in ended.chain(&self.head) {
-                head.send_renewal_to(|it| it == backup, now, out);
-            }
-        })
+    /// While backups are late, gives the spares a trial, and one other node in case those fail it.
+    fn try_others(&mut self, placement: &mut Placement, turn: &mut Turn) -> Time {
+        let Some(head) = &mut self.head else {
+            return Time::NEVER;
+        };
+        let writes_wait = !(self.unsent.is_empty() && head.is_drained());
+        let due = head.trial_due(&self.changes.hedging, writes_wait, turn.now);
+        if turn.now < due {
+            return due;
+        }
+        // A head on any other may need a coordinator, so the spares get the first chance.
+        let has_few = head.jury.spares().count() == 0 || head.lateness.has_tried();
+        let other = has_few
+            .then(|| placement.for_trial(&Vec::from_iter(head.jury.all()), turn))
+            .flatten();
+        head.send_trials(
+            &Vec::from_iter(head.jury.spares().chain(other)),
+            turn.now,
+            turn.out,
+        );
+        head.trial_due(&self.changes.hedging, writes_wait, turn.now)
+    }
+
+    pub fn passed_trial(&mut self, trial: Confirm, now: Time) {
+        if let Some(head) = &mut self.head {
+            (head.lateness).note_passed(trial.incarnation, Time(trial.ticket), now);
+        }
     }
 
     fn renew(&mut self, turn: &mut Turn) -> Time {
@@ -472,6 +537,7 @@ impl Chain {
             self.earlier.send_renewals(turn.now, turn.out);
             head.set_read_counter(self.read_counter);
             head.send_renewal(turn.now, turn.out);
+            self.confirmations.rescue_lease(turn.now);
         }
         let renew_at = head.renewal_due().min(self.renewal_wanted);
         let (changes, situation) = self.situation();
@@ -500,26 +566,36 @@ impl Chain {
 
     fn change_head(
         &mut self,
-        backups: &[BackupId],
+        (backups, spares): (&[BackupId], &[BackupId]),
         after_trouble: bool,
         parts: &mut Parts,
         turn: &mut Turn,
     ) {
         let may_publish = self.may_publish();
         self.end_head(parts, turn);
-        let ended = self.earlier.ended_heads().flat_map(Head::backups);
-        let witnesses = Vec::from_iter(ended.chain(backups.iter().copied()));
-        self.confirmations.set_witnesses(&witnesses);
         self.stage = Stage::Opening { after_trouble };
+        if after_trouble {
+            // If a backup has died, its recovery needs the store first.
+            self.ask_at_leisure = Retry::at(turn.now + self.timing.retry());
+        }
         if backups.is_empty() {
-            return;
+            return self.confirmations.set_heads(self.earlier.ended_heads());
         }
         let id = parts.segments.new_id();
         if backups.len() == COPIES && may_publish {
             parts.segments.publish_revisions(id, parts.log);
         }
         let digest = encode(&parts.segments.digest(parts.log));
-        let mut head = Head::new((self.log, id), backups, digest, self.timing, turn.now);
+        let mut head = Head::new(
+            (self.log, id),
+            (backups, spares),
+            digest,
+            self.timing,
+            turn.now,
+        );
+        self.lease.shorten(head.lease());
+        (self.confirmations).set_heads(self.earlier.ended_heads().chain([&head]));
+        self.confirmations.ask_anew(turn.now);
         if parts.segments.has_published() {
             head.set_digest_counter(self.counter);
         }
@@ -562,8 +638,9 @@ impl Chain {
     fn close_ended_heads(&mut self, segments: &mut Segments, turn: &mut Turn) -> Time {
         match (&self.head, self.stage) {
             (Some(head), Stage::Counts) => {
+                self.confirmations.set_open_head(head.id());
                 if self.earlier.ended_heads().next().is_some() {
-                    (self.confirmations).set_witnesses(&Vec::from_iter(head.backups()));
+                    self.confirmations.set_heads([head].into_iter());
                 }
                 for ended in self.earlier.finish(turn.out) {
                     if ended.saved().length == 0 {
@@ -573,6 +650,11 @@ impl Chain {
                 Time::NEVER
             }
             (Some(head), Stage::RulingOut { .. }) if head.takes_writes() => {
+                assert!(
+                    head.is_open(),
+                    "no juror gives up the only head that can be found"
+                );
+                self.confirmations.set_open_head(head.id());
                 self.earlier.send_closes(turn.now, self.timing, turn.out)
             }
             _ => Time::NEVER,

@@ -1,19 +1,23 @@
 //! Shows that no other node had answered for this master's slots when some reads arrived
 //! (rule: wait-out-the-lease).
 //!
-//! The master asks its backups, by datagram, whether they have sealed its log. If none that could
-//! prove the log's end has, no clock comes into it. If one is late, the clocks of two others may show
-//! that its last grant still runs. So a silent backup holds up reads no sooner than the lease ends.
+//! The master asks its backups, by datagram, whether they have sealed its log. If three jurors have
+//! not, no clock comes into it. So when a backup is late, the spares are asked too. Each question to a
+//! jury with spares also renews the lease, which is then short.
+//!
+//! A head without spares has a long lease. If one of its backups is late, the clocks of two others may
+//! show that its last grant still runs.
 //!
 //! Any answer to an open, an append or a renewal says as much. A backup from which no datagram has
 //! come is also asked over its connection, which gets through any firewall that replication does.
 
+use super::head::Head;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::copies::BackupId;
-use scatterback_protocol::lease::{Confirm, Grant, OtherClock};
+use scatterback_protocol::lease::{Brief, Confirm, Grant, OtherClock};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::ToBackup;
-use scatterback_protocol::{Addr, Backoff, LogId, Retry, Time, Timing};
+use scatterback_protocol::{Addr, Backoff, LogId, Retry, SegmentId, Time, Timing};
 use std::time::Duration;
 
 /// With so many, a stale read takes three machines whose clocks stand still together.
@@ -29,8 +33,14 @@ pub struct Confirmations {
     /// How long the quickest backup last took, so that a busy cluster gets no needless repeats.
     trip: Duration,
     again: Retry,
-    /// The backups of the head, and of those that are being closed.
+    /// The jurors of the head, and of those that are being closed.
     witnesses: Vec<Witness>,
+    /// One of those heads has spares.
+    has_spares: bool,
+    /// The newest head with which a recovery could do without the earlier ones.
+    open_head: SegmentId,
+    /// From then on, the spares of earlier heads are told of it.
+    notices_at: Time,
     answers: Answers,
 }
 
@@ -47,12 +57,21 @@ struct Witness {
     asked: Time,
     asked_by_connection: Time,
     answered: Time,
-    /// What its clock showed when it last answered. Release 0.1 does not say.
+    /// What its clock showed when it last answered.
     reading: Option<Time>,
     clock: OtherClock,
     /// A ticket that another has answered and it has not, and when that makes it late.
     behind: Option<(Time, Time)>,
     answers_datagrams: bool,
+    /// It has had to be asked again, and has not caught up since.
+    is_late: bool,
+    /// It is a backup of one of the heads.
+    is_backup: bool,
+    /// The newest of them of which it is a spare, or 0.
+    spare_of: SegmentId,
+    /// The newest open head that it is known to have been told of, and when to tell it again.
+    told: SegmentId,
+    tell: Retry,
 }
 
 /// A backup had not sealed the log when it had got this ticket, and its clock showed this.
@@ -62,6 +81,7 @@ pub struct Testimony {
     pub ticket: Time,
     pub reading: Option<Time>,
     pub is_datagram: bool,
+    pub brief: Option<Brief>,
 }
 
 impl Confirmations {
@@ -75,6 +95,9 @@ impl Confirmations {
             trip: Duration::ZERO,
             again: Retry::NEVER,
             witnesses: Vec::new(),
+            has_spares: false,
+            open_head: SegmentId(0),
+            notices_at: Time(0),
             answers: Answers::default(),
         }
     }
@@ -94,13 +117,77 @@ impl Confirmations {
         self.wanted = self.wanted.max(ticket);
     }
 
-    pub fn set_witnesses(&mut self, backups: &[BackupId]) {
-        self.witnesses.retain(|it| backups.contains(&it.backup));
-        for &backup in backups {
-            if self.witnesses.iter().all(|it| it.backup != backup) {
-                self.witnesses.push(Witness::new(backup));
+    pub fn put_off_notices(&mut self, until: Time) {
+        self.notices_at = until;
+    }
+
+    /// Has the spares asked if some backups answer renewals, and others have missed two.
+    pub fn rescue_lease(&mut self, now: Time) {
+        let stalls_at = self.confirmed + self.timing.renewal() * 3 / 2;
+        if self.has_spares
+            && (self.witnesses.iter()).any(|it| it.is_backup && it.answered >= stalls_at)
+        {
+            self.want(now);
+        }
+    }
+
+    /// A new head's jury has not heard the answers so far.
+    pub fn ask_anew(&mut self, now: Time) {
+        if self.has_spares && self.wanted > self.confirmed {
+            self.want(now);
+        }
+    }
+
+    pub fn trip(&self) -> Duration {
+        self.trip
+    }
+
+    pub fn has_spares(&self) -> bool {
+        self.has_spares
+    }
+
+    /// These are all the heads that a recovery could take for the end, the oldest first.
+    pub fn set_heads<'a>(&mut self, heads: impl Iterator<Item = &'a Head>) {
+        let mut earlier = std::mem::take(&mut self.witnesses);
+        (earlier.iter_mut()).for_each(|it| (it.is_backup, it.spare_of) = (false, SegmentId(0)));
+        // A firewall that passes some datagrams probably passes all.
+        let answers_datagrams = earlier.iter().any(|it| it.answers_datagrams);
+        for head in heads {
+            for juror in head.jury.all() {
+                let take =
+                    |all: &mut Vec<Witness>| all.extract_if(.., |it| it.backup == juror).next();
+                let known = take(&mut self.witnesses).or_else(|| take(&mut earlier));
+                let mut it = known.unwrap_or(Witness {
+                    answers_datagrams,
+                    ..Witness::new(juror)
+                });
+                match head.backups().any(|it| it == juror) {
+                    true => it.is_backup = true,
+                    false => it.spare_of = head.id(),
+                }
+                self.witnesses.push(it);
             }
         }
+        self.has_spares = self.witnesses.iter().any(|it| it.spare_of > SegmentId(0));
+    }
+
+    /// A recovery can do without the heads before this one, so their spares may give them up.
+    pub fn set_open_head(&mut self, id: SegmentId) {
+        if std::mem::replace(&mut self.open_head, id) != id {
+            (self.witnesses.iter_mut()).for_each(|it| it.tell.hurry(Time(0)));
+        }
+    }
+
+    /// The spares that have left a brief unanswered more than so many times.
+    pub fn silent_spares(&self, times: u32) -> impl Iterator<Item = BackupId> {
+        let silent = (self.witnesses.iter()).filter(move |it| it.tell.tries() > times + 1);
+        silent.map(|it| it.backup)
+    }
+
+    /// A spare is sent nothing while all is well, so this has it show that it is still there.
+    pub fn disconnected(&mut self, peer: Addr) {
+        let witnesses = self.witnesses.iter_mut();
+        (witnesses.filter(|it| it.backup.addr == peer)).for_each(|it| it.told = SegmentId(0));
     }
 
     pub fn hear(&mut self, testimony: Testimony, grant: Grant, now: Time) {
@@ -123,6 +210,13 @@ impl Confirmations {
         it.answered = it.answered.max(testimony.ticket.min(now));
         it.behind.take_if(|(ticket, _)| *ticket <= it.answered);
         it.answers_datagrams |= testimony.is_datagram;
+        it.is_late &= it.answered <= self.confirmed && it.answered < it.asked;
+        if let Some(brief) = testimony.brief {
+            it.told = it.told.max(brief.open_head);
+            if it.told >= self.open_head {
+                it.tell = Retry::default();
+            }
+        }
         it.reading = it.reading.max(testimony.reading);
         if let Some(reading) = testimony.reading {
             it.clock.note(reading, now, grant);
@@ -130,6 +224,7 @@ impl Confirmations {
     }
 
     /// `provers` are all the backups that could prove the log's end, if the master knows them all.
+    /// With spares, every answer has gone into the `grant` already.
     pub fn count(
         &mut self,
         provers: Option<impl Iterator<Item = BackupId>>,
@@ -138,7 +233,7 @@ impl Confirmations {
     ) {
         let before = self.confirmed;
         self.confirmed = before.max(grant.from);
-        if self.confirmed < self.wanted {
+        if self.confirmed < self.wanted && !self.has_spares {
             let answered = |backup| {
                 let witness = self.witnesses.iter().find(|it| it.backup == backup);
                 witness.map_or(Time(0), |it| it.answered)
@@ -150,7 +245,7 @@ impl Confirmations {
             };
             self.confirmed = self.confirmed.max(by_all.unwrap_or_default());
         }
-        if self.confirmed < self.wanted && self.trusts_clocks {
+        if self.confirmed < self.wanted && !self.has_spares && self.trusts_clocks {
             self.do_without_the_late(grant, now);
         }
         if self.confirmed > before {
@@ -184,48 +279,84 @@ impl Confirmations {
         }
     }
 
-    /// Asks those that have yet to be asked, and returns when to be called again. A backup of release
-    /// 0.1 knows no such question, so `renew` sends it a renewal.
-    pub fn ask(
-        &mut self,
-        now: Time,
-        out: &mut Outbox,
-        mut renew: impl FnMut(Addr, &mut Outbox),
-    ) -> Time {
-        let (log, wanted) = (self.log, self.wanted);
+    /// Tells the spares of the open head, and returns when to be called again.
+    pub fn tell_spares(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let (question, mut due) = (self.question(now), Time::NEVER);
+        let is_untold = |it: &&mut Witness| it.spare_of > SegmentId(0) && it.told < self.open_head;
+        for it in self.witnesses.iter_mut().filter(is_untold) {
+            if it.spare_of < self.open_head && now < self.notices_at {
+                due = due.min(self.notices_at);
+            } else if it.spare_of <= self.open_head {
+                // Every question has the brief too.
+                if it.tell.fire(now, self.timing.briefing())
+                    && it.asked.max(it.asked_by_connection) < now
+                {
+                    it.asked_by_connection = now;
+                    out.send(it.backup.addr, question(it, false));
+                }
+                due = due.min(it.tell.due());
+            }
+        }
+        due
+    }
+
+    fn question(&self, now: Time) -> impl Fn(&Witness, bool) -> ToBackup + use<> {
+        let (log, open_head) = (self.log, self.open_head);
+        let lease = self.has_spares.then(|| self.timing.short_lease());
+        move |it, is_datagram| {
+            ToBackup::Confirm(Confirm {
+                log,
+                incarnation: it.backup.incarnation,
+                ticket: now.0,
+                is_datagram,
+                is_trial: false,
+                brief: lease.map(|lease| Brief {
+                    open_head,
+                    spare_of: it.spare_of,
+                    lease,
+                }),
+            })
+        }
+    }
+
+    /// Asks those that have yet to be asked, and returns when to be called again.
+    pub fn ask(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let wanted = self.wanted;
         if wanted <= self.confirmed {
             return Time::NEVER;
         } else if now < wanted {
             return wanted;
         }
-        let longest = self.timing.renewal();
-        let first = (self.trip * 2).clamp(self.timing.confirmation(), longest);
+        let first = (self.trip * 2).clamp(self.timing.confirmation(), self.timing.silence());
+        let longest = first.max(self.timing.renewal());
         let is_repeat = self.again.fire(now, Backoff { first, longest });
         if self.again == Retry::NEVER {
             self.again = Retry::at(now + first);
         }
-        let mut due = self.again.due();
-        for it in self.witnesses.iter_mut().filter(|it| it.answered < wanted) {
-            it.answers_datagrams &= !is_repeat;
-            let question = |is_datagram| {
-                ToBackup::Confirm(Confirm {
-                    log,
-                    incarnation: it.backup.incarnation,
-                    ticket: now.0,
-                    is_datagram,
-                })
-            };
-            if it.asked < wanted || is_repeat {
+        let (question, mut due) = (self.question(now), self.again.due());
+        // Spares are of no use until some backup has answered, and would only add to an overload.
+        let is_ahead = |it: &Witness| it.answered > self.confirmed;
+        if is_repeat && self.witnesses.iter().any(|it| it.is_backup && is_ahead(it)) {
+            (self.witnesses.iter_mut()).for_each(|it| it.is_late |= !is_ahead(it));
+        }
+        let needs_spares = self.witnesses.iter().any(|it| it.is_backup && it.is_late);
+        let is_due = |it: &&mut Witness| it.answered < wanted && (it.is_backup || needs_spares);
+        for it in self.witnesses.iter_mut().filter(is_due) {
+            it.answers_datagrams &= !is_repeat || it.asked <= it.answered;
+            // A juror that others stand in for may be overloaded, and gets one question at a time.
+            let is_spared = it.is_late && self.has_spares;
+            it.answers_datagrams &= !is_spared;
+            // A connection repeats a lost question by itself, if only after a while.
+            let is_on_its_way =
+                it.answered < it.asked_by_connection && now < it.asked + longest / 2;
+            if it.asked < wanted && !is_spared || is_repeat && !is_on_its_way {
                 it.asked = now;
-                out.send(it.backup.addr, question(true));
+                out.send(it.backup.addr, question(it, true));
             }
             // One at a time, its open included, so that none pile up for a backup that is paused.
             if !it.answers_datagrams && it.asked_by_connection.max(Time(1)) <= it.answered {
                 it.asked_by_connection = now;
-                match it.reading {
-                    Some(_) => out.send(it.backup.addr, question(false)),
-                    None => renew(it.backup.addr, out),
-                }
+                out.send(it.backup.addr, question(it, false));
             }
             let late_at = it.behind.map(|(_, at)| at).filter(|&at| at > now);
             due = due.min(late_at.unwrap_or(Time::NEVER));
@@ -245,6 +376,11 @@ impl Witness {
             clock: OtherClock::default(),
             behind: None,
             answers_datagrams: false,
+            is_late: false,
+            is_backup: false,
+            spare_of: SegmentId(0),
+            told: SegmentId(0),
+            tell: Retry::default(),
         }
     }
 }

@@ -1,11 +1,12 @@
 //! Making sure that recovery cannot take an earlier head for the end of the log (rule: close-before-count).
 //!
-//! There are two ways, and whichever comes first will do. All three backups of every earlier head
-//! close it, which needs no coordinator. Or the coordinator records a *min open segment* above
-//! them all, which needs none of their backups.
+//! There are two ways, and whichever comes first will do. Three [jurors](super::jury) of every earlier
+//! head give it up, which needs no coordinator. Or the coordinator records a *min open segment*
+//! above them all, which needs none of their jurors.
 
 use super::head::Head;
 use scatterback_probes::Mutant;
+use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::{Addr, Retry, SegmentId, Time, Timing};
 use std::collections::VecDeque;
@@ -22,8 +23,6 @@ pub struct EarlierHeads {
     /// `ended` is complete, and each of them took writes. The closes of fewer than three backups
     /// could be undone by two old disks.
     is_complete: bool,
-    /// A backup has refused a close.
-    is_refused: bool,
     resend: Retry,
 }
 
@@ -39,7 +38,7 @@ impl EarlierHeads {
     pub fn add_ended(&mut self, head: Head, has_counted: bool) {
         if has_counted {
             assert!(self.ended.is_empty(), "it counted, so they were fenced off");
-            (self.is_complete, self.is_refused) = (true, false);
+            self.is_complete = true;
         }
         self.is_complete &= head.takes_writes() && self.ended.len() < ENDED_MAX;
         // The oldest stays: it is the one that may hold saved writes.
@@ -50,9 +49,14 @@ impl EarlierHeads {
         self.resend = Retry::default();
     }
 
-    /// Whether closes could yet let a new head count, without a coordinator.
+    /// Whether their jurors could yet let a new head count, without a coordinator.
     pub fn closes_may_do(&self) -> bool {
-        self.is_complete && !self.is_refused
+        self.can_do_without(|_| false)
+    }
+
+    /// The same with no further help from these.
+    pub fn can_do_without(&self, is_away: impl Fn(BackupId) -> bool) -> bool {
+        self.is_complete && self.ended.iter().all(|it| it.jury.can_do_without(&is_away))
     }
 
     /// Whether one more ended head would be too many to keep track of.
@@ -64,39 +68,36 @@ impl EarlierHeads {
         self.ended.iter().any(|head| head.id() == id)
     }
 
-    pub fn has_ended_last(&self, id: SegmentId) -> bool {
-        self.ended.back().is_some_and(|head| head.id() == id)
-    }
-
     pub fn closes_awaited(&self) -> usize {
-        self.ended.iter().map(Head::closes_awaited).sum()
+        self.ended.iter().map(|it| it.jury.awaited()).sum()
     }
 
     /// Whether no head before this one can be taken for the end any more. One that takes no writes
     /// counts only by the min open segment, whose record then names the one before.
     pub fn are_ruled_out_by(&self, head: &Head) -> bool {
         let all_closed = if Mutant::CountPastAbandonedHead.is_on() {
-            self.ended
-                .front()
-                .is_some_and(|it| it.closes_awaited() == 0)
+            self.ended.front().is_some_and(|it| it.jury.is_ruled_out())
         } else {
-            self.closes_awaited() == 0
+            self.ended.iter().all(|it| it.jury.is_ruled_out())
         };
         self.min_open_segment >= head.id()
             || (self.is_complete && all_closed && head.takes_writes())
             || (Mutant::HeadCountsAtOnce.is_on() && self.min_open_segment > SegmentId(0))
     }
 
-    /// When the newest request was sent that has been answered by every backup that could prove an
-    /// ended head to be the end (rule: wait-out-the-lease).
-    pub fn granted(&self) -> Option<Time> {
-        let granted = self.ended.iter().map(Head::granted).min();
-        granted.filter(|_| self.is_complete)
+    /// Whether the ended heads are all that a recovery could take for the end, besides the present
+    /// one. Their jurors can then grant a lease (rule: wait-out-the-lease).
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
     }
 
     /// Oldest first.
     pub fn ended_heads(&self) -> impl Iterator<Item = &Head> {
         self.ended.iter()
+    }
+
+    pub fn ended_heads_mut(&mut self) -> impl Iterator<Item = &mut Head> {
+        self.ended.iter_mut()
     }
 
     /// A head that has ended, and is not closed yet.
@@ -111,8 +112,10 @@ impl EarlierHeads {
     }
 
     pub fn refused(&mut self, from: Addr, id: SegmentId) {
-        let is_it = |head: &Head| head.id() == id && head.awaits_close_by(from);
-        self.is_refused |= self.resend.tries() > 0 && self.ended.iter().any(is_it);
+        let was_told = self.resend.tries() > 0;
+        if let Some(head) = (self.ended(id)).filter(|it| was_told && it.awaits_close_by(from)) {
+            head.jury.lose(from);
+        }
     }
 
     pub fn send_renewals(&mut self, now: Time, out: &mut Outbox) {
@@ -130,7 +133,7 @@ impl EarlierHeads {
         }
         if self.resend.fire(now, timing.head_change().first) {
             self.ended
-                .iter()
+                .iter_mut()
                 .for_each(|head| head.send_close(false, out));
         }
         self.resend.due()
@@ -139,7 +142,7 @@ impl EarlierHeads {
     /// A later head counts. Returns the ended heads, each of which has been told to close.
     pub fn finish(&mut self, out: &mut Outbox) -> VecDeque<Head> {
         self.ended
-            .iter()
+            .iter_mut()
             .for_each(|head| head.send_close(true, out));
         self.is_complete = false;
         std::mem::take(&mut self.ended)
@@ -160,7 +163,7 @@ mod tests {
     #[test]
     fn the_first_head_needs_a_min_open_segment() {
         let mut earlier = EarlierHeads::default();
-        assert!(!earlier.are_ruled_out_by(&open_head(1)) && earlier.granted().is_none());
+        assert!(!earlier.are_ruled_out_by(&open_head(1)) && !earlier.is_complete());
         earlier.min_open_segment_raised(SegmentId(1));
         assert!(earlier.are_ruled_out_by(&open_head(1)));
     }
@@ -185,8 +188,9 @@ mod tests {
             let head = earlier.ended(SegmentId(1)).unwrap();
             head.acked(backup(number).addr, answer(at(50), 0), at(51));
         }
-        assert_eq!(earlier.granted(), Some(at(1)));
+        let granted = |it: &EarlierHeads| it.ended_heads().map(Head::granted).min();
+        assert_eq!(granted(&earlier), Some(at(1)));
         close(&mut earlier, 1, &[2]);
-        assert_eq!(earlier.granted(), Some(at(50)));
+        assert_eq!(granted(&earlier), Some(at(50)));
     }
 }

@@ -4,14 +4,16 @@
 //! carries on from there, and nothing moves in memory.
 
 use super::hedging::Hedging;
+use super::jury::Jury;
 use super::lateness::{Lateness, Trouble};
 use bytes::Bytes;
 use scatterback_log::{Appended, BufferId};
 use scatterback_probes::Mutant;
 use scatterback_protocol::copies::BackupId;
+use scatterback_protocol::lease::Confirm;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Append, Open, ToBackup};
-use scatterback_protocol::segment::SegmentInfo;
+use scatterback_protocol::segment::{SegmentInfo, Spare};
 use scatterback_protocol::{Addr, COPIES, LogId, SegmentId, Time, Timing, checksum};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,6 +22,7 @@ pub struct Head {
     log: LogId,
     timing: Timing,
     links: Vec<Link>,
+    pub jury: Jury,
     digest: Bytes,
     /// Where its first byte is in memory, once it has one.
     start: Option<(BufferId, usize)>,
@@ -40,7 +43,7 @@ pub struct Head {
     may_be_unsynced: bool,
     /// When the last renewal was sent.
     renewed: Time,
-    lateness: Lateness,
+    pub lateness: Lateness,
     is_broken: bool,
 }
 
@@ -59,6 +62,7 @@ struct Link {
     /// The highest that it has heard of.
     heard: u64,
     has_synced_digest: bool,
+    was_told_to_close: bool,
     is_closed: bool,
 }
 
@@ -79,7 +83,7 @@ impl Head {
     /// Nothing is sent until [`send_renewal`](Self::send_renewal).
     pub fn new(
         (log, id): (LogId, SegmentId),
-        backups: &[BackupId],
+        (backups, spares): (&[BackupId], &[BackupId]),
         digest: Bytes,
         timing: Timing,
         now: Time,
@@ -94,6 +98,7 @@ impl Head {
             counter: 0,
             heard: 0,
             has_synced_digest: false,
+            was_told_to_close: false,
             is_closed: false,
         };
         let empty = SegmentInfo {
@@ -104,6 +109,7 @@ impl Head {
             log,
             timing,
             links: backups.iter().map(link).collect(),
+            jury: Jury::new(id, backups, spares),
             digest,
             start: None,
             sent: empty,
@@ -125,6 +131,15 @@ impl Head {
 
     pub fn backups(&self) -> impl Iterator<Item = BackupId> {
         self.links.iter().map(|link| link.backup)
+    }
+
+    /// How long a recovery that ends the log here waits after the last grant. Without spares, a lease
+    /// has to carry reads past a silent backup until that is replaced.
+    pub fn lease(&self) -> Duration {
+        match self.jury.has_spares() {
+            true => self.timing.short_lease(),
+            false => self.timing.lease(),
+        }
     }
 
     /// Those that have not closed it.
@@ -313,21 +328,20 @@ impl Head {
         links.any(|link| link.backup.addr == from && answer.held > link.held)
     }
 
-    /// Returns how long the backup took, if it is the first to confirm something.
-    pub fn acked(&mut self, from: Addr, answer: Answer, now: Time) -> Option<Duration> {
-        let link = self
-            .links
-            .iter_mut()
-            .find(|link| link.backup.addr == from)?;
+    pub fn acked(&mut self, from: Addr, answer: Answer, now: Time) {
+        let Some(link) = self.links.iter_mut().find(|link| link.backup.addr == from) else {
+            return;
+        };
         (link.is_disk_low, link.takes_removals) = (answer.is_disk_low, answer.takes_removals);
         link.counter = link.counter.max(answer.counter);
         link.heard = (link.heard.max(link.counter)).max(answer.heard.unwrap_or(0));
         link.has_synced_digest |= answer.held.is_some() && !answer.is_unsynced;
         self.may_be_unsynced |= answer.is_unsynced;
         link.granted = link.granted.max(Time(answer.ticket).min(now));
+        self.jury.acked(from, link.granted);
         (self.lateness).note_answer(from, answer, link.granted < self.renewed, now);
         if answer.held <= link.held || answer.held > Some(self.sent.length) {
-            return None;
+            return;
         }
         link.held = answer.held;
         self.lateness.note_held(from, answer.held, now)
@@ -353,6 +367,10 @@ impl Head {
         self.is_broken = true;
     }
 
+    pub fn is_broken(&self) -> bool {
+        self.is_broken
+    }
+
     /// What is wrong with it, or else when to look again. There is no hurry unless `writes_wait`.
     pub fn trouble(
         &self,
@@ -363,9 +381,40 @@ impl Head {
         if self.is_broken {
             return Ok(Trouble::Broken);
         }
+        // Spares keep the lease going, so there is time to find out whether anybody else answers.
+        let silence_max = hedging.wait_for_renewal(now)
+            * (1 + u32::from(self.jury.has_spares() && self.is_open()));
+        (self.lateness).trouble(
+            hedging,
+            (writes_wait, self.lack_counter()),
+            silence_max,
+            now,
+        )
+    }
+
+    pub fn trial_due(&self, hedging: &Hedging, writes_wait: bool, now: Time) -> Time {
+        (self.lateness).trial_due(hedging, (writes_wait, self.lack_counter().len()), now)
+    }
+
+    /// Has these nodes show how quick they would be as backups.
+    pub fn send_trials(&mut self, nodes: &[BackupId], now: Time, out: &mut Outbox) {
+        self.lateness.note_trials(nodes, now);
+        for node in nodes {
+            let question = Confirm {
+                log: self.log,
+                incarnation: node.incarnation,
+                ticket: now.0,
+                is_datagram: false,
+                brief: None,
+                is_trial: true,
+            };
+            out.send(node.addr, ToBackup::Confirm(question));
+        }
+    }
+
+    fn lack_counter(&self) -> Vec<BackupId> {
         let counter = self.counter_awaited().unwrap_or(0);
-        let lack_counter = self.those(|link| link.counter < counter);
-        (self.lateness).trouble(hedging, writes_wait, lack_counter, now)
+        self.those(|link| link.counter < counter)
     }
 
     /// The next multiple of the interval after the last renewal or answered append. Nodes that
@@ -384,6 +433,10 @@ impl Head {
 
     pub fn send_renewal_to(&self, is_chosen: impl Fn(Addr) -> bool, now: Time, out: &mut Outbox) {
         let open = self.links.iter().filter(|link| !link.is_closed);
+        let spare = |it: BackupId| Spare {
+            node: it.node,
+            incarnation: it.incarnation,
+        };
         for link in open.filter(|link| is_chosen(link.backup.addr)) {
             // A backup that has yet to answer may have missed the open, for not having joined yet.
             let message = if link.held.is_none() && link.granted == Time(0) {
@@ -392,7 +445,8 @@ impl Head {
                     segment: self.id(),
                     incarnation: link.backup.incarnation,
                     backups: self.backups().map(|backup| backup.node).collect(),
-                    lease: self.timing.lease(),
+                    spares: self.jury.spares().map(spare).collect(),
+                    lease: self.lease(),
                     ticket: now.0,
                     digest: self.digest.clone(),
                 })
@@ -424,12 +478,16 @@ impl Head {
     }
 
     /// Tells the backups that have not closed it yet to do so. One that has never answered may have
-    /// missed the open, which renewals repeat, and is left out unless this `is_last`.
-    pub fn send_close(&self, is_last: bool, out: &mut Outbox) {
+    /// missed the open, which renewals repeat, and is left out. The last call tells only those.
+    pub fn send_close(&mut self, is_last: bool, out: &mut Outbox) {
         assert!(self.is_drained(), "it has ended");
-        let is_due = |link: &&Link| !link.is_closed && (is_last || link.granted > Time(0));
-        for link in self.links.iter().filter(is_due) {
+        let is_due = |link: &&mut Link| match is_last {
+            true => !link.was_told_to_close,
+            false => !link.is_closed && link.granted > Time(0),
+        };
+        for link in self.links.iter_mut().filter(is_due) {
             let (log, segment) = (self.log, self.saved);
+            link.was_told_to_close = true;
             out.send(link.backup.addr, ToBackup::Close { log, segment });
         }
     }
@@ -437,16 +495,13 @@ impl Head {
     pub fn closed(&mut self, from: Addr) {
         let links = self.links.iter_mut();
         links.for_each(|link| link.is_closed |= link.backup.addr == from);
+        self.jury.closed(from);
     }
 
     /// Whether this backup is one of its own, and has not closed it.
     pub fn awaits_close_by(&self, addr: Addr) -> bool {
         let mut open = self.links.iter().filter(|link| !link.is_closed);
         open.any(|link| link.backup.addr == addr)
-    }
-
-    pub fn closes_awaited(&self) -> usize {
-        self.links.iter().filter(|link| !link.is_closed).count()
     }
 
     fn those(&self, chosen: impl Fn(&Link) -> bool) -> Vec<BackupId> {
@@ -494,7 +549,13 @@ pub(super) mod tests {
     /// Its backups are 0, 1 and 2, which all opened it after a millisecond.
     pub fn open_head(id: u64) -> Head {
         let (name, backups) = ((LogId(9), SegmentId(id)), [0, 1, 2].map(backup));
-        let mut head = Head::new(name, &backups, Bytes::new(), Timing::default(), at(1));
+        let mut head = Head::new(
+            name,
+            (&backups, &[]),
+            Bytes::new(),
+            Timing::default(),
+            at(1),
+        );
         for backup in backups {
             head.acked(backup.addr, answer(at(1), 0), at(2));
         }
@@ -548,7 +609,13 @@ pub(super) mod tests {
     fn waiting_for_a_repeat_of_the_open_is_no_lag() {
         let (name, backups) = ((LogId(9), SegmentId(1)), [0, 1, 2].map(backup));
         for (ticket, lag_ms) in [(at(1), 39), (at(40), 0)] {
-            let mut head = Head::new(name, &backups, Bytes::new(), Timing::default(), at(1));
+            let mut head = Head::new(
+                name,
+                (&backups, &[]),
+                Bytes::new(),
+                Timing::default(),
+                at(1),
+            );
             head.acked(backups[0].addr, answer(at(1), 0), at(2));
             for backup in &backups[1..] {
                 head.acked(backup.addr, answer(ticket, 0), at(41));
@@ -557,50 +624,58 @@ pub(super) mod tests {
         }
     }
 
-    /// Writes take these times in turn, and the third backup hangs in the last, which is sent at
-    /// 50 s. Returns when that backup is late.
-    fn late_after(trips_ms: &[u32]) -> Result<Trouble, Time> {
-        let (mut head, hedging) = (open_head(1), Hedging::new(Timing::default(), at(0)));
-        for (index, trip) in trips_ms.iter().enumerate() {
-            let left = (trips_ms.len() - 1 - index) as u32;
-            let (sent, range) = (50_000 - 1000 * left, index * 10..index * 10 + 10);
-            let held = range.end as u32;
-            let appended = Appended {
-                buffer: BufferId(0),
-                range,
-                last_seq: Seq(1 + index as u64),
-            };
-            head.append((&appended, &[7; 10]), 10, at(sent), &mut Outbox::default());
-            for number in 0..if left == 0 { 2 } else { 3 } {
-                head.acked(backup(number).addr, answer(at(sent), held), at(sent + trip));
-            }
+    /// These nodes are given a trial at one time, and pass it at another.
+    fn pass(head: &mut Head, numbers: &[u8], began: u32, now: u32) {
+        for node in numbers.iter().copied().map(backup) {
+            head.send_trials(&[node], at(began), &mut Outbox::default());
+            head.lateness
+                .note_passed(node.incarnation, at(began), at(now));
         }
-        head.trouble(&hedging, true, at(50_000 + trips_ms.last().unwrap()))
+    }
+
+    /// A write is sent at 50 s, and so many backups confirm it after this time.
+    fn waiting(prompt: u8, trip_ms: u32) -> (Head, Hedging) {
+        let mut head = open_head(1);
+        append(&mut head, 10, 10, at(50_000));
+        for number in 0..prompt {
+            head.acked(
+                backup(number).addr,
+                answer(at(50_000), 10),
+                at(50_000 + trip_ms),
+            );
+        }
+        (head, Hedging::new(Timing::default(), at(0)))
     }
 
     #[test]
-    fn a_backup_is_given_many_trips_if_even_the_quickest_is_slow() {
-        assert_eq!(late_after(&[150, 150, 150]), Err(at(52_390)));
-        assert_eq!(late_after(&[150]), Err(at(51_150)));
+    fn a_backup_is_given_many_trips_if_even_its_successor_is_slow() {
+        let (mut head, hedging) = waiting(2, 150);
+        pass(&mut head, &[3], 50_305, 50_455);
+        assert_eq!(head.trouble(&hedging, true, at(50_455)), Err(at(52_540)));
     }
 
     #[test]
-    fn silent_backups_get_twice_as_long_if_a_counter_is_due() {
-        let hedging = Hedging::new(Timing::default(), at(0));
-        for (counter, syncs) in [(0, 1), (1, 2)] {
-            let mut head = open_head(1);
-            head.links.iter_mut().for_each(|link| link.counter = 0);
-            head.rely_on(counter);
-            append(&mut head, 10, 10, at(50_000));
-            let late_at = at(50_000) + hedging.wait_for_all(at(50_000)) * syncs;
-            assert_eq!(head.trouble(&hedging, true, at(50_000)), Err(late_at));
-        }
+    fn a_passing_delay_does_not_make_writes_wait_long_for_a_hung_disk() {
+        let (mut head, hedging) = waiting(2, 400);
+        assert_eq!(head.trial_due(&hedging, true, at(50_400)), at(50_805));
+        pass(&mut head, &[3], 50_805, 50_806);
+        let late = Ok(Trouble::Late(vec![backup(2)]));
+        assert_eq!(head.trouble(&hedging, true, at(50_806)), late);
+    }
+
+    #[test]
+    fn all_backups_are_left_only_once_two_other_disks_have_proven_quicker() {
+        let (mut head, hedging) = waiting(0, 0);
+        pass(&mut head, &[3], 50_007, 50_008);
+        assert_eq!(head.trouble(&hedging, true, at(60_000)), Err(Time::NEVER));
+        pass(&mut head, &[4], 50_007, 50_008);
+        let late = Ok(Trouble::Late([0, 1, 2].map(backup).into()));
+        assert_eq!(head.trouble(&hedging, true, at(50_008)), late);
     }
 
     /// All three confirm the write within 2 ms, and two of them the counter within 4 ms.
     #[test]
-    #[should_panic(expected = "a lone backup that lacks a counter is not late")]
-    fn known_bug_a_write_waits_long_for_one_disk_that_hangs_before_it_holds_a_counter() {
+    fn a_write_does_not_wait_long_for_one_disk_that_hangs_before_it_holds_a_counter() {
         let (mut head, hedging) = (open_head(1), Hedging::new(Timing::default(), at(0)));
         head.links.iter_mut().for_each(|link| link.counter = 0);
         head.rely_on(1);
@@ -615,34 +690,22 @@ pub(super) mod tests {
             }
         }
         assert!(!head.confirm());
+        assert_eq!(head.trial_due(&hedging, true, at(50_004)), at(50_011));
+        pass(&mut head, &[3], 50_011, 50_013);
         let late = Ok(Trouble::Late(vec![backup(2)]));
-        assert_eq!(head.trouble(&hedging, true, at(50_802)), late);
-        assert!(
-            head.trouble(&hedging, true, at(50_500)) == late,
-            "a lone backup that lacks a counter is not late"
-        );
-    }
-
-    #[test]
-    fn a_passing_delay_does_not_make_writes_wait_long_for_a_hung_disk() {
-        for trips in [&[150][..], &[400], &[400, 400], &[400, 400, 1, 400]] {
-            let late_at = late_after(trips).unwrap_err();
-            assert!(late_at < at(51_500), "{trips:?}: {late_at:?}");
-        }
+        assert_eq!(head.trouble(&hedging, true, at(50_013)), late);
     }
 
     #[test]
     fn a_backup_is_late_only_by_comparison_with_the_others() {
-        let (mut head, hedging) = (open_head(1), Hedging::new(Timing::default(), at(0)));
-        append(&mut head, 10, 10, at(50_000));
-        assert!(head.trouble(&hedging, true, at(50_500)).is_err());
-        for number in [0, 1] {
-            head.acked(backup(number).addr, answer(at(50_000), 10), at(50_002));
-        }
+        let (mut head, hedging) = waiting(2, 2);
         // It gets the 2 ms that the others took, and 5 more.
-        assert_eq!(head.trouble(&hedging, true, at(50_008)), Err(at(50_009)));
+        assert_eq!(head.trial_due(&hedging, true, at(50_008)), at(50_009));
+        pass(&mut head, &[3], 40_000, 40_001);
+        assert!(head.trouble(&hedging, true, at(50_500)).is_err());
+        pass(&mut head, &[3], 50_009, 50_011);
         let late = Trouble::Late(vec![backup(2)]);
-        assert_eq!(head.trouble(&hedging, true, at(50_009)), Ok(late));
+        assert_eq!(head.trouble(&hedging, true, at(50_011)), Ok(late));
         assert_eq!((head.end().len(), head.saved().length), (1, 0));
     }
 }

@@ -1,16 +1,19 @@
 //! How long a master waits for a backup before it leaves the head.
 //!
-//! A new head helps when one backup is much later than the other two. When all disks are slow or
-//! erratic, it only adds to their work. So a backup is given twice the worst lag that *other*
-//! backups have lately shown, and never less than a change of head takes. Leaving a head counts as
-//! such a lag, and so doubles the next wait. The master therefore leaves a lone straggler within
-//! milliseconds, and among disks that all struggle it leaves a head only once in several seconds.
+//! A new head helps only if other disks are quicker just now. When all are slow or erratic, it adds to
+//! their work. So a master that has waited for a backup gives other nodes a *trial*, which is one small
+//! sync, and leaves the head only for those that pass it in a fraction of that wait.
+//!
+//! Before that, a backup is given twice the worst lag that *other* backups have lately shown, and never
+//! less than a change of head takes. Leaving a head counts as such a lag, and so doubles the next wait.
 
 use scatterback_protocol::{Addr, Average, Peak, Time, Timing};
 use std::time::Duration;
 
-/// How many times longer a head waits when two of its backups are late, and again when all are.
-const WEAKER_EVIDENCE: u32 = 8;
+/// How many times longer than usual a wait may grow at once.
+const GROWTH_MAX: u32 = 8;
+/// How many times longer backups get if nothing waits for them, or nothing says how long they should take.
+const WEAK_SUSPICION: u32 = 64;
 /// What a change of head costs a backup, with its spare files, its checkpoints and a deletion.
 const TRIPS_PER_CHANGE: u32 = 16;
 /// Changes of head that could wait take at most one part in this many of the time.
@@ -27,8 +30,6 @@ pub struct Hedging {
     /// The longest that any other's has. One backup that paused says nothing about the next, but
     /// two say that the network or the processors are overloaded.
     second_slowest: Peak,
-    /// Until then, the disks are not all taken for slow, because a trip has just been quick.
-    quick_until: Time,
 }
 
 impl Hedging {
@@ -40,12 +41,11 @@ impl Hedging {
             change_time: Average::default(),
             slowest: None,
             second_slowest: Peak::default(),
-            quick_until: now,
         }
     }
 
-    /// For the one backup that has not confirmed what the other two have. `their_lag` is the worst
-    /// that those two have shown in this head.
+    /// Before other nodes get a trial. `their_lag` is the worst that the prompt backups have shown in
+    /// this head.
     pub fn wait_for_one(&self, their_lag: Duration, now: Time) -> Duration {
         let lag = their_lag.max(self.lag.get(now, self.timing.lag_half_life()));
         let wait = (lag * 2).max(self.change_time.or_zero());
@@ -57,38 +57,22 @@ impl Hedging {
         self.change_time.or_zero().max(self.timing.hedge())
     }
 
-    pub fn wait_for_two(&self, now: Time) -> Duration {
-        let wait = self.wait_for_one(Duration::ZERO, now) * WEAKER_EVIDENCE;
-        wait.clamp(self.timing.slow_disk(), self.timing.slow_disk_max())
+    pub fn wait_in_doubt(&self, now: Time) -> Duration {
+        (self.wait_for_one(Duration::ZERO, now) * WEAK_SUSPICION).min(self.timing.slow_disk_max())
     }
 
-    /// For any backup, if the quickest has needed this long. A change of head costs three disks
-    /// several such trips each, most of them afterwards, and so makes slow disks slower still.
-    /// One slow trip may have been a passing delay, so a long wait needs `lasting` slowness.
-    pub fn wait_for_slow_syncs(&self, quickest_trip: Duration, lasting: Duration) -> Duration {
-        let wait = |trip: Duration| trip.saturating_sub(self.timing.hedge() * 2) * TRIPS_PER_CHANGE;
-        let most = wait(lasting).max(self.timing.slow_disk_unproven());
-        (wait(quickest_trip).min(most)).min(self.timing.slow_disk_max() * 2)
-    }
-
-    /// Whether a lone late backup has taken so long, beside quick ones, that a machine which was
-    /// slow a while ago is the better choice. A head that waits makes no more trips, so a quick one
-    /// counts for as long as the wait in which it was made.
-    pub fn is_overdue(&self, waited: Duration, now: Time) -> bool {
-        let was_quick_since = now + self.timing.lately_quick() <= self.quick_until + waited;
-        waited >= self.timing.overdue() && (now < self.quick_until || was_quick_since)
-    }
-
-    /// If all three disks are slow, the next three probably are too.
-    pub fn wait_for_all(&self, now: Time) -> Duration {
-        (self.wait_for_two(now) * WEAKER_EVIDENCE / 2).min(self.timing.slow_disk_max() * 2)
+    /// For late backups, if their successors have passed a trial in this time. A new head takes two
+    /// such trips. It also costs three disks many more afterwards, which makes slow disks slower still.
+    pub fn wait_beside_trial(&self, trip: Duration) -> Duration {
+        let aftermath = trip.saturating_sub(self.timing.hedge() * 2) * TRIPS_PER_CHANGE;
+        trip * 2 + aftermath.min(self.timing.slow_disk_max() * 2)
     }
 
     /// For an answer to a renewal. That needs no disk, but it does need a processor.
     pub fn wait_for_renewal(&self, now: Time) -> Duration {
         let stall = self.timing.stall();
         let round_trip = self.second_slowest.get(now, self.timing.lag_half_life());
-        (self.change_time.or_zero().max(round_trip) * 2).clamp(stall, stall * WEAKER_EVIDENCE)
+        (self.change_time.or_zero().max(round_trip) * 2).clamp(stall, stall * GROWTH_MAX)
     }
 
     /// For the closes of the old head, before the coordinator is asked instead.
@@ -108,7 +92,7 @@ impl Hedging {
         if took * 2 <= stall {
             return;
         }
-        let took = took.min(stall * WEAKER_EVIDENCE / 2);
+        let took = took.min(stall * GROWTH_MAX / 2);
         let (slowest, peak) = self.slowest.get_or_insert((backup, Peak::default()));
         let longest = peak.get(now, timing.lag_half_life());
         if *slowest != backup {
@@ -121,30 +105,13 @@ impl Hedging {
         }
     }
 
-    /// The quickest backup of a head has put something on its disk in this time.
-    pub fn note_trip(&mut self, took: Duration, now: Time) {
-        if took <= self.timing.slow_sync() {
-            self.quick_until = now + self.timing.lately_quick();
-        }
-    }
-
     pub fn note_lag(&mut self, lag: Duration, now: Time) {
         self.lag.add(lag, now, self.timing.lag_half_life());
     }
 
-    /// A head has been left because some of its backups had not confirmed a write in so long.
-    pub fn note_hedge(&mut self, late_backups: usize, waited: Duration, now: Time) {
-        let share = if late_backups == 1 {
-            1
-        } else {
-            WEAKER_EVIDENCE
-        };
-        self.note_lag(waited / share, now);
-    }
-
     /// One outage of the coordinator must not make the master patient for long afterwards.
     pub fn note_change(&mut self, took: Duration) {
-        let most = self.change_time.or_zero().max(self.timing.hedge()) * WEAKER_EVIDENCE;
+        let most = self.change_time.or_zero().max(self.timing.hedge()) * GROWTH_MAX;
         self.change_time.add(took.min(most));
     }
 }
@@ -189,7 +156,7 @@ mod tests {
         while now < Time(0) + MS * 60_000 {
             let waited = hedging.wait_for_one(Duration::ZERO, now);
             now = now + waited;
-            hedging.note_hedge(1, waited, now);
+            hedging.note_lag(waited, now);
             changes += 1;
         }
         assert!(changes < 35, "{changes}");

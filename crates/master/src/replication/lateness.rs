@@ -7,12 +7,14 @@ use super::head::Answer;
 use super::hedging::Hedging;
 use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::disk::USUAL_WRITE_RATE;
-use scatterback_protocol::{Addr, COPIES, Peak, Time, Timing};
+use scatterback_protocol::{Addr, COPIES, LogId, Peak, Time, Timing};
 use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A disk is slow if another of the same head is this many times as fast.
 const SLOW_DISK_FACTOR: u32 = 8;
+/// A disk writes this much about as quickly as it passes a trial.
+const SMALL_BYTES: u32 = 8 << 10;
 
 /// How quickly one head's backups answer.
 pub struct Lateness {
@@ -24,10 +26,24 @@ pub struct Lateness {
     progressed: Time,
     /// How long the quickest backup took over the newest thing that any has confirmed.
     quickest_trip: Duration,
-    /// The last few such trips that did not overlap, so that a passing delay shows in only one.
-    separate_trips: [Duration; 3],
-    /// When the newest of those trips ended.
-    trip_ended: Time,
+    /// The nodes that have been given a trial, and when that last happened.
+    trials: Vec<Trial>,
+    tried: Time,
+}
+
+struct Trial {
+    node: BackupId,
+    /// When the newest that it has passed began, and how long it took.
+    passed: Option<(Time, Duration)>,
+}
+
+/// A wait for some of the backups.
+#[derive(Clone, Copy)]
+struct Wait {
+    backups: usize,
+    since: Time,
+    /// From then on, other nodes are tried.
+    suspect_at: Time,
 }
 
 struct Pace {
@@ -47,6 +63,7 @@ struct Pace {
 struct Unconfirmed {
     /// What a backup holds once it has this.
     held: Option<u32>,
+    is_small: bool,
     sent_at: Time,
     /// When the first backup confirmed it, and the second.
     confirmed_at: [Option<Time>; COPIES - 1],
@@ -59,12 +76,26 @@ pub enum Trouble {
     Broken,
     /// These do not answer renewals, which need no disk.
     Silent(Vec<BackupId>),
-    /// These have not confirmed a write in time.
+    /// These are late with a write or a renewal, and others have shown that they are quicker.
     Late(Vec<BackupId>),
     /// These say that their disks are far slower than another's, and would be late.
     Slow(Vec<BackupId>),
     /// The map says that the disks of these have failed.
     DiskFailed(Vec<BackupId>),
+    /// It does not count, and one that is on the spares of the earlier heads would.
+    Uncounted,
+}
+
+impl Trouble {
+    pub fn names(&self, backup: BackupId) -> bool {
+        match self {
+            Trouble::Broken | Trouble::Uncounted => false,
+            Trouble::Silent(those)
+            | Trouble::Late(those)
+            | Trouble::Slow(those)
+            | Trouble::DiskFailed(those) => those.contains(&backup),
+        }
+    }
 }
 
 impl Lateness {
@@ -84,8 +115,8 @@ impl Lateness {
             unconfirmed: VecDeque::new(),
             progressed: now,
             quickest_trip: Duration::ZERO,
-            separate_trips: Default::default(),
-            trip_ended: now,
+            trials: Vec::new(),
+            tried: Time(0),
         };
         lateness.note_sent(0, now);
         lateness
@@ -93,7 +124,9 @@ impl Lateness {
 
     /// The head has been sent up to this length.
     pub fn note_sent(&mut self, length: u32, now: Time) {
+        let most_held = self.paces.iter().filter_map(|it| it.held).max();
         self.unconfirmed.push_back(Unconfirmed {
+            is_small: length <= most_held.unwrap_or(0) + SMALL_BYTES,
             held: Some(length),
             sent_at: now,
             confirmed_at: [None; COPIES - 1],
@@ -123,20 +156,17 @@ impl Lateness {
         }
     }
 
-    /// A backup holds more. Returns how long it took, if it is the first to confirm something.
-    pub fn note_held(&mut self, from: Addr, held: Option<u32>, now: Time) -> Option<Duration> {
-        let pace = self.paces.iter_mut().find(|it| it.backup.addr == from)?;
+    /// A backup holds more.
+    pub fn note_held(&mut self, from: Addr, held: Option<u32>, now: Time) {
+        let Some(pace) = self.paces.iter_mut().find(|it| it.backup.addr == from) else {
+            return;
+        };
         let known = self.unconfirmed.partition_point(|it| it.held <= pace.held);
         let news = self.unconfirmed.range_mut(known..);
-        let (mut first_confirmed, mut trip) = (now, None);
+        let mut first_confirmed = now;
         for item in news.take_while(|item| item.held <= held) {
             if item.confirmed_at[0].is_none() && !pace.missed_open {
                 self.quickest_trip = now - item.sent_at;
-                trip = Some(self.quickest_trip);
-                if item.sent_at >= self.trip_ended {
-                    self.separate_trips.rotate_right(1);
-                    (self.separate_trips[0], self.trip_ended) = (self.quickest_trip, now);
-                }
             }
             first_confirmed = first_confirmed.min(item.confirmed_at[0].unwrap_or(now));
             if let Some(place) = item.confirmed_at.iter_mut().find(|at| at.is_none()) {
@@ -150,7 +180,41 @@ impl Lateness {
         let all_hold = self.paces.iter().map(|it| it.held).min().flatten();
         let done = self.unconfirmed.partition_point(|it| it.held <= all_hold);
         self.unconfirmed.drain(..done);
-        trip
+    }
+
+    pub fn note_trials(&mut self, nodes: &[BackupId], now: Time) {
+        for &node in nodes {
+            if self.trials.iter().all(|it| it.node != node) {
+                self.trials.push(Trial { node, passed: None });
+            }
+        }
+        self.tried = now;
+    }
+
+    pub fn note_passed(&mut self, incarnation: LogId, began: Time, now: Time) {
+        for trial in (self.trials.iter_mut()).filter(|it| it.node.incarnation == incarnation) {
+            trial.passed = trial.passed.max(Some((began, now - began)));
+        }
+    }
+
+    /// Release 0.2.0 answers a trial at once, as any other question. Its disk is taken to be as quick
+    /// as the prompt backups', if there are any.
+    pub fn note_echo(&mut self, incarnation: LogId, ticket: Time) {
+        let oldest = self.unconfirmed.front();
+        if ticket == self.tried && oldest.is_none_or(|it| it.confirmed_at[0].is_some()) {
+            self.note_passed(incarnation, ticket, ticket + self.quickest_trip);
+        }
+    }
+
+    /// The nodes that have passed a trial, those of the newest first.
+    pub fn successors(&self) -> Vec<BackupId> {
+        let mut passed = Vec::from_iter(
+            self.trials
+                .iter()
+                .filter_map(|it| Some((it.passed?, it.node))),
+        );
+        passed.sort_by_key(|&((began, took), _)| (std::cmp::Reverse(began), took));
+        passed.into_iter().map(|(_, node)| node).collect()
     }
 
     /// Whether every backup has said how its disk fares.
@@ -159,55 +223,124 @@ impl Lateness {
     }
 
     /// Which backups are silent or late, or else when to look again. There is no hurry unless
-    /// `writes_wait`. Some record waits for those that `lack_counter`.
+    /// `writes_wait`. Some record waits for those that `lack_counter`. A backup that has been silent for
+    /// `silence_max` is given up without a trial of others, since the lease may depend on it.
     pub fn trouble(
         &self,
         hedging: &Hedging,
-        writes_wait: bool,
-        lack_counter: Vec<BackupId>,
+        (writes_wait, lack_counter): (bool, Vec<BackupId>),
+        silence_max: Duration,
         now: Time,
     ) -> Result<Trouble, Time> {
-        let stalls_at = |pace: &Pace| {
-            let since = pace.silent_since.unwrap_or(Time::NEVER);
-            since + hedging.wait_for_renewal(now)
-        };
-        let silent_at = (self.paces.iter().map(stalls_at)).fold(Time::NEVER, Time::min);
+        let silence = self.silence(hedging, now);
+        let silent_at = silence.map_or(Time::NEVER, |it| it.since + silence_max);
         if now >= silent_at {
-            return Ok(Trouble::Silent(self.those(|it| now >= stalls_at(it))));
+            let has_stalled = |it: &Pace| it.silent_since.is_some_and(|it| now >= it + silence_max);
+            return Ok(Trouble::Silent(self.those(has_stalled)));
         }
-        let lasting = self.separate_trips.into_iter().min().unwrap_or_default();
-        let for_slow_syncs = hedging.wait_for_slow_syncs(self.quickest_trip, lasting);
-        let Some(oldest) = self.unconfirmed.front() else {
-            if lack_counter.is_empty() {
-                return Err(silent_at);
-            }
-            let late_at = self.progressed + hedging.wait_for_all(now).max(for_slow_syncs);
-            return match now >= late_at {
-                true => Ok(Trouble::Late(lack_counter)),
-                false => Err(late_at.min(silent_at)),
-            };
-        };
-        let late_at = match oldest.confirmed_at {
-            [_, Some(second)] if writes_wait => {
-                let others = self.paces.iter().filter(|it| it.held >= oldest.held);
-                let their_lag = others.map(|it| self.lag_of(it, now)).max();
-                // A new head would need about as long again for the same bytes.
-                let resending = second - oldest.sent_at;
-                second + resending + hedging.wait_for_one(their_lag.unwrap_or_default(), now)
-            }
-            [Some(first), _] => first + hedging.wait_for_two(now),
-            [None, _] => {
-                // A counter takes a second sync.
-                let syncs = 1 + u32::from(!lack_counter.is_empty());
-                oldest.sent_at.max(self.progressed) + hedging.wait_for_all(now) * syncs
-            }
-        };
-        let since = oldest.confirmed_at[0].unwrap_or(oldest.sent_at);
-        let late_at = late_at.max(since + for_slow_syncs);
+        let late_at = self.outrun_at(
+            self.wait(hedging, (writes_wait, lack_counter.len()), now),
+            hedging,
+        );
         if now >= late_at {
-            return Ok(Trouble::Late(self.those(|it| it.held < oldest.held)));
+            let lack = |oldest: &Unconfirmed| self.those(|it| it.held < oldest.held);
+            return Ok(Trouble::Late(
+                self.unconfirmed.front().map_or(lack_counter, lack),
+            ));
         }
-        Err(late_at.min(silent_at))
+        let outrun_at = self.outrun_at(silence, hedging);
+        if now >= outrun_at {
+            let since = silence.map(|it| it.since);
+            return Ok(Trouble::Late(self.those(|it| it.silent_since == since)));
+        }
+        Err(silent_at.min(late_at).min(outrun_at))
+    }
+
+    /// When other nodes are next to be tried. One slow trial may have met a passing delay, so there is
+    /// another each time that the wait has doubled.
+    pub fn trial_due(&self, hedging: &Hedging, need: (bool, usize), now: Time) -> Time {
+        let due = |wait: Wait| {
+            let pause = (self.tried - wait.since)
+                .min(self.timing.reachability().max(self.slowest_trial() * 4));
+            wait.suspect_at.max(self.tried + pause)
+        };
+        let waits = [self.wait(hedging, need, now), self.silence(hedging, now)];
+        waits
+            .into_iter()
+            .flatten()
+            .map(due)
+            .fold(Time::NEVER, Time::min)
+    }
+
+    /// Whether others have been tried already during the present wait for a disk.
+    pub fn has_tried(&self) -> bool {
+        self.tried > self.progressed
+    }
+
+    fn slowest_trial(&self) -> Duration {
+        let passed = self.trials.iter().filter_map(|it| it.passed);
+        passed.map(|(_, took)| took).max().unwrap_or_default()
+    }
+
+    fn silence(&self, hedging: &Hedging, now: Time) -> Option<Wait> {
+        let silent = || self.paces.iter().filter_map(|it| it.silent_since);
+        let since = silent().min()?;
+        Some(Wait {
+            backups: silent().filter(|&it| it == since).count(),
+            since,
+            suspect_at: since + hedging.wait_for_renewal(now),
+        })
+    }
+
+    /// The wait for the oldest thing that some backup's disk lacks.
+    fn wait(
+        &self,
+        hedging: &Hedging,
+        (writes_wait, lack_counter): (bool, usize),
+        now: Time,
+    ) -> Option<Wait> {
+        let Some(oldest) = self.unconfirmed.front() else {
+            return (lack_counter > 0).then(|| Wait {
+                backups: lack_counter,
+                since: self.progressed,
+                suspect_at: self.progressed
+                    + self.quickest_trip * 2
+                    + hedging.wait_for_one(Duration::ZERO, now),
+            });
+        };
+        let prompt = || self.paces.iter().filter(|it| it.held >= oldest.held);
+        let their_lag = prompt().map(|it| self.lag_of(it, now)).max();
+        let patience = match writes_wait && (their_lag.is_some() || oldest.is_small) {
+            true => hedging.wait_for_one(their_lag.unwrap_or_default(), now),
+            false => hedging.wait_in_doubt(now),
+        };
+        let (since, trip) = match oldest.confirmed_at.into_iter().flatten().last() {
+            Some(confirmed_at) => (oldest.sent_at, confirmed_at - oldest.sent_at),
+            None => (oldest.sent_at.max(self.progressed), self.quickest_trip),
+        };
+        Some(Wait {
+            backups: self.paces.len() - prompt().count(),
+            since,
+            // A new head would need about as long again for the same bytes.
+            suspect_at: since + trip * 2 + patience,
+        })
+    }
+
+    /// When this wait has become so long that those which have passed a trial during it are the better
+    /// choice. A head has only two spares, so two will do for three backups.
+    fn outrun_at(&self, wait: Option<Wait>, hedging: &Hedging) -> Time {
+        let Some(wait) = wait.filter(|it| self.tried > it.since) else {
+            return Time::NEVER;
+        };
+        let passed = self.trials.iter().filter_map(|it| it.passed);
+        let mut trips = Vec::from_iter(passed.filter(|it| it.0 > wait.since).map(|it| it.1));
+        trips.sort_unstable();
+        trips
+            .get(wait.backups.clamp(1, COPIES - 1) - 1)
+            .map_or(Time::NEVER, |&trip| {
+                wait.suspect_at
+                    .max(wait.since + hedging.wait_beside_trial(trip))
+            })
     }
 
     /// The backups whose disks are slow, and would need longer than `bearable` until they hold a

@@ -1,16 +1,18 @@
 //! Until when the master may answer for its slots, by its own clock (rule: wait-out-the-lease).
 //!
-//! That clock may have stood still, so a read needs [`confirmation`](super::confirmation) too.
+//! That clock may have stood still, so it decides only when clients are sent elsewhere. A read needs a
+//! [`Grant`] that another clock vouches for, or else [`confirmation`](super::confirmation).
 
 use scatterback_protocol::lease::Grant;
 use scatterback_protocol::time::drift;
 use scatterback_protocol::{Time, Timing};
+use std::time::Duration;
 
 pub struct Lease {
     timing: Timing,
     began: Time,
     until: Time,
-    from: Time,
+    grant: Grant,
     answered_in_full: Time,
 }
 
@@ -20,7 +22,10 @@ impl Lease {
             timing,
             began: now,
             until: now,
-            from: Time(0),
+            grant: Grant {
+                from: Time(0),
+                length: Duration::ZERO,
+            },
             answered_in_full: Time(0),
         }
     }
@@ -35,16 +40,21 @@ impl Lease {
     }
 
     pub fn grant(&self) -> Grant {
-        Grant {
-            from: self.from,
-            length: self.timing.lease(),
-        }
+        self.grant
     }
 
-    /// Every backup that could prove the end of the log has answered a request sent at this time.
-    pub fn extend_from(&mut self, sent_at: Time) {
+    /// A head is about to be opened whose recovery would wait only for so long.
+    pub fn shorten(&mut self, length: Duration) {
+        self.grant.length = self.grant.length.min(length);
+    }
+
+    /// No recovery answers until so long after a request that was sent at this time.
+    pub fn extend_from(&mut self, sent_at: Time, length: Duration) {
         let lease = self.timing.lease();
-        self.from = self.from.max(sent_at);
+        assert!(sent_at < Time::NEVER, "some head stands");
+        if sent_at >= self.grant.from {
+            (self.grant.from, self.grant.length) = (sent_at, length);
+        }
         self.until = self.until.max(sent_at + (lease - drift(lease)));
     }
 
@@ -73,10 +83,10 @@ mod tests {
     fn a_lease_ends_before_its_backups_think_and_never_shrinks() {
         let (timing, sent_at) = (Timing::default(), Time(1 << 30));
         let mut lease = Lease::new(timing, Time(0));
-        lease.extend_from(sent_at);
+        lease.extend_from(sent_at, timing.lease());
         let until = lease.until();
         assert!(sent_at < until && until < sent_at + timing.lease());
-        lease.extend_from(Time(1));
+        lease.extend_from(Time(1), timing.lease());
         assert_eq!(lease.until(), until);
     }
 }

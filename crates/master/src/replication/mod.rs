@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `chain` | from head to head, and when a write is saved |
 //! | `head` | one head and its three backups |
+//! | `jury` | those and its spares, any three of which can rule it out or grant a lease |
 //! | `changes` | when to change the head, and to which backups |
 //! | `lateness` | which of a head's backups are late or slow |
 //! | `hedging` | how long to wait for a backup that is later than the others |
@@ -25,6 +26,7 @@ mod head;
 mod hedging;
 mod inventory;
 mod isolation;
+mod jury;
 mod lateness;
 mod lease;
 
@@ -151,6 +153,15 @@ impl Replication {
         backups.map(|backup| backup.node)
     }
 
+    pub fn head_spares(&self) -> impl Iterator<Item = NodeId> {
+        let spares = self
+            .chain
+            .head()
+            .into_iter()
+            .flat_map(|it| it.jury.spares());
+        spares.map(|spare| spare.node)
+    }
+
     /// A head that is only waiting for the coordinator or for a disk is answered all the same.
     /// And where all disks have failed, this master's memory is the only copy that can be read.
     pub fn is_cut_off(&self, now: Time) -> bool {
@@ -263,17 +274,20 @@ impl Replication {
                 self.chain
                     .acked(from, segment, answer, &mut self.placement, turn);
             }
+            ToMaster::Confirmed { question, .. } if question.log == mine && question.is_trial => {
+                self.chain.passed_trial(question, turn.now)
+            }
             ToMaster::Confirmed { question, clock } if question.log == mine => {
                 let testimony = Testimony {
                     incarnation: question.incarnation,
                     ticket: Time(question.ticket),
                     reading: Some(Time(clock)),
                     is_datagram: question.is_datagram,
+                    brief: question.brief,
                 };
                 self.chain.hear(testimony, turn.now)
             }
             ToMaster::Closed { log, segment, .. } if log == mine => {
-                self.placement.note_caught_up(from, turn.now);
                 self.chain.closed(from, segment, turn.now)
             }
             ToMaster::Refused { log, segment } if log == mine => {

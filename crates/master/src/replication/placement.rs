@@ -7,7 +7,8 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::map::{ClusterMap, Duty, Member, Profile};
 use scatterback_protocol::probes::Probes;
-use scatterback_protocol::{Addr, COPIES, LogId, NodeId, Penalties, Retry, Time, Timing};
+use scatterback_protocol::segment::SPARES_MAX;
+use scatterback_protocol::{COPIES, FeatureLevel, LogId, NodeId, Penalties, Retry, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Placement {
@@ -18,6 +19,8 @@ pub struct Placement {
     candidates: Vec<NodeId>,
     /// The nodes that do not meet it. There are seldom any, so they are cheap to check in every turn.
     ineligible: BTreeSet<NodeId>,
+    /// Grows whenever those two may have changed.
+    revision: u64,
     /// They are on more than one machine.
     has_choice: bool,
     /// There are none, but some nodes would be if their disks had not failed.
@@ -34,9 +37,6 @@ pub struct Placement {
     too_full: Penalties<LogId>,
     /// Backups that have lately failed this master.
     failed: Penalties<BackupId>,
-    /// Those of them that have since closed a head, or confirmed more of the one just left. So they
-    /// are in reach and their disks work.
-    caught_up: BTreeSet<BackupId>,
     /// Machines that have lately been slow, and are chosen only if there is no other.
     slow: Penalties<String>,
     unreached: Unreached,
@@ -54,9 +54,14 @@ enum Standard {
 
 /// What a backup is chosen for.
 #[derive(Clone, Copy)]
-enum Use {
-    /// It may have failed this master so often lately.
-    Head { strikes_max: u32 },
+enum Use<'a> {
+    /// It may have failed this master so often lately. Among equals, the `preferred` go first.
+    Head {
+        strikes_max: u32,
+        preferred: &'a [BackupId],
+    },
+    /// One that has failed is better than none, since it may return before it is needed.
+    Spare { preferred: &'a [BackupId] },
     /// A disk that is too full for deletes still takes its share of copies.
     Other,
 }
@@ -64,6 +69,7 @@ enum Use {
 /// What speaks against a backup that could be chosen, the weightiest first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Drawbacks {
+    is_failed_spare: bool,
     is_rack_unreached: bool,
     crowding: usize,
     is_too_full: bool,
@@ -78,6 +84,7 @@ impl Placement {
             rng,
             candidates: Vec::new(),
             ineligible: BTreeSet::new(),
+            revision: 0,
             has_choice: false,
             have_all_disks_failed: false,
             least_crowding: 0,
@@ -86,7 +93,6 @@ impl Placement {
             too_full_since: BTreeMap::new(),
             too_full: Penalties::default(),
             failed: Penalties::default(),
-            caught_up: BTreeSet::new(),
             slow: Penalties::default(),
             unreached: Unreached::default(),
             probes: Probes::default(),
@@ -95,6 +101,7 @@ impl Placement {
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
+        self.revision += 1;
         let others = || {
             map.up()
                 .filter(|member| member.profile.machine != self.me.machine)
@@ -126,6 +133,10 @@ impl Placement {
             .is_some_and(|first| machines.any(|other| other != first));
         let profiles = self.candidates.iter().map(|it| &map.members[it].profile);
         self.least_crowding = racks::least_crowding(&self.me, profiles);
+    }
+
+    pub fn revision(&self) -> u64 {
+        self.revision
     }
 
     pub fn least_crowding(&self) -> usize {
@@ -191,7 +202,7 @@ impl Placement {
         if self.too_full.avoided(turn.now).count() >= COPIES {
             return false;
         }
-        let chosen = self.choose_all(keep, 0, turn);
+        let chosen = self.choose_all(keep, (0, &[]), turn);
         chosen.len() == COPIES && !chosen.iter().any(|&it| self.is_too_full(it, turn.now))
     }
 
@@ -223,14 +234,15 @@ impl Placement {
     pub fn penalize(&mut self, backup: BackupId, now: Time) {
         self.failed
             .penalize(backup, now, self.timing.avoid_failed());
-        (self.caught_up).retain(|it| *it != backup && self.failed.contains(it));
         self.unreached
             .note_failure(backup.node, now, self.timing.avoid_slow());
     }
 
-    pub fn note_caught_up(&mut self, from: Addr, now: Time) {
-        let avoided = self.failed.avoided(now);
-        self.caught_up.extend(avoided.filter(|it| it.addr == from));
+    /// Whether it is dead, or has lately failed this master.
+    pub fn has_failed(&self, backup: BackupId, turn: &Turn) -> bool {
+        !backup.is_alive(turn.map)
+            || backup.is_disk_failed(turn.map)
+            || self.failed.is_avoided(&backup, turn.now)
     }
 
     /// It has put something on its disk. A mere answer does not show that its rack can.
@@ -277,19 +289,52 @@ impl Placement {
 
     /// Three backups if at all possible, starting with those to `keep`. With fewer, the head takes
     /// no writes (rule: lease-without-writes).
-    pub fn for_head(&mut self, keep: &[BackupId], one_will_do: bool, turn: &Turn) -> Vec<BackupId> {
+    pub fn for_head(
+        &mut self,
+        (keep, preferred): (&[BackupId], &[BackupId]),
+        one_will_do: bool,
+        turn: &Turn,
+    ) -> Vec<BackupId> {
         let is_fit =
             |backup: &BackupId| backup.is_alive(turn.map) && self.is_still_eligible(*backup);
-        let keep: Vec<BackupId> = keep.iter().copied().filter(is_fit).collect();
+        let keep = keep
+            .iter()
+            .copied()
+            .filter(is_fit)
+            .fold(Vec::new(), |mut kept, it| {
+                if kept.len() < COPIES
+                    && self.may_join(turn.map, &turn.map.members[&it.node], &kept)
+                {
+                    kept.push(it);
+                }
+                kept
+            });
         // In a small cluster a backup gets a second chance. After that a few that work are better
         // than three that do not, since they keep reads going.
         for (strikes_max, enough) in [(0, COPIES), (1, if one_will_do { 1 } else { COPIES - 1 })] {
-            let chosen = self.choose_all(keep.clone(), strikes_max, turn);
+            let chosen = self.choose_all(keep.clone(), (strikes_max, preferred), turn);
             if chosen.len() >= enough {
                 return chosen;
             }
         }
-        self.choose_all(keep, u32::MAX, turn)
+        self.choose_all(keep, (u32::MAX, preferred), turn)
+    }
+
+    /// As many spares as a head with these backups can have (rule: any-three-jurors).
+    pub fn spares(
+        &mut self,
+        backups: &[BackupId],
+        preferred: &[BackupId],
+        turn: &Turn,
+    ) -> Vec<BackupId> {
+        let mut jury = backups.to_vec();
+        while (COPIES..COPIES + SPARES_MAX).contains(&jury.len())
+            && turn.map.feature_level >= FeatureLevel::RELEASE_0_3
+            && let Some((spare, _)) = self.choose(&jury, Use::Spare { preferred }, turn)
+        {
+            jury.push(spare);
+        }
+        jury.split_off(backups.len())
     }
 
     /// One more backup for a segment that has these.
@@ -304,16 +349,15 @@ impl Placement {
         found.is_some_and(|(_, drawbacks)| !drawbacks.is_slow)
     }
 
-    /// The same, though it may have been slow a while ago. If there is none, the backups that have
-    /// caught up since they failed this master are forgiven.
-    pub fn find_any_spare(&mut self, others: impl Iterator<Item = BackupId>, turn: &Turn) -> bool {
-        let others: Vec<BackupId> = others.collect();
-        if self.another(&others, turn).is_some() {
-            return true;
-        }
-        let caught_up = std::mem::take(&mut self.caught_up);
-        self.failed.forgive_all(|it| caught_up.contains(it));
-        !caught_up.is_empty() && self.another(&others, turn).is_some()
+    /// Another machine than these, even if it has lately failed this master.
+    pub fn for_trial(&mut self, others: &[BackupId], turn: &Turn) -> Option<BackupId> {
+        let members = self.some_candidates(SPARES_MAX + COPIES + 1).into_iter();
+        let members = Vec::from_iter(
+            members
+                .map(|it| &turn.map.members[&it])
+                .filter(|it| self.may_join(turn.map, it, others)),
+        );
+        self.rng.choice(members).map(BackupId::of)
     }
 
     pub fn any_of(&mut self, backups: &[BackupId]) -> Option<BackupId> {
@@ -355,11 +399,15 @@ impl Placement {
     fn choose_all(
         &mut self,
         mut chosen: Vec<BackupId>,
-        strikes_max: u32,
+        (strikes_max, preferred): (u32, &[BackupId]),
         turn: &Turn,
     ) -> Vec<BackupId> {
+        let purpose = Use::Head {
+            strikes_max,
+            preferred,
+        };
         while chosen.len() < COPIES
-            && let Some((backup, _)) = self.choose(&chosen, Use::Head { strikes_max }, turn)
+            && let Some((backup, _)) = self.choose(&chosen, purpose, turn)
         {
             chosen.push(backup);
         }
@@ -373,23 +421,41 @@ impl Placement {
         purpose: Use,
         turn: &Turn,
     ) -> Option<(BackupId, Drawbacks)> {
-        let (is_for_head, strikes_max) = match purpose {
-            Use::Head { strikes_max } => (true, strikes_max),
-            Use::Other => (false, 0),
+        let (strikes_max, preferred) = match purpose {
+            Use::Head {
+                strikes_max,
+                preferred,
+            } => (strikes_max, preferred),
+            Use::Spare { preferred } => (u32::MAX, preferred),
+            Use::Other => (0, &[][..]),
         };
+        let is_spare = matches!(purpose, Use::Spare { .. });
+        let is_fit = |it: &&BackupId| it.is_alive(turn.map) && self.is_still_eligible(**it);
+        let preferred = Vec::from_iter(preferred.iter().filter(is_fit).map(|it| it.node));
         let racks = Racks::of(&self.me, others, turn.map);
         let unreached = self.unreached.racks(turn.map, turn.now);
         let mut best: Option<(BackupId, Drawbacks)> = None;
         // A shuffle that stops at the first that has no drawback.
-        for dealt in 0..self.candidates.len() {
-            let pick = self.rng.usize(dealt..self.candidates.len());
-            self.candidates.swap(dealt, pick);
-            let member = &turn.map.members[&self.candidates[dealt]];
+        for place in 0..preferred.len() + self.candidates.len() {
+            let node = preferred.get(place).copied().unwrap_or_else(|| {
+                let dealt = place - preferred.len();
+                let pick = self.rng.usize(dealt..self.candidates.len());
+                self.candidates.swap(dealt, pick);
+                self.candidates[dealt]
+            });
+            let member = &turn.map.members[&node];
             let (backup, rack) = (BackupId::of(member), member.profile.rack.as_deref());
+            let counted = rack.filter(|_| !Mutant::IgnoreRacks.is_on());
+            let crowding = match is_spare {
+                true => racks.added_by_spare(counted),
+                false => Some(racks.added_by(counted)),
+            };
+            let Some(crowding) = crowding else { continue };
             let drawbacks = Drawbacks {
+                is_failed_spare: is_spare && self.failed.is_avoided(&backup, turn.now),
                 is_rack_unreached: rack.is_some_and(|rack| unreached.contains(&rack)),
-                crowding: racks.added_by(rack.filter(|_| !Mutant::IgnoreRacks.is_on())),
-                is_too_full: is_for_head && self.is_too_full(backup, turn.now),
+                crowding,
+                is_too_full: !matches!(purpose, Use::Other) && self.is_too_full(backup, turn.now),
                 is_slow: self.slow.is_avoided(&member.profile.machine, turn.now),
             };
             if best.is_none_or(|(_, best)| drawbacks < best)

@@ -5,6 +5,7 @@
 //! three racks, and 2 with two. Adding the backup that makes the fewest new pairs, again and again,
 //! reaches that least.
 
+use scatterback_probes::Mutant;
 use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::map::{ClusterMap, Profile};
 use scatterback_protocol::{COPIES, NodeId, Penalties, Time};
@@ -40,6 +41,18 @@ impl<'a> Racks<'a> {
         let all = self.backups.iter().chain([&self.master]);
         all.filter(|other| rack.is_some() && **other == rack)
             .count()
+    }
+
+    /// The same for a spare, if these jurors leave its rack a seat. A recovery needs all but two of
+    /// them, so no rack gets a third, unless its loss would take all three backups anyway. The
+    /// master's rack counts twice, since it is the one most likely to be lost with the master.
+    pub fn added_by_spare(&self, rack: Option<&str>) -> Option<usize> {
+        let is_there = |other: &Option<&str>| rack.is_some() && *other == rack;
+        let jurors = self.backups.iter().filter(|it| is_there(it)).count();
+        let has_seat = jurors < COPIES - 1
+            || self.backups.iter().take(COPIES).all(is_there)
+            || Mutant::JuryIgnoresRacks.is_on();
+        has_seat.then(|| jurors + 2 * usize::from(is_there(&self.master)))
     }
 
     pub fn crowding(&self) -> usize {
@@ -111,7 +124,7 @@ impl Unreached {
     }
 }
 
-fn rack_of(node: NodeId, map: &ClusterMap) -> Option<&str> {
+pub fn rack_of(node: NodeId, map: &ClusterMap) -> Option<&str> {
     map.members.get(&node)?.profile.rack.as_deref()
 }
 

@@ -199,6 +199,8 @@ mod tests {
         incarnation: LogId(2),
         ticket: 3,
         is_datagram: true,
+        brief: None,
+        is_trial: false,
     };
 
     /// A socket on a free port. Peers know its process as `addr`, or else by that port.

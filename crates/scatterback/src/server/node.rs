@@ -97,8 +97,8 @@ pub struct Flags {
     /// they run [default: as much as --memory, from 512MiB up to 2GiB, or 1/16 of it if that is more]
     #[arg(long, value_name = "SIZE", value_parser = flags::job_memory)]
     job_memory: Option<u64>,
-    /// With on, no read rests on any clock: each waits for all three backups, even if it comes from
-    /// a proxy or one backup is late. That is for machines that a hypervisor pauses together
+    /// With on, no read rests on any clock: each waits for three other nodes, even if it
+    /// comes from a proxy. That is for machines that a hypervisor pauses together
     // It is off because it adds a round trip to each read through a proxy, and lets one late backup
     // hold up all reads (journal/hidden-pauses.md).
     #[arg(long, default_value = "off", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]

@@ -9,11 +9,13 @@ use crate::secure::Secured;
 use rustix::process::{Signal, kill_process};
 use scatterback::local::{Cluster, Role, Settings};
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::time::Duration;
 
 fn start(settings: Settings) -> Fixture {
     Fixture::start_keeping_timeout(Settings {
-        failure_timeout: Duration::from_secs(5),
+        failure_timeout: Duration::from_secs(20),
         rebalance: false,
         ..settings
     })
@@ -29,7 +31,14 @@ fn fence_of(cluster: &mut Cluster, node: &str) -> Duration {
     })
 }
 
-const WELL_WITHIN_A_LEASE: Duration = Duration::from_secs(2);
+fn renew_lease(cluster: &Cluster, node: usize) {
+    let mut socket = TcpStream::connect(cluster.client_addrs()[node]).unwrap();
+    socket.write_all(b"DBSIZE\r\n").unwrap();
+    socket.read_exact(&mut [0]).unwrap();
+}
+
+/// A lease lasts 2.3 s here, and is renewed every 2.9 s, or by a read.
+const WELL_WITHIN_A_LEASE: Duration = Duration::from_secs(1);
 
 #[test]
 fn only_a_node_whose_watcher_outlives_it_is_spared_the_lease() {
@@ -37,6 +46,7 @@ fn only_a_node_whose_watcher_outlives_it_is_spared_the_lease() {
     let watcher = fixture.cluster.watcher_of("node-0").unwrap();
     // This is what systemd sends to the processes that are left of a service.
     kill_process(watcher, Signal::TERM).unwrap();
+    renew_lease(&fixture.cluster, 0);
     fixture.cluster.kill(&["node-0"]).unwrap();
     assert!(fence_of(&mut fixture.cluster, "node-0") < WELL_WITHIN_A_LEASE);
     eventually("the watcher ends by itself", || {
@@ -46,6 +56,7 @@ fn only_a_node_whose_watcher_outlives_it_is_spared_the_lease() {
     });
 
     kill_process(fixture.cluster.watcher_of("node-1").unwrap(), Signal::KILL).unwrap();
+    renew_lease(&fixture.cluster, 1);
     fixture.cluster.kill(&["node-1"]).unwrap();
     assert!(fence_of(&mut fixture.cluster, "node-1") > WELL_WITHIN_A_LEASE);
     fixture.check_data();

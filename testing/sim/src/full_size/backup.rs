@@ -116,6 +116,8 @@ impl Backup {
                     stamp: self.stamp,
                     sealed: Some(dead.logs[&log].lease_until - now),
                     since_lease: Duration::ZERO,
+                    seats: Vec::new(),
+                    disk_since: None,
                     replicas: self.replicas.get(&log).cloned().unwrap_or_default(),
                 };
                 out.send(from, ToCoordinator::Inventory(inventory));

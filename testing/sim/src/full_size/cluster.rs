@@ -210,6 +210,7 @@ impl<'a> Cluster<'a> {
                 state = ReplicaState::Open(OpenHead {
                     is_whole: false,
                     backups,
+                    spares: Vec::new(),
                     lease,
                     custody,
                 });

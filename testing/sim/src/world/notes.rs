@@ -1,7 +1,7 @@
 //! A backup's notes, which outlive its process but not the machine's power.
 
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::segment::{CounterNote, EarlierNotes, HeadNote, Note, NoteChange};
+use scatterback_protocol::segment::{CounterNote, EarlierNotes, HeadNote, Note, NoteChange, Seat};
 use scatterback_protocol::{LogId, SegmentId};
 use std::collections::BTreeMap;
 
@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 pub(super) struct Notes {
     heads: BTreeMap<(LogId, SegmentId), HeadNote>,
     counter: Option<CounterNote>,
+    seats: BTreeMap<(LogId, LogId), Seat>,
 }
 
 impl Notes {
@@ -16,6 +17,7 @@ impl Notes {
         EarlierNotes {
             heads: self.heads.values().copied().collect(),
             counter: self.counter,
+            seats: self.seats.values().copied().collect(),
         }
     }
 
@@ -26,6 +28,12 @@ impl Notes {
                     self.heads.insert((note.log, note.confirmed.id), note);
                 }
                 NoteChange::Set(Note::Counter(note)) => self.counter = Some(note),
+                NoteChange::Set(Note::Seat(seat)) => {
+                    self.seats.insert((seat.log, seat.incarnation), seat);
+                }
+                NoteChange::ClearSeat(seat) => {
+                    self.seats.remove(&(seat.log, seat.incarnation));
+                }
                 NoteChange::Clear(log, segment) => {
                     self.heads.remove(&(log, segment));
                 }

@@ -25,7 +25,7 @@ const HICCUPS: [fn(&mut World, Id, Duration); 4] = [
 
 /// Overwrites the key for so long, through several heads, and returns the longest wait. A refused
 /// write is repeated at once, so that no client's backoff is counted.
-fn longest_write(world: &mut World, key: usize, time: Duration) -> Duration {
+pub fn longest_write(world: &mut World, key: usize, time: Duration) -> Duration {
     let master = world.subject_of(key).master;
     let (end, mut began, mut longest) = (world.now + time, world.now, Duration::ZERO);
     while began < end {
@@ -52,6 +52,19 @@ fn a_backup_that_pauses_limps_or_goes_dark_costs_a_write_milliseconds() {
             hiccup(world, backups[0], SECOND / 4);
             let longest = longest_write(world, key, SECOND / 2);
             assert!(longest <= MS * 25, "{longest:?}");
+        });
+    }
+}
+
+#[test]
+fn two_or_three_backups_at_once_cost_a_write_no_more() {
+    for (hiccup, count) in HICCUPS.into_iter().flat_map(|it| [(it, 2), (it, 3)]) {
+        play_with(setup, |world| {
+            world.run_for(SECOND * 8);
+            let Subject { key, backups, .. } = world.subject();
+            (backups[..count].iter()).for_each(|&it| hiccup(world, it, SECOND / 4));
+            let longest = longest_write(world, key, SECOND / 2);
+            assert!(longest <= MS * 25, "{longest:?} for {count}");
         });
     }
 }

@@ -1,12 +1,12 @@
 //! A backup of a master's head dies while no coordinator can help.
 
-use crate::stage::{FOREVER, SECOND, Stage, play};
-use scatterback_sim::World;
+use crate::stage::{FOREVER, SECOND, Stage, play, play_with, without_spares};
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::id_of;
+use scatterback_sim::{Setup, World};
 
-const OUTAGES: [fn(&mut World); 3] = [
+pub const OUTAGES: [fn(&mut World); 3] = [
     |world| world.coordinators().for_each(|id| world.kill(id)),
     |world| world.isolate(&world.coordinators().collect::<Vec<_>>(), FOREVER),
     |world| world.trouble_store(1, FOREVER),
@@ -24,11 +24,14 @@ fn read_after_the_backup_dies(world: &mut World, outage: fn(&mut World)) -> Opti
 #[test]
 fn a_master_that_needs_a_coordinator_does_not_redirect_in_a_circle() {
     for outage in OUTAGES {
-        play(6, |world| {
-            let reply = read_after_the_backup_dies(world, outage);
-            let is_true = |it: &Reply| it.error().is_none() || it.is_error("TRYAGAIN");
-            assert!(reply.as_ref().is_some_and(is_true), "{reply:?}");
-        });
+        play_with(
+            |seed| without_spares(Setup::plain(seed, 6)),
+            |world| {
+                let reply = read_after_the_backup_dies(world, outage);
+                let is_true = |it: &Reply| it.error().is_none() || it.is_error("TRYAGAIN");
+                assert!(reply.as_ref().is_some_and(is_true), "{reply:?}");
+            },
+        );
     }
 }
 
@@ -46,17 +49,17 @@ fn a_master_that_is_cut_off_from_most_nodes_still_redirects() {
     });
 }
 
-/// The limit `backup-fails-without-coordinator` of docs/guarantees.md.
 #[test]
-#[should_panic(expected = "a living master's key cannot be read")]
-fn known_bug_a_master_serves_reads_after_losing_a_backup_without_a_coordinator() {
-    let mut world = World::new(scatterback_sim::Setup::plain(0, 6));
-    world.operator().await_service();
-    let reply = read_after_the_backup_dies(&mut world, OUTAGES[0]);
-    assert!(
-        reply.is_some_and(|it| it.error().is_none()),
-        "a living master's key cannot be read"
-    );
+fn a_master_serves_reads_after_losing_a_backup_without_a_coordinator() {
+    for outage in OUTAGES {
+        play(6, |world| {
+            let reply = read_after_the_backup_dies(world, outage);
+            assert!(
+                reply.is_some_and(|it| it.error().is_none()),
+                "a living master's key cannot be read"
+            );
+        });
+    }
 }
 
 /// Six of sixteen nodes are cut off together. They are most of the neighbours that each one asks.
@@ -130,8 +133,8 @@ fn a_master_that_is_cut_off_with_all_its_neighbours_leads_its_clients_to_the_oth
 
 /// Asks each key's present owner after the fault, unless that is node 0 or 1, and follows up to 16
 /// redirections. Returns the last replies.
-fn last_replies_after(nodes: usize, fault: fn(&mut World)) -> Vec<Option<Reply>> {
-    let mut world = World::new(scatterback_sim::Setup::plain(0, nodes));
+fn last_replies_after(setup: Setup, fault: fn(&mut World)) -> Vec<Option<Reply>> {
+    let mut world = World::new(setup);
     world.operator().await_service();
     world.run_for(SECOND * 3);
     let owner = |key: usize| world.observer.owner(world.workload.keys[key].slot).unwrap();
@@ -156,13 +159,21 @@ fn last_replies_after(nodes: usize, fault: fn(&mut World)) -> Vec<Option<Reply>>
 
 #[test]
 fn two_islands_do_not_pass_clients_back_and_forth() {
-    let replies = last_replies_after(20, |world| {
+    let fault: fn(&mut World) = |world| {
         world.isolate(&[0, 1, 2, 3], FOREVER);
         world.isolate(&[4, 5, 6], FOREVER);
-    });
-    for reply in replies {
+    };
+    for reply in last_replies_after(without_spares(Setup::plain(0, 20)), fault) {
         let is_served = reply.as_ref().is_some_and(|it| it.error().is_none());
         assert!(is_served, "{reply:?}");
+    }
+    // A log that has three jurors on the islands cannot be recovered.
+    for reply in last_replies_after(Setup::plain(0, 20), fault) {
+        let error = reply.as_ref().expect("it is answered").error();
+        assert!(
+            error.is_none_or(|it| it.contains("its end cannot be proven")),
+            "{reply:?}"
+        );
     }
 }
 
@@ -174,16 +185,39 @@ fn demand_answers_or_refusals(replies: Vec<Option<Reply>>) {
     assert!(replies.iter().flatten().any(|it| it.is_error("TRYAGAIN")));
 }
 
+fn demand_answers(replies: Vec<Option<Reply>>) {
+    for reply in replies {
+        assert!(
+            reply.as_ref().is_some_and(|it| it.error().is_none()),
+            "{reply:?}"
+        );
+    }
+}
+
 /// They are back before anyone's connection is refused, and would hold a client until they join.
 #[test]
 fn clients_are_not_sent_to_restarted_nodes_that_cannot_join() {
-    demand_answers_or_refusals(last_replies_after(8, |world| {
+    let fault: fn(&mut World) = |world| {
         OUTAGES[0](world);
         world.run_for(SECOND * 2);
         for node in [0, 1] {
             world.kill(node);
             world.start(node);
         }
+    };
+    demand_answers_or_refusals(last_replies_after(
+        without_spares(Setup::plain(0, 8)),
+        fault,
+    ));
+    demand_answers(last_replies_after(Setup::plain(0, 8), fault));
+}
+
+#[test]
+fn without_a_coordinator_two_nodes_that_are_cut_off_take_no_other_masters_keys_with_them() {
+    demand_answers(last_replies_after(Setup::plain(0, 12), |world| {
+        OUTAGES[0](world);
+        world.run_for(SECOND * 2);
+        world.isolate(&[0, 1], FOREVER);
     }));
 }
 
@@ -191,9 +225,9 @@ fn clients_are_not_sent_to_restarted_nodes_that_cannot_join() {
 #[test]
 #[should_panic(expected = "a client goes in a circle")]
 fn known_bug_a_partition_without_a_coordinator_redirects_in_a_circle() {
-    demand_answers_or_refusals(last_replies_after(12, |world| {
+    demand_answers_or_refusals(last_replies_after(Setup::plain(0, 12), |world| {
         OUTAGES[0](world);
         world.run_for(SECOND * 2);
-        world.isolate(&[0, 1], FOREVER);
+        world.isolate(&[0, 1, 2, 3, 4], FOREVER);
     }));
 }

@@ -55,7 +55,7 @@ pub fn start_all_but(world: &mut World, absent: &[Id]) {
     }
 }
 
-fn lose_reports_of_progress(world: &mut World) {
+pub fn lose_reports_of_progress(world: &mut World) {
     world.obstruct(Fate::Lost, FOREVER, |packet| {
         use ToCoordinator::{RaiseMinOpenSegment, Reached};
         matches!(

@@ -135,17 +135,28 @@ fn new_owners_get_their_manifests_before_the_other_nodes_get_the_map() {
     play_with(three_zones, |world| {
         let subject = world.subject();
         world.kill(subject.master);
-        world.await_recovery_master(subject);
+        // These are the maps of the commit that is being published, and the manifests among them.
+        let (mut sent, mut newest) = (Vec::new(), 0);
+        let survivors = world.setup.nodes - 1;
+        world.await_sent(|it| {
+            match it.message {
+                Message::Master(ToMaster::Manifest { .. }) => sent.push((it.to, true)),
+                Message::Node(ToNode::Map { version, .. }) => {
+                    sent.retain(|_| version == newest);
+                    newest = version;
+                    sent.push((it.to, false));
+                }
+                _ => {}
+            }
+            sent.iter().any(|it| it.1) && sent.len() >= survivors
+        });
         let map = world.observer.map.clone();
         let inherited = map.assignments().filter(|it| !it.sources.is_empty());
         let heirs =
             BTreeSet::from_iter(inherited.filter_map(|it| world.observer.owner(it.slots.first)));
-        let mut told = BTreeSet::new();
-        world.await_sent(|it| {
-            let is_manifest = matches!(it.message, Message::Master(ToMaster::Manifest { .. }));
-            told.extend(is_manifest.then_some(it.to));
-            matches!(it.message, Message::Node(ToNode::Map { .. })) && !heirs.contains(&it.to)
-        });
+        let first = sent.iter().take_while(|(to, _)| heirs.contains(to));
+        let told = BTreeSet::from_iter(first.filter(|it| it.1).map(|it| it.0));
+        assert!(!heirs.is_empty());
         assert_eq!(told, heirs);
     });
 }

@@ -2,7 +2,7 @@
 //! (rule: wait-out-the-lease).
 
 use crate::races;
-use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with, without_spares};
 use scatterback_protocol::message::Message::{Coordinator, Master};
 use scatterback_protocol::message::{ToCoordinator, ToMaster};
 use scatterback_sim::world::network::{Fate, Packet};
@@ -51,24 +51,42 @@ fn a_proven_exit_is_recovered_without_a_probe_or_a_lease() {
     });
 }
 
+/// The script is told how long a lease lasts.
+fn play_with_both_leases(script: fn(&mut World, Duration)) {
+    play_with(watched, |it| script(it, it.setup.timing.short_lease()));
+    let long = |seed| without_spares(watched(seed));
+    play_with(long, |it| script(it, it.setup.timing.lease()));
+}
+
 #[test]
 fn without_a_report_the_lease_is_waited_out() {
-    play_with(watched, |world| {
+    play_with_both_leases(|world, lease| {
         let subject = world.subject();
         world.obstruct(Fate::Lost, FOREVER, is_report);
         world.kill(subject.master);
-        assert!(time_until_served(world, subject) > world.setup.timing.lease() / 2);
+        assert!(time_until_served(world, subject) > lease / 2);
     });
 }
 
 #[test]
 fn a_report_that_comes_after_the_manifest_ends_the_wait() {
+    play_with(
+        |seed| without_spares(watched(seed)),
+        |world| {
+            let subject = world.subject();
+            world.obstruct(Fate::Held, SECOND / 20, is_report);
+            world.kill(subject.master);
+            assert!(next_fence(world, subject) > world.setup.timing.lease() / 2);
+            assert!(time_until_served(world, subject) < world.setup.timing.lease() / 3);
+        },
+    );
     play_with(watched, |world| {
         let subject = world.subject();
-        world.obstruct(Fate::Held, SECOND / 20, is_report);
+        world.obstruct(Fate::Held, FOREVER, is_report);
         world.kill(subject.master);
-        assert!(next_fence(world, subject) > world.setup.timing.lease() / 2);
-        assert!(time_until_served(world, subject) < world.setup.timing.lease() / 3);
+        assert!(next_fence(world, subject) > world.setup.timing.short_lease() / 2);
+        world.heal_network();
+        assert!(time_until_served(world, subject) < world.setup.timing.short_lease() / 3);
     });
 }
 

@@ -81,6 +81,7 @@ fn a_min_open_segment_that_only_its_master_was_told_is_not_lost_unnoticed() {
         let (master, left) = (subject.master, subject.backups[0]);
         world.run_for(SECOND * 2);
         let old = world.store.clone();
+        world.lose_briefs(master);
         let cut_link = move |it: &Packet| (it.from, it.to) == (master, left);
         world.obstruct(Fate::Lost, FOREVER, cut_link);
         world.await_sent(is_raised);
@@ -277,6 +278,7 @@ fn a_lost_min_open_segment_that_arrives_after_the_next_takeover_loses_no_writes(
         let (master, left) = (subject.master, subject.backups[0]);
         world.run_for(SECOND * 2);
         let old = world.store.clone();
+        world.lose_briefs(master);
         let cut_link = move |it: &Packet| (it.from, it.to) == (master, left);
         world.obstruct(Fate::Lost, FOREVER, cut_link);
         world.obstruct(Fate::Lost, SECOND * 3, is_raised);

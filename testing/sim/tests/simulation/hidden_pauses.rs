@@ -2,7 +2,7 @@
 //! (rule: wait-out-the-lease).
 
 use crate::races::setup;
-use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with, without_spares};
 use scatterback_protocol::message::Message::{Backup, Master, Node};
 use scatterback_protocol::message::{ToBackup, ToMaster, ToNode};
 use scatterback_sim::clients::Reply;
@@ -111,7 +111,7 @@ fn read_at_the_old_master(world: &mut World, subject: Subject) {
 }
 
 /// A subject whose master knows its backups' clocks.
-fn settled_subject(world: &mut World) -> Subject {
+pub fn settled_subject(world: &mut World) -> Subject {
     let key = world.subject().key;
     world.run_for(SECOND);
     world.subject_of(key)
@@ -122,6 +122,10 @@ pub fn roomy(seed: u64) -> Setup {
         replication_threads: seed % 2 == 1,
         ..Setup::plain(seed, 9)
     }
+}
+
+pub fn roomy_without_spares(seed: u64) -> Setup {
+    without_spares(roomy(seed))
 }
 
 #[test]
@@ -141,6 +145,7 @@ pub fn all_backups_are_sealed(world: &mut World) {
 #[test]
 fn backups_that_have_missed_the_seal_show_by_their_clocks_that_the_lease_is_over() {
     play_with(roomy, only_one_backup_is_sealed);
+    play_with(roomy_without_spares, only_one_backup_is_sealed);
 }
 
 pub fn only_one_backup_is_sealed(world: &mut World) {
@@ -158,7 +163,9 @@ pub fn only_one_backup_is_sealed(world: &mut World) {
 
 #[test]
 fn a_backup_that_is_paused_together_with_its_master_confirms_no_read() {
+    play_with(roomy_without_spares, |world| paused_together(world, 1));
     play_with(roomy, |world| paused_together(world, 1));
+    play_with(roomy, |world| paused_together(world, 2));
 }
 
 #[test]
@@ -168,6 +175,10 @@ fn with_confirm_lease_two_backups_may_be_paused_together_with_their_master() {
         ..roomy(seed)
     };
     play_with(setup, |world| paused_together(world, 2));
+    play_with(
+        |seed| without_spares(setup(seed)),
+        |world| paused_together(world, 2),
+    );
 }
 
 pub fn paused_together(world: &mut World, backups: usize) {
@@ -205,7 +216,7 @@ pub fn backups_restart_during_a_hidden_pause(world: &mut World) {
 }
 
 /// Reads the key at its master for so long, and returns the longest wait.
-fn longest_read(world: &mut World, subject: Subject, time: Duration) -> Duration {
+pub fn longest_read(world: &mut World, subject: Subject, time: Duration) -> Duration {
     let (end, mut longest) = (world.now + time, Duration::ZERO);
     while world.now < end {
         let began = world.now;
@@ -224,8 +235,12 @@ fn reads_do_not_wait_for_a_backup_that_is_dead_cut_off_paused_or_slow() {
         |world, id| world.pause(id, Step::Receive, SECOND / 4),
         |world, id| world.obstruct(Fate::Delayed(MS * 80), FOREVER, move |it| it.from == id),
     ];
-    for fault in faults {
-        play_with(by_default, |world| {
+    let setups: [fn(u64) -> Setup; 2] = [by_default, |seed| without_spares(by_default(seed))];
+    for (fault, setup) in faults
+        .into_iter()
+        .flat_map(|it| setups.map(|setup| (it, setup)))
+    {
+        play_with(setup, |world| {
             let subject = settled_subject(world);
             world.run_for(MS * 4 * world.setup.seed as u32);
             fault(world, subject.backups[0]);
@@ -358,13 +373,41 @@ const ELSEWHERE: u64 = 77;
 
 #[test]
 fn only_stamps_from_another_machine_spare_a_read_the_round_trip() {
+    play_with(
+        |seed| without_spares(varied(seed)),
+        |world| {
+            let subject = settled_subject(world);
+            let here = world.processes[subject.master].boot_id();
+            for (boot_id, is_spared) in [(ELSEWHERE, !world.setup.confirm_lease), (here, false)] {
+                let sender = Sender::new(world, subject, boot_id);
+                let asked = (0..10).filter(|_| sender.needs_backups(world)).count();
+                assert_eq!(asked == 0, is_spared, "{asked}");
+            }
+        },
+    );
+}
+
+/// Answers take up to 3 ms, so a read that waits for three is seldom answered within 1 ms.
+#[test]
+fn stamped_reads_keep_a_short_lease_running() {
     play_with(varied, |world| {
         let subject = settled_subject(world);
         let here = world.processes[subject.master].boot_id();
+        world.obstruct(Fate::Delayed(MS * 3), FOREVER, move |it| {
+            it.to == subject.master
+        });
         for (boot_id, is_spared) in [(ELSEWHERE, !world.setup.confirm_lease), (here, false)] {
             let sender = Sender::new(world, subject, boot_id);
-            let asked = (0..10).filter(|_| sender.needs_backups(world)).count();
-            assert_eq!(asked == 0, is_spared, "{asked}");
+            let mut slow = 0;
+            for read in 0..100 {
+                let heard = world.heard(sender.listener).len();
+                sender.read(world);
+                let is_quick =
+                    world.run_until(MS, |it| it.heard(sender.listener).len() == heard + 2);
+                slow += usize::from(read >= 5 && !is_quick);
+                world.run_for(MS * 7);
+            }
+            assert!(if is_spared { slow == 0 } else { slow > 70 }, "{slow}");
         }
     });
 }

@@ -22,6 +22,7 @@ mod handovers;
 mod hidden_pauses;
 mod history;
 mod jobs;
+mod juries;
 mod late;
 mod limits;
 mod losses;

@@ -1,10 +1,11 @@
 //! Each rule is broken on purpose, and the simulator must notice.
 
 use crate::races::{self, setup, setup_in_memory};
-use crate::stage::{threads, try_play};
+use crate::stage::{threads, try_play, without_spares};
 use crate::{
-    clocks, commits, ends, events, exits, handovers, hidden_pauses, jobs, late, limits, losses,
-    messages, old_stores, on_demand, pulses, racks, room, second_ends, stranded, torn, woken,
+    clocks, commits, ends, events, exits, handovers, hidden_pauses, jobs, juries, late, limits,
+    losses, messages, old_stores, on_demand, pulses, racks, room, second_ends, stranded, torn,
+    woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -24,7 +25,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         ConfirmByOneBackup | IgnoreWitnessClocks => {
             return Some((
-                hidden_pauses::roomy,
+                hidden_pauses::roomy_without_spares,
                 hidden_pauses::only_one_backup_is_sealed,
             ));
         }
@@ -36,7 +37,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         AnyProcessConfirms => {
             return Some((
-                hidden_pauses::roomy,
+                hidden_pauses::roomy_without_spares,
                 hidden_pauses::backups_restart_during_a_hidden_pause,
             ));
         }
@@ -65,10 +66,29 @@ fn script(mutant: Mutant) -> Option<Script> {
             races::zombie_opens_a_head_where_it_is_not_sealed
         }
         LeaseFromNewHeadAlone => races::zombie_is_renewed_by_its_new_head_alone,
+        ProofLacksOneJuror | ToldSpareVotes => juries::replaced_backups_and_a_spare_answer_first,
+        RestartedSpareVotes | SeatOutlivesNotice => {
+            return Some((
+                juries::with_notes,
+                juries::replaced_backups_and_a_restarted_spare_answer_first,
+            ));
+        }
+        EmptySpareVotes => juries::all_backups_of_the_next_head_are_wiped,
+        SpareCountsUntold => juries::spares_hold_the_next_head_and_are_told_nothing,
+        SpareCountsWithoutHead => juries::spares_are_told_and_then_all_power_is_lost,
+        RuledOutByTwoJurors => juries::master_reaches_only_two_jurors,
+        LeaseFromTwoJurors => juries::master_is_cut_off_with_two_backups,
+        WaitForEarliestGrant => juries::spares_renew_a_lease_just_before_the_seal,
+        JuryIgnoresRacks => return Some((racks::uneven_racks, racks::larger_rack_is_killed)),
         CountPastAbandonedHead => races::abandoned_head_stays_open_while_the_one_before_is_closed,
         OpenFromEarlierIncarnation => races::open_is_repeated_to_a_wiped_backup,
         RecordEndUncopied => races::only_backup_with_the_chosen_end_is_wiped,
-        FreeAboveMinOpenSegment => races::two_old_disks_show_a_freed_head,
+        FreeAboveMinOpenSegment => {
+            return Some((
+                |seed| without_spares(setup(seed)),
+                races::two_old_disks_show_a_freed_head,
+            ));
+        }
         BelieveAnyReplica => races::two_replicas_of_the_head_are_rotten,
         PublishBeforeSaved => races::cleaner_runs_while_nothing_can_be_saved,
         TombstoneDroppedWithSources => {
@@ -227,7 +247,12 @@ fn script(mutant: Mutant) -> Option<Script> {
         AnyFinalHeadIsWhole => {
             return Some((ends::without_notes, ends::old_disks_are_restarted_twice));
         }
-        NoteOutlivesClose => return Some((ends::by_default, ends::old_disk_shows_a_closed_head)),
+        NoteOutlivesClose => {
+            return Some((
+                |seed| without_spares(ends::by_default(seed)),
+                ends::old_disk_shows_a_closed_head,
+            ));
+        }
         SkipPrefixCheck => ends::disk_puts_a_later_record_in_the_last_place,
         DropSourcesUnmarked => ends::disks_go_back_to_before_a_takeover_ended,
         FreeBeforeSynced => {

@@ -326,19 +326,15 @@ fn write_past_a_straggler(idle: Duration, delay: Duration) {
     });
 }
 
-/// The master cannot tell the delay from disks that have all just turned slow.
 #[test]
-#[should_panic(expected = "a write at a living master took")]
-fn known_bug_a_passing_delay_makes_a_busy_master_wait_over_1_s_for_a_straggler() {
+fn a_passing_delay_makes_no_busy_master_wait_over_1_s_for_a_straggler() {
     for delay in [MS * 80, MS * 300] {
         write_past_a_straggler(MS * 100, delay);
     }
 }
 
-/// With no recent write to go by, the master cannot tell the delay from disks that are all slow.
 #[test]
-#[should_panic(expected = "a write at a living master took")]
-fn known_bug_a_passing_delay_makes_an_idle_master_wait_over_1_s_for_a_straggler() {
+fn a_passing_delay_makes_no_idle_master_wait_over_1_s_for_a_straggler() {
     write_past_a_straggler(SECOND * 5, MS * 80);
 }
 
@@ -376,10 +372,8 @@ fn a_master_leaves_a_straggler_for_a_spare_that_it_has_just_left() {
     write_with_a_spare_that_was_slow(MS * 200);
 }
 
-/// The spare was out of reach for a moment, and so has closed no head.
 #[test]
-#[should_panic(expected = "a write at a living master took")]
-fn known_bug_a_master_waits_over_1_s_for_a_straggler_if_its_only_spare_has_just_been_silent() {
+fn a_master_leaves_a_straggler_for_a_spare_that_has_just_been_silent() {
     play(6, |world| {
         world.run_for(SECOND * 10);
         let Subject {
@@ -409,10 +403,8 @@ fn a_master_returns_to_a_straggler_if_the_disk_of_its_only_spare_has_hung() {
     write_beside_a_hung_spare(MS * 700, MS * 1500);
 }
 
-/// It has left the straggler after 400 ms, and gives the spare twice as long.
 #[test]
-#[should_panic(expected = "a write at a living master took")]
-fn known_bug_a_master_waits_over_1_s_if_it_leaves_a_straggler_for_a_spare_that_has_hung() {
+fn a_master_leaves_no_straggler_for_a_spare_that_has_hung() {
     write_beside_a_hung_spare(MS * 700, SECOND);
 }
 

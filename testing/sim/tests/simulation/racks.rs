@@ -6,7 +6,7 @@ use scatterback_protocol::Slot;
 use scatterback_protocol::admin::Figures;
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::network::{Fate, Packet};
-use scatterback_sim::{Setup, World};
+use scatterback_sim::{Promise, Setup, World};
 
 fn in_racks(seed: u64, nodes: usize, racks: usize) -> Setup {
     Setup {
@@ -17,6 +17,24 @@ fn in_racks(seed: u64, nodes: usize, racks: usize) -> Setup {
 
 pub fn four_racks(seed: u64) -> Setup {
     in_racks(seed, 16, 4)
+}
+
+pub fn uneven_racks(seed: u64) -> Setup {
+    in_racks(seed, 7, 2)
+}
+
+#[test]
+fn a_rack_gets_no_third_juror_although_the_other_has_no_more_machines() {
+    play_with(uneven_racks, larger_rack_is_killed);
+}
+
+/// The third machine of the smaller rack returns just afterwards, and so is in no jury.
+pub fn larger_rack_is_killed(world: &mut World) {
+    world.kill(1);
+    world.run_for(SECOND * 5);
+    world.nodes().step_by(2).for_each(|node| world.kill(node));
+    world.start(1);
+    world.read_keys(|_| true);
 }
 
 fn total(world: &mut World, figure: fn(Figures) -> u64) -> u64 {
@@ -32,7 +50,9 @@ fn total(world: &mut World, figure: fn(Figures) -> u64) -> u64 {
 pub fn rack_is_destroyed(world: &mut World) {
     world.add_traffic();
     world.run_for(SECOND);
-    assert_eq!(total(world, |it| it.segments_exposed), 0);
+    if total(world, |it| it.segments_exposed) > 0 {
+        Promise::ThreeCopies.fail("a segment has all its backups in one rack");
+    }
     for machine in world.machines_in(world.setup.seed as usize % 2) {
         world.destroy(machine);
     }

@@ -2,7 +2,7 @@
 //! must not replace what new owners have written (rule: writes-outrank-sources).
 
 use crate::on_demand::{ask, expect, show};
-use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with, without_spares};
 use scatterback_format::replica::Key;
 use scatterback_probes::Mutant;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog};
@@ -13,11 +13,12 @@ use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
 
 pub fn setup(seed: u64) -> Setup {
-    Setup {
+    // One backup that has missed a close can then prove its head to be the end.
+    without_spares(Setup {
         slots_used: 1,
         masters: 1,
         ..Setup::plain(seed, 9)
-    }
+    })
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! What the scripts have in common.
 
 use scatterback_protocol::LogId;
+use scatterback_protocol::message::{Message, ToBackup};
 use scatterback_sim::clients::{Command, Habits, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
-use scatterback_sim::world::network::Packet;
+use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Failure, Promise, Setup, World, run_script, traced};
 use std::time::Duration;
 
@@ -24,6 +25,14 @@ pub struct Subject {
 
 pub fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// The cluster stays at the last release's feature level, where a head's jury is only its backups.
+pub fn without_spares(setup: Setup) -> Setup {
+    Setup {
+        mixed_builds: true,
+        ..setup
+    }
 }
 
 pub fn play(nodes: usize, script: impl Fn(&mut World)) {
@@ -66,6 +75,10 @@ pub fn try_play(
 pub trait Stage {
     fn subject(&mut self) -> Subject;
     fn subject_of(&mut self, key: usize) -> Subject;
+    /// The backups of the log's newest head, and then its spares.
+    fn jury_of(&self, log: LogId) -> Vec<Id>;
+    /// The spares of the master's head hear of no later one, so only a coordinator can stand in for a close.
+    fn lose_briefs(&mut self, master: Id);
     fn new_value(&mut self, key: usize) -> Request;
     /// These two follow redirections, and try until they are answered.
     fn set(&mut self, key: usize);
@@ -106,6 +119,23 @@ impl Stage for World {
             log,
             backups: backups.try_into().expect("it has three backups"),
         }
+    }
+
+    fn jury_of(&self, log: LogId) -> Vec<Id> {
+        self.observer
+            .jury(self.observer.head(log).expect("it has a head"))
+    }
+
+    fn lose_briefs(&mut self, master: Id) {
+        let log = self.observer.log_of(master).expect("a master has a log");
+        let head = self.observer.head(log).expect("it has a head").open.segment;
+        let spares = self.jury_of(log).split_off(3);
+        self.obstruct(Fate::Lost, FOREVER, move |it| match it.message {
+            Message::Backup(ToBackup::Confirm(question)) if question.log == log => {
+                spares.contains(&it.to) && question.brief.is_some_and(|it| it.open_head > head)
+            }
+            _ => false,
+        });
     }
 
     fn new_value(&mut self, key: usize) -> Request {

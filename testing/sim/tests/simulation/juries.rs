@@ -1,0 +1,419 @@
+//! Any three of a head's five jurors stand in for all its backups (rule: any-three-jurors).
+
+use crate::coordinators_away::OUTAGES;
+use crate::ends::{lose_reports_of_progress, start_all_but};
+use crate::hidden_pauses::{longest_read, settled_subject};
+use crate::races::{have_wrongly_declared_dead, setup, watch_leases};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
+use scatterback_coordinator::ConfirmDisks;
+use scatterback_protocol::LogId;
+use scatterback_protocol::admin::AdminRequest;
+use scatterback_protocol::message::Message::{Backup, Master};
+use scatterback_protocol::message::{ToBackup, ToMaster};
+use scatterback_sim::world::Id;
+use scatterback_sim::world::network::Fate;
+use scatterback_sim::{Setup, World};
+use std::time::Duration;
+
+const MS: Duration = Duration::from_millis(1);
+
+const DEATHS: [fn(&mut World, Id); 2] = [World::kill, World::cut_power];
+
+pub fn with_notes(seed: u64) -> Setup {
+    Setup {
+        notes: true,
+        confirm_disks: ConfirmDisks::InDoubt,
+        ..setup(seed)
+    }
+}
+
+fn cut(world: &mut World, master: Id, from: &[Id]) {
+    let others = from.to_vec();
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        it.from == master && others.contains(&it.to)
+    });
+}
+
+/// For two seconds, the recovery hears nothing from these.
+fn recover_without(world: &mut World, log: LogId, silent: Vec<Id>) {
+    world.obstruct(Fate::Lost, SECOND * 2, move |it| {
+        it.message == Backup(ToBackup::Seal { log }) && silent.contains(&it.to)
+    });
+    world.run_for(SECOND * 3);
+}
+
+/// The master is asked for a write that only its jury can help to save, and dies. Returns the jurors of
+/// its last head, apart from those that are `heard`.
+fn write_and_die(world: &mut World, subject: Subject, heard: &[Id]) -> Vec<Id> {
+    lose_reports_of_progress(world);
+    for _ in 0..3 {
+        let write = world.new_value(subject.key);
+        world.try_at(subject.master, write);
+        world.run_for(MS * 100);
+    }
+    let mut jurors = world.jury_of(subject.log);
+    jurors.retain(|it| !heard.contains(it));
+    world.kill(subject.master);
+    world.heal_network();
+    jurors
+}
+
+#[test]
+fn two_replaced_backups_and_a_spare_prove_no_end() {
+    play_with(with_notes, replaced_backups_and_a_spare_answer_first);
+    play_with(
+        with_notes,
+        replaced_backups_and_a_restarted_spare_answer_first,
+    );
+    play_with(with_notes, spares_hold_the_next_head_and_are_told_nothing);
+}
+
+fn replace_two_backups(world: &mut World, meanwhile: fn(&mut World, Id)) {
+    let subject @ Subject { backups, .. } = world.subject();
+    let spare = world.jury_of(subject.log)[3];
+    cut(world, subject.master, &backups[..2]);
+    let silent = write_and_die(world, subject, &[backups[0], backups[1], spare]);
+    meanwhile(world, spare);
+    recover_without(world, subject.log, silent);
+}
+
+pub fn replaced_backups_and_a_spare_answer_first(world: &mut World) {
+    replace_two_backups(world, |_, _| ());
+}
+
+pub fn replaced_backups_and_a_restarted_spare_answer_first(world: &mut World) {
+    replace_two_backups(world, |world, spare| {
+        world.kill(spare);
+        world.start(spare);
+    });
+}
+
+pub fn spares_hold_the_next_head_and_are_told_nothing(world: &mut World) {
+    let master = world.subject().master;
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        it.from == master && matches!(it.message, Backup(ToBackup::Confirm(_)))
+    });
+    replaced_backups_and_a_spare_answer_first(world);
+}
+
+/// With spares, these scenes are harmless even if their rules are broken.
+#[test]
+fn the_rules_for_heads_without_spares_still_hold() {
+    use crate::{ends, hidden_pauses, races, stage::without_spares};
+    play_with(
+        hidden_pauses::roomy_without_spares,
+        hidden_pauses::backups_restart_during_a_hidden_pause,
+    );
+    play_with(
+        |seed| without_spares(ends::by_default(seed)),
+        ends::old_disk_shows_a_closed_head,
+    );
+    play_with(
+        |seed| without_spares(setup(seed)),
+        races::two_old_disks_show_a_freed_head,
+    );
+}
+
+#[test]
+fn empty_disks_do_not_let_replaced_backups_prove_an_end() {
+    play_with(setup, all_backups_of_the_next_head_are_wiped);
+}
+
+pub fn all_backups_of_the_next_head_are_wiped(world: &mut World) {
+    let subject = world.subject();
+    cut(world, subject.master, &subject.backups[..2]);
+    for &node in &write_and_die(world, subject, &[])[..3] {
+        world.wipe(node);
+    }
+    world.end_faults();
+    world.operator().demand_recovery(true);
+}
+
+#[test]
+fn two_jurors_rule_out_no_head() {
+    play_with(setup, master_reaches_only_two_jurors);
+}
+
+pub fn master_reaches_only_two_jurors(world: &mut World) {
+    let subject = world.subject();
+    let unreached = &world.jury_of(subject.log)[1..4];
+    cut(world, subject.master, unreached);
+    let silent = write_and_die(world, subject, unreached);
+    recover_without(world, subject.log, silent);
+}
+
+#[test]
+fn a_spare_that_was_only_told_rules_out_no_head() {
+    play_with(setup, spares_are_told_and_then_all_power_is_lost);
+}
+
+pub fn spares_are_told_and_then_all_power_is_lost(world: &mut World) {
+    let subject @ Subject {
+        master, backups, ..
+    } = world.subject();
+    let (jury, old_disk) = (world.jury_of(subject.log), world.copy_disk(backups[2]));
+    let spares = jury[3..].to_vec();
+    cut(world, master, &backups[..2]);
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        it.from == master
+            && spares.contains(&it.to)
+            && matches!(it.message, Backup(ToBackup::Open(_)))
+    });
+    let silent = write_and_die(world, subject, &jury);
+    world.cut_all_power();
+    world.replace_disk(backups[2], old_disk);
+    start_all_but(world, &[]);
+    recover_without(world, subject.log, silent);
+}
+
+#[test]
+fn two_jurors_confirm_no_read() {
+    play_with(setup, master_is_cut_off_with_two_backups);
+}
+
+pub fn master_is_cut_off_with_two_backups(world: &mut World) {
+    let subject @ Subject {
+        master, backups, ..
+    } = world.subject();
+    world.isolate(&[master, backups[0], backups[1]], FOREVER);
+    watch_leases(world, subject);
+    world.await_recovery_master(subject);
+    world.set(subject.key);
+    world.try_get_at(master, subject.key);
+}
+
+#[test]
+fn a_new_owner_waits_for_a_lease_that_spares_have_granted() {
+    play_with(setup, spares_renew_a_lease_just_before_the_seal);
+}
+
+pub fn spares_renew_a_lease_just_before_the_seal(world: &mut World) {
+    let subject @ Subject { master, .. } = settled_subject(world);
+    cut(world, master, &subject.backups[..2]);
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        it.from == master && matches!(it.message, Backup(ToBackup::Open(_)))
+    });
+    longest_read(world, subject, MS * 45);
+    world.isolate(&[master], FOREVER);
+    watch_leases(world, subject);
+    have_wrongly_declared_dead(world, subject);
+    world.set(subject.key);
+}
+
+#[test]
+fn no_lease_delays_a_verdict_that_comes_after_50_ms() {
+    play_with(setup, |world| {
+        let subject = settled_subject(world);
+        longest_read(world, subject, MS * 10);
+        world.isolate(&[subject.master], FOREVER);
+        let (silent_at, mut wait) = (world.now, None);
+        world.await_sent(|it| {
+            if let Master(ToMaster::Manifest { fence, .. }) = it.message {
+                wait = Some(fence);
+            }
+            wait.is_some()
+        });
+        assert!(wait.is_some_and(|it| it.is_zero() || world.now + it < silent_at + MS * 45));
+    });
+}
+
+#[test]
+fn an_idle_master_sends_its_backups_only_renewals_and_its_spares_nothing() {
+    play_with(setup, |world| {
+        let Subject {
+            master, backups, ..
+        } = settled_subject(world);
+        world.run_for(SECOND * 5);
+        let (backups, mut sent) = (
+            world.jury_of(world.observer.log_of(master).unwrap())[..backups.len()].to_vec(),
+            0,
+        );
+        world.run_until_sent(SECOND, |it| {
+            if it.from == master && matches!(it.message, Backup(_)) {
+                assert!(backups.contains(&it.to), "{:?}", it.message);
+                sent += 1;
+            }
+            false
+        });
+        assert!((57..=63).contains(&sent), "{sent}");
+    });
+}
+
+#[test]
+fn reads_do_not_wait_for_two_silent_backups() {
+    for confirm_lease in [false, true] {
+        let setup = |seed| Setup {
+            confirm_lease,
+            blocks_datagrams: seed % 3 == 2,
+            ..setup(seed)
+        };
+        play_with(setup, |world| {
+            let subject = settled_subject(world);
+            world.isolate(&subject.backups[..2], FOREVER);
+            let longest = longest_read(world, subject, SECOND / 2);
+            assert!(longest < MS * 10, "a read waited {longest:?}");
+        });
+    }
+}
+
+#[test]
+fn without_a_coordinator_a_master_outlives_any_two_jurors_again_and_again() {
+    for (outage, die) in OUTAGES
+        .into_iter()
+        .flat_map(|it| DEATHS.map(|die| (it, die)))
+    {
+        play_with(setup, |world| {
+            let subject @ Subject { key, log, .. } = settled_subject(world);
+            outage(world);
+            world.run_for(SECOND * 2 * (world.setup.seed as u32 % 2));
+            for _ in 0..2 {
+                let jury = world.jury_of(log);
+                for juror in world.rng.choose_multiple(jury, 2) {
+                    die(world, juror);
+                }
+                let longest = crate::bystanders::longest_write(world, key, SECOND * 3);
+                assert!(longest < MS * 150, "a write waited {longest:?}");
+                assert!(longest_read(world, subject, SECOND / 10) < MS * 10);
+                world.run_for(SECOND * 5);
+            }
+        });
+    }
+}
+
+#[test]
+fn after_a_kill_of_everything_spares_stand_in_for_two_backups_that_stay_away() {
+    play_with(with_notes, |world| {
+        let subject = settled_subject(world);
+        world.everyone().for_each(|id| world.kill(id));
+        start_all_but(world, &subject.backups[..2]);
+        world.run_for(SECOND * 10);
+        world.read_keys(|_| true);
+    });
+}
+
+#[test]
+fn a_replaced_backup_proves_no_end_when_the_power_has_emptied_the_next_head() {
+    play_with(crate::races::setup_in_memory, |world| {
+        let subject @ Subject { master, log, .. } = settled_subject(world);
+        lose_reports_of_progress(world);
+        cut(world, master, &subject.backups[..1]);
+        world.run_for(MS * 400);
+        world.set(subject.key);
+        let mut victims = world.jury_of(log);
+        victims.truncate(3);
+        world.kill(master);
+        for node in victims {
+            world.kill(node);
+            world.processes[node].disk.lose_unsynced(0, &mut world.rng);
+            world.cut_power(node);
+        }
+        world.end_faults();
+        world.operator().demand_recovery(true);
+    });
+}
+
+/// The three could have been the backups of a later head, which their disks might have lost.
+#[test]
+fn an_end_needs_confirmation_if_three_jurors_lose_power_with_their_master() {
+    play_with(with_notes, |world| {
+        let subject = settled_subject(world);
+        let mut victims = world.jury_of(subject.log).split_off(2);
+        victims.push(subject.master);
+        victims.into_iter().for_each(|it| world.cut_power(it));
+        world.end_faults();
+        crate::losses::stays_unavailable(world, subject);
+        world
+            .operator()
+            .ask(&AdminRequest::ConfirmDisks(vec![subject.log]));
+        world.read_keys(|_| true);
+    });
+}
+
+/// The two backups that were left still have the old head open, and all that showed a later one is gone.
+fn next_head_is_lost(world: &mut World, away: usize, harm: fn(&mut World, Id)) {
+    let subject @ Subject { backups, .. } = settled_subject(world);
+    cut(world, subject.master, &backups[..2]);
+    let next = write_and_die(world, subject, &[])[..3].to_vec();
+    assert!(next.contains(&backups[2]) && !next.contains(&backups[0]));
+    next.iter().for_each(|&it| world.cut_power(it));
+    let absent = &backups[2..2 + away];
+    (next.iter().filter(|it| !absent.contains(it))).for_each(|&it| harm(world, it));
+    start_all_but(world, absent);
+    world.run_for(SECOND * 10);
+    // This is true: no disk has gone back.
+    let confirmation = AdminRequest::ConfirmDisks(vec![subject.log]);
+    if world.setup.confirm_disks == ConfirmDisks::InDoubt {
+        world.operator().ask(&confirmation);
+    }
+    world.run_for(SECOND * 10);
+    let owner = (world.observer).owner(world.workload.keys[subject.key].slot);
+    world.try_get_at(owner.unwrap(), subject.key);
+    world.check_history();
+}
+
+#[test]
+fn three_empty_disks_do_not_show_that_the_log_has_not_gone_on() {
+    play_to_a_loss(with_notes, |world| next_head_is_lost(world, 0, World::wipe));
+}
+
+#[test]
+fn nor_do_two_empty_disks_while_the_third_is_away() {
+    play_to_a_loss(with_notes, |world| next_head_is_lost(world, 1, World::wipe));
+}
+
+#[test]
+fn nor_do_empty_disks_without_any_operator() {
+    let setup = |seed| Setup {
+        confirm_disks: ConfirmDisks::Never,
+        ..with_notes(seed)
+    };
+    play_to_a_loss(setup, |world| next_head_is_lost(world, 0, World::wipe));
+}
+
+#[test]
+fn nor_do_disks_that_have_lost_unsynced_records_with_the_power() {
+    let setup = |seed| Setup {
+        durability: scatterback_protocol::disk::Durability::Memory,
+        ..with_notes(seed)
+    };
+    play_to_a_loss(setup, |world| next_head_is_lost(world, 1, |_, _| ()));
+}
+
+fn play_to_a_loss(setup: impl Fn(u64) -> Setup, script: impl Fn(&mut World)) {
+    for seed in 0..8 {
+        let mut world = World::new(setup(seed));
+        world.operator().await_service();
+        script(&mut world);
+    }
+}
+
+/// Cuts the chosen files of a disk down to nothing.
+fn lose_files(world: &mut World, node: Id, is_lost: fn(&str) -> bool) {
+    let (before, mut disk) = (world.copy_disk(node), world.copy_disk(node));
+    for (name, _) in before.files().filter(|(name, _)| is_lost(name)) {
+        disk.truncate(name, 0);
+    }
+    world.replace_disk(node, disk);
+}
+
+#[test]
+fn lost_journals_do_not_show_that_the_log_has_not_gone_on() {
+    for away in [0, 1] {
+        play_to_a_loss(with_notes, |world| {
+            next_head_is_lost(world, away, |world, node| {
+                lose_files(world, node, |name| name == "journal")
+            })
+        });
+    }
+}
+
+#[test]
+fn lost_files_beside_a_sound_identity_do_not_show_it_either() {
+    for away in [0, 1] {
+        play_to_a_loss(with_notes, |world| {
+            next_head_is_lost(world, away, |world, node| {
+                lose_files(world, node, |name| name != "identity")
+            })
+        });
+    }
+}
