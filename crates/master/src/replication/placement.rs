@@ -375,13 +375,12 @@ impl Placement {
                 && (other.node == member.id || !Mutant::BackupsShareMachine.is_on())
         };
         // What a backup that is low on disk holds already is as good as ever.
-        let duty_max = if self.standard == Standard::Staying {
-            Duty::Full
-        } else {
-            Duty::Leaving
+        let is_wanted = match self.standard {
+            Standard::Staying => member.is_in_service(),
+            _ => member.duty != Duty::Draining,
         };
         *machine != self.me.machine
-            && member.duty <= duty_max
+            && is_wanted
             && !member.is_disk_failed
             && !others.iter().any(shares_machine)
     }
@@ -390,7 +389,7 @@ impl Placement {
         let has_room = !member.is_disk_low && !self.disk_low.contains(&member.log);
         match standard {
             _ if member.is_disk_failed => false,
-            Standard::Staying => member.duty == Duty::Full && has_room,
+            Standard::Staying => member.is_in_service() && has_room,
             Standard::HasRoom => member.duty != Duty::Draining && has_room,
             Standard::Any => member.duty != Duty::Draining,
         }
