@@ -677,6 +677,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 - [order-of-closes.md](changed-fault-tests/order-of-closes.md) and [late-repeats.md](changed-fault-tests/late-repeats.md)
 - [late-writes-at-a-node.md](changed-fault-tests/late-writes-at-a-node.md) and [late-writes-at-the-proxy.md](changed-fault-tests/late-writes-at-the-proxy.md), which have changes that were **not approved**
 - [leases.md](changed-fault-tests/leases.md) and [jury.md](changed-fault-tests/jury.md)
+- [review-0.3.0.md](changed-fault-tests/review-0.3.0.md)
 - [audit.md](changed-fault-tests/audit.md)
 - [clocks.md](changed-fault-tests/clocks.md) and [time-in-doubt.md](changed-fault-tests/time-in-doubt.md)
 - [losses-and-disks.md](changed-fault-tests/losses-and-disks.md)

@@ -13,7 +13,7 @@
 | `watcher.rs`, of real processes | The failure timeout is 20 s and not 5, so that a lease takes 2.3 s. The line between a spared lease and a whole one is 1 s and not 2. A read renews the lease before two of the kills. | The same. |
 | `only_stamps_from_another_machine_spare_a_read_the_round_trip` | It runs unchanged without spares. `stamped_reads_keep_a_short_lease_running` times the reads instead of counting datagrams, and makes one every 8 ms and not 20. | Datagrams now renew the lease. **Reads 20 ms apart can pay a round trip.** |
 | two tests of a lost min open segment in `forks.rs` | The spares' briefs are lost too. | Otherwise the master asks for no raise. |
-| all of `second_ends.rs` | They run without spares. | Their scenes have one backup prove an end. No test gives up an end that has spares, apart from random seeds. |
+| `second_ends.rs` | The three tests of what an earlier release records run without spares, and the other four both ways. | No such release has spares. |
 | the mutants `ConfirmByOneBackup`, `IgnoreWitnessClocks`, `AnyProcessConfirms`, `NoteOutlivesClose`, `FreeAboveMinOpenSegment` | They are hunted without spares. Their scripts run as tests both ways. | With spares, those scenes are harmless. |
 | `new_owners_get_their_manifests_before_the_other_nodes_get_the_map` | It records the messages from the kill on. | It began to look in the middle of the coordinator's turn, and could miss the manifests. |
 | `rack_is_destroyed` | An exposed segment breaks a promise, where it failed an assertion. | The hunt for `IgnoreRacks` does not count a panic. |

@@ -1,6 +1,6 @@
 # Tests of the proxy's late writes, after release 0.2.0
 
-These changed with [the fixes](../late-repeats.md) in 7552abda, 1d9fbdc6 and bfbea80a. **Nobody else has reviewed them yet.**
+These changed with [the fixes](../late-repeats.md) in 7552abda, 1d9fbdc6 and bfbea80a. [Another reader has reviewed them](review-0.3.0.md).
 
 | test | change | why |
 |---|---|---|

@@ -14,19 +14,26 @@ use scatterback_sim::{Promise, Setup, World};
 
 pub fn setup(seed: u64) -> Setup {
     // One backup that has missed a close can then prove its head to be the end.
-    without_spares(Setup {
+    without_spares(with_spares(seed))
+}
+
+fn with_spares(seed: u64) -> Setup {
+    Setup {
         slots_used: 1,
         masters: 1,
         ..Setup::plain(seed, 9)
-    })
+    }
+}
+
+fn play_both_ways(script: impl Fn(&mut World) + Sync) {
+    play_with(setup, &script);
+    play_with(with_spares, &script);
 }
 
 #[test]
 fn unsaved_writes_in_a_later_head_replace_nothing_that_a_new_owner_wrote() {
     for writes_first in [true, false] {
-        play_with(setup, |world| {
-            write_around_a_later_head(world, writes_first)
-        });
+        play_both_ways(|world| write_around_a_later_head(world, writes_first));
     }
 }
 
@@ -52,7 +59,7 @@ pub fn write_around_a_later_head(world: &mut World, writes_first: bool) {
 #[test]
 fn an_earlier_head_with_higher_numbers_keeps_its_saved_writes_and_loses_the_others() {
     for kills_owner in [true, false] {
-        play_with(setup, |world| {
+        play_both_ways(|world| {
             let (subject, end) = die_with_an_emptier_head(world);
             expect_at_owner(world, "SET @key new", "OK");
             give_up(world, subject.log, end);
@@ -94,7 +101,7 @@ fn a_second_end_undoes_no_write_whatever_fails_next() {
         },
     ];
     for (die, fault) in scenes.into_iter().flat_map(|it| faults.map(|f| (it, f))) {
-        play_with(setup, |world| {
+        play_both_ways(|world| {
             let (subject, end) = die(world);
             expect_at_owner(world, "SET @key new", "OK");
             let deletes = world.setup.seed % 2 == 1;
@@ -141,9 +148,7 @@ fn an_end_without_its_highest_number_is_given_up_only_together_with_later_writes
 #[test]
 fn a_second_end_is_checked_for_torn_transactions_whichever_coordinator_finds_it() {
     for is_replaced in [false, true] {
-        play_with(setup, |world| {
-            tear_a_transaction(world, None, is_replaced.then_some(None))
-        });
+        play_both_ways(|world| tear_a_transaction(world, None, is_replaced.then_some(None)));
     }
 }
 

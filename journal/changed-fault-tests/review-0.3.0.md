@@ -1,0 +1,43 @@
+# Review of the tests that changed for release 0.3.0
+
+A reader who wrote none of these changes listed every test whose text differs between 0ed0195a and f1da6353, and read the differences, with those of the rigs and of the simulator's judges.
+That reader wrote [order-of-closes.md](order-of-closes.md), which is therefore **not covered here**.
+
+## Approved as they were
+
+| tests | verdict |
+|---|---|
+| The former expected failures of slow links, drains, a standby's doubts, a new cluster and huge prefixes | They have lost only `should_panic`. |
+| `no_node_drifts_with_its_panel…` | Stricter: it also looks after 5 s, and has 199 machines. |
+| [Late repeats](late-repeats.md): the two former expected failures, the simulator's clients and the model | Stricter. The two tests that came back are the same as in 0.1.0, letter for letter. |
+| `a_deep_pipeline_that_has_timed_out_behind…` gained a pause | It hides no failure that we could find: without the pause it passed 13 of 13 runs. |
+| [Jobs](jobs.md) | The prices are still checked, on a rig without jobs. Where a refusal was demanded, one effect and the same bound on the turn now are. |
+| Sizes in `hostile.rs`, `scripts.rs`, `transactions.rs`, `snapshots.rs` and `collections.rs` | They follow the new limits, and `strings.rs` has the string's. |
+| [A woken master's fresh head](woken.md) | It changes the scene and no check. |
+| The mutant `OvertakeDeparted` runs without pulses | Its script runs both ways. |
+| The tests of `old_clocks.rs`, of unnamed clusters in `home.rs`, and of release 0.0.3 | Deleted with their code, or moved on by one release. |
+| The [jury's](jury.md) former expected failures, and its tests of leases and hidden pauses | They keep their limits, or the same fractions of the shorter lease. Most run both with and without spares. |
+| The unit tests of the replay's pace | They follow a new pause, and are as exact. |
+| `new_owners_get_their_manifests_before…` | It looks from an earlier moment, with the same demand. |
+
+## Mended after the review
+
+| test | what was wrong | now |
+|---|---|---|
+| `no_abandoned_write_follows_its_successor_through_any_proxy` | After a failure, any two worlds could skip the check of order. | Further worlds take their place, until 24 have had it. It still allows two to meet a stated limit of recovery, where it allowed none. |
+| `a_script_that_runs_no_command_is_stopped_too` | Its script was cut to less than a third, unrecorded and needlessly. | Put back. |
+| `this_build_does_not_join_a_cluster_of_release_0_1_0` | It had lost its load, and the old build's restart after each refusal. | Both are back. |
+| `second_ends.rs` | It ran only without spares, so no script gave up an end that has them. | Four of its tests run both ways. |
+
+## Not as strict
+
+- **`only_a_client_that_has_waited_has_given_up…`** no longer demands that a close after 19 ms counts as at once. That is the price of never missing a wait of 20 ms.
+- **`two_islands_do_not_pass_clients_back_and_forth` and the excuse `awaits_the_gone`** allow, with spares, keys to be unavailable that release 0.2.0 served. The product has changed there, and docs/guarantees.md says so.
+- **Five mutants are hunted only without spares:** `ConfirmByOneBackup`, `IgnoreWitnessClocks`, `AnyProcessConfirms`, `NoteOutlivesClose` and `FreeAboveMinOpenSegment`. No script shows that breaking their rules would be noticed with spares.
+- **Stamped reads** are 8 ms apart with spares, and not 20.
+- **`known_bug_a_partition_without_a_coordinator_redirects_in_a_circle`** cuts off five nodes, and not two. Its old scene is now an ordinary test.
+
+## Not explained
+
+With spares, `an_end_without_its_highest_number…` finds no incomplete log in seed 2, where it expects a refusal. The new owner's write is not undone there.
+It stays without spares, because only a release before level 4 records such an end.
