@@ -9,3 +9,72 @@ And over TCP, one lost segment is 200 ms of silence.
 
 Each process has a thread that only exchanges datagrams with a few partners, every 10 ms ([the code](../crates/protocol/src/pulse)). A node reports a partner to all coordinators after three missed pulses, and again after five.
 The active coordinator uses those 20 ms to ask the node itself and five witnesses. It declares the node dead if two partners agree, the node has not answered, and most witnesses have ([the code](../crates/coordinator/src/membership/pulses.rs)).
+It arrived in e4af3e40.
+
+| question | choice | why not otherwise |
+|---|---|---|
+| Who watches a node? | It chooses four partners by a symmetric hash, on other machines and in other racks, and also watches whoever has chosen it. That makes about five links a node. | The head's backups change with every head, and may share a zone. In a ring with offsets of a third of the cluster, one death changes most links, and a new link is blind until it has been heard. Pulses to the coordinator would grow with the cluster, and let a lossy one condemn anybody. None of these was built. |
+| One-way cuts | A pulse counts only if it says that its sender has lately heard the receiver. | A node that only sends would otherwise seem well. It takes about 30 ms longer to notice. |
+| Which port? | The peer port, with `SO_REUSEPORT` and a classic filter of two instructions that picks the socket. | A second port needs a flag and a rule in every firewall. Sharing one socket would put the pulse behind replication, or confirmations of reads behind the pulse. |
+| When does the thread wake? | Once for each beat, and not for a datagram. | That would be six times as often. The price is that a coordinator's check waits up to 10 ms. The thread takes 0.6 to 0.8% of a core, and 1.0% with TLS. |
+| Authentication | The key of an open TLS connection, as for confirmations. The thread has its driver keep such connections open. | |
+| A stuck serving thread | It still has 350 ms, by the old path. | The pulse could stop for it, and that path could then be deleted. But datagrams may be blocked, and release 0.2.0 has no pulse. So **no timer was deleted**, and two were added. |
+| A rack | Verdicts wait up to 20 ms for other suspects. Whole racks are no *wave*, and a witness whose own pulse has stopped is not counted. | Without the last rule, one node of a zone of three racks was declared dead later than the other eight. |
+| A coordinator that fails too | Standbys hear the reports, and check the suspects themselves. | A new coordinator then needs only one round trip to its witnesses. |
+| A lossy coordinator | Five nodes also pulse to the coordinators, so each knows its own loss. From 5% on, it believes no silent connection for 2.4 s, and a standby with a quarter of that loss takes over. | A standby that only compared silences would take over when it is itself the lossy one. |
+
+Three things make it patient. A thread that is woken late **excuses** all its partners. It also slows its own **pace** to its recent lateness, and says so in each pulse, so its partners wait five times that.
+And when three suspects have come back within 5 s, the coordinator waits twice as long as they were away. The last two halve every 5 s, and end at the failure timeout.
+
+## Choosing five misses
+
+Twelve stand-in threads slept for 10 ms at a time and recorded how late they woke. The machine was a virtual one of 32 cores, with a load of 45 to 160 from compilers and tests.
+Each rule was then replayed on those traces. The cells count the deaths that it would have declared: with a fixed limit; with excuses; and with the pace too. The replay leaves out the coordinator's check and patience.
+
+| trace | 3 misses | 4 | **5** | 7 | 10 | latest waking |
+|---|---|---|---|---|---|---|
+| 40 minutes beside builds | 52; 52; 26 | 11; 11; 8 | **5; 5; 5** | 0; 0; 0 | 0; 0; 0 | 59 ms |
+| 8 minutes, for part of which the host withheld 29% of the CPU | 447; 199; 10 | 29; 7; 3 | **5; 1; 0** | 4; 0; 0 | 2; 0; 0 | 143 ms |
+| the same, at real-time priority | 337; 179; 5 | 13; 3; 0 | **0; 0; 0** | 0; 0; 0 | 0; 0; 0 | 34 ms |
+| 30 s of that, on three cores with 30 busy loops | 494; 48; 1 | 130; 12; 1 | **64; 8; 1** | 9; 1; 0 | 7; 0; 0 | 296 ms |
+| the same, at real-time priority | 579; 269; 3 | 85; 15; 1 | **8; 0; 0** | 0; 0; 0 | 0; 0; 0 | 57 ms |
+
+- Excuses and the pace remove nearly all deaths under steady starvation, and **none of the rare long stalls**, which come without warning. The first trace's five were three events, or 0.6 for each node and hour.
+- Seven misses would have avoided those, but would leave only 25 ms of the 100 for the recovery. Four have several times as many deaths as five.
+- A half-life of 1 s or 30 s for the pace changed no count at five misses by more than one.
+- Real-time priority cuts off the tail, and does nothing against the host. The thread now asks for it, and does without if it is refused.
+
+## Counts on real clusters
+
+Twelve nodes and three coordinators shared three cores of that machine, under a light load of writes through the proxy. Each row is one run. *Missed* and *stopped* are the metrics `pulses_missed_total` and `pulses_stopped_total`.
+
+| conditions | seconds | missed | stopped | deaths |
+|---|---|---|---|---|
+| endless scripts, one after another | 40 | 0 | 0 | 0 |
+| 1% or 10% of the nodes' packets lost; 10% with TLS and no load | 40 each | 0 | 0 | 0 |
+| 30% of them | 60 | 0 | 0 | 0 |
+| the only coordinator loses 30% | 60 | 0 | 0 | 0 |
+| 12 busy loops | 40 | 0 | 0 | 0 |
+| 30 busy loops | 60 | 17 | 3 | 4 |
+| 60 busy loops | 40 | 48 | 1 | 0 |
+| 30 busy loops, real-time priority | 60 | 0 | 0 | 1 |
+| 60 busy loops, real-time priority | 60 | 0 | 0 | 0 |
+LONGROW
+
+In the run with 30 busy loops and no priority, the pulses had slowed to their limit, and those that stopped had been silent for over 350 ms. Three of its deaths, and the one under real-time priority, came by the old path.
+
+| fault | runs | ms until the verdict |
+|---|---|---|
+| SIGSTOP | 100 | median 53, from 44 to 105; a tenth over 70 |
+| the same with TLS | 23 | median 51, from 43 to 59 |
+| SIGABRT with a core dump of 300 MB | 2 | 45 and 49; release 0.2.0 took 240 |
+
+A core dump stops all threads, so it now costs what a hang does, whatever its size. It still costs more than a crash without one, which takes under 10 ms.
+
+## What went wrong
+
+- **A thousand nodes on one machine cannot afford any pulse.** We expected the pace to take care of that, and e4af3e40 also gave nodes with `--yield-cpu` an interval of at least 40 ms. Their pulses still took 2.5 cores of a saturated machine, for a limit of 200 to 350 ms. Since 516b7407 such nodes have none.
+- **The pulse weakened a test without failing it.** A script paused a master for up to 900 ms, and relied on its living through many of those pauses. Only its mutant showed that ([the change](changed-fault-tests/pulse.md)).
+- **A new test found an old bug,** which needs no pulse and is still open. A deposed coordinator that is cut off with two of nine nodes, but reaches the store, takes over again after 3 s and declares the other seven dead.
+  A standby that only a minority answers should perhaps take over only if the store has stood still meanwhile.
+- The pulse has not been tried between separate machines.
