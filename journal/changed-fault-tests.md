@@ -676,6 +676,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 - [many-deaths.md](changed-fault-tests/many-deaths.md)
 - [order-of-closes.md](changed-fault-tests/order-of-closes.md) and [late-repeats.md](changed-fault-tests/late-repeats.md)
 - [late-writes-at-a-node.md](changed-fault-tests/late-writes-at-a-node.md) and [late-writes-at-the-proxy.md](changed-fault-tests/late-writes-at-the-proxy.md), which have changes that were **not approved**
+- [pulse.md](changed-fault-tests/pulse.md)
 - [leases.md](changed-fault-tests/leases.md) and [jury.md](changed-fault-tests/jury.md)
 - [review-0.3.0.md](changed-fault-tests/review-0.3.0.md)
 - [audit.md](changed-fault-tests/audit.md)

@@ -34,13 +34,13 @@ Each rule was then replayed on those traces. The cells count the deaths that it 
 | trace | 3 misses | 4 | **5** | 7 | 10 | latest waking |
 |---|---|---|---|---|---|---|
 | 40 minutes beside builds | 52; 52; 26 | 11; 11; 8 | **5; 5; 5** | 0; 0; 0 | 0; 0; 0 | 59 ms |
-| 8 minutes, for part of which the host withheld 29% of the CPU | 447; 199; 10 | 29; 7; 3 | **5; 1; 0** | 4; 0; 0 | 2; 0; 0 | 143 ms |
-| the same, at real-time priority | 337; 179; 5 | 13; 3; 0 | **0; 0; 0** | 0; 0; 0 | 0; 0; 0 | 34 ms |
+| 20 minutes, for part of which the host withheld 29% of the CPU | 614; 274; 14 | 30; 8; 4 | **6; 2; 0** | 4; 0; 0 | 2; 0; 0 | 143 ms |
+| the same, at real-time priority | 468; 281; 11 | 17; 7; 1 | **1; 1; 0** | 0; 0; 0 | 0; 0; 0 | 55 ms |
 | 30 s of that, on three cores with 30 busy loops | 494; 48; 1 | 130; 12; 1 | **64; 8; 1** | 9; 1; 0 | 7; 0; 0 | 296 ms |
 | the same, at real-time priority | 579; 269; 3 | 85; 15; 1 | **8; 0; 0** | 0; 0; 0 | 0; 0; 0 | 57 ms |
 
 - Excuses and the pace remove nearly all deaths under steady starvation, and **none of the rare long stalls**, which come without warning. The first trace's five were three events, or 0.6 for each node and hour.
-- Seven misses would have avoided those, but would leave only 25 ms of the 100 for the recovery. Four have several times as many deaths as five.
+- Seven misses would have avoided those, but would leave only 25 ms of the 100 for the recovery. Four have about twice as many deaths as five.
 - A half-life of 1 s or 30 s for the pace changed no count at five misses by more than one.
 - Real-time priority cuts off the tail, and does nothing against the host. The thread now asks for it, and does without if it is refused.
 
@@ -59,9 +59,10 @@ Twelve nodes and three coordinators shared three cores of that machine, under a 
 | 60 busy loops | 40 | 48 | 1 | 0 |
 | 30 busy loops, real-time priority | 60 | 0 | 0 | 1 |
 | 60 busy loops, real-time priority | 60 | 0 | 0 | 0 |
-LONGROW
+| endless scripts and 1% loss, real-time priority | 1,200 | 0 | 0 | 1 |
 
 In the run with 30 busy loops and no priority, the pulses had slowed to their limit, and those that stopped had been silent for over 350 ms. Three of its deaths, and the one under real-time priority, came by the old path.
+The death in the last row came from the rule for nodes that lose packets, which picked one node although all lost alike.
 
 | fault | runs | ms until the verdict |
 |---|---|---|
@@ -71,10 +72,27 @@ In the run with 30 busy loops and no priority, the pulses had slowed to their li
 
 A core dump stops all threads, so it now costs what a hang does, whatever its size. It still costs more than a crash without one, which takes under 10 ms.
 
+## Where the rest of the freeze goes
+
+These runs used a release build with the lease of 40 ms, just before it landed as f1da6353, on 32 cores whose host withheld part of the CPU. No answer was wrong, and no healthy node died. Times are ms.
+
+| workload | withheld | silence until the verdict | then until the end is proven | and until any key can be answered | what clients saw |
+|---|---|---|---|---|---|
+| the least possible | | 40, since a shorter pause is to be survived | a round trip and two commits: about 2 | a read of the directories: about 4 | |
+| 12 nodes, 10,000 requests a second; a cut and two pauses | 3% | 50 to 54 | 3 to 8 | 4 to 10 | all probed keys were back after 103 to 135 |
+| 16 nodes behind a proxy, 20,000; six pauses of 30 to 300 ms | 11% | 49 to 56 | 2 to 6 | 4 to 14 | the longest wait was 93 |
+| 16 nodes, 10,000; the coordinator loses 30% | 8% | no verdict, and one takeover | | | the longest wait was 26 |
+| 24 nodes and etcd behind a proxy, 40,000; three faults, two runs | 13%, 19% | 50 to 53 | 7 to 16 | 13 to 47 | **the failed keys waited 330**, where the aim is 160 |
+| 100 nodes, 75,000 | 27% | 54 | 139 | 457 | **1,317**; the machine could not carry the load |
+
+The lease had ended before every verdict. So detection is within 16 ms of its floor under any of these loads, and the misses lie after it.
+In the fourth workload requests waited up to 110 and 164 ms even before the first fault. We guess that a saturated proxy was slow to work off its backlog, and have not shown that.
+
 ## What went wrong
 
 - **A thousand nodes on one machine cannot afford any pulse.** We expected the pace to take care of that, and e4af3e40 also gave nodes with `--yield-cpu` an interval of at least 40 ms. Their pulses still took 2.5 cores of a saturated machine, for a limit of 200 to 350 ms. Since 516b7407 such nodes have none.
 - **The pulse weakened a test without failing it.** A script paused a master for up to 900 ms, and relied on its living through many of those pauses. Only its mutant showed that ([the change](changed-fault-tests/pulse.md)).
+- **Witnesses alone do not show that a coordinator is on the larger side.** One that was cut off with three of nine nodes drew all three, and declared a healthy node dead 7 ms before it was replaced. No pulse now counts as stopped while more nodes are missed than miss them.
 - **A new test found an old bug,** which needs no pulse and is still open. A deposed coordinator that is cut off with two of nine nodes, but reaches the store, takes over again after 3 s and declares the other seven dead.
   A standby that only a minority answers should perhaps take over only if the store has stood still meanwhile.
 - The pulse has not been tried between separate machines.

@@ -10,7 +10,7 @@ use scatterback_protocol::admin::PulseStatus;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::pulse::{Missed, PulseMessage, Standing, first_report};
 use scatterback_protocol::{LogId, Peak, Time, Timing};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// One observer alone may have a bad link, or be deaf.
@@ -135,6 +135,9 @@ impl Pulses {
                 case.stage = Stage::Overdue(now);
             }
         }
+        if self.is_on_smaller_side(state) {
+            return;
+        }
         let is_awaited =
             |(&log, it): (_, &Case)| it.stage == Stage::Suspect && state.live_log(log).is_some();
         let awaits_others = self.cases.iter().any(is_awaited);
@@ -152,6 +155,19 @@ impl Pulses {
 
     pub fn forget_old_cases(&mut self, now: Time) {
         (self.cases).retain(|_, it| now < it.last_checked + self.timing.failure_timeout);
+    }
+
+    /// More nodes are missed than miss them. It is then likelier that those few are cut off, and this
+    /// coordinator with them.
+    fn is_on_smaller_side(&self, state: &State) -> bool {
+        let is_alive = |log: &&LogId| state.live_log(**log).is_some();
+        let (mut missed, mut observers) = (0, BTreeSet::<&LogId>::new());
+        for (_, case) in self.cases.iter().filter(|it| is_alive(&it.0)) {
+            let mut living = case.observers.keys().filter(is_alive).peekable();
+            missed += usize::from(living.peek().is_some());
+            observers.extend(living);
+        }
+        missed > observers.len()
     }
 
     fn missed(&mut self, now: Time, missed: Missed, out: &mut Outbox) {

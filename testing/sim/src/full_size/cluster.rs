@@ -18,6 +18,7 @@ use scatterback_protocol::health::Health;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, MapChange, Profile};
 use scatterback_protocol::message::{Message, ToCoordinator, ToMaster, ToNode, decode};
+use scatterback_protocol::pulse::{MISSES, Missed, PulseMessage, first_report};
 use scatterback_protocol::segment::{Custody, OpenHead, Replica, ReplicaState};
 use scatterback_protocol::{COPIES, Clock, FeatureLevels, LogId, NodeId, SegmentId, Time, Timing};
 use std::time::Duration;
@@ -154,16 +155,44 @@ impl<'a> Cluster<'a> {
     fn fail(&mut self, victim: Place) {
         let (log, head_backups) = self.scatter_log(victim, Custody::Unbroken);
         self.nodes[victim].incarnation = None;
-        let mut noticed = self.fault_at + Timing::default().silence();
         if self.scenario.fault == Fault::Crash {
-            noticed = self.fault_at + ONE_WAY;
+            let noticed = self.fault_at + ONE_WAY;
             let secret = secret_of(victim, self.nodes[victim].nonce);
             self.tell_at(noticed, victim, ToCoordinator::Exited { secret });
-        }
-        for backup in head_backups {
-            self.tell_at(noticed, backup, ToCoordinator::Suspect { log });
+            for backup in head_backups {
+                self.tell_at(noticed, backup, ToCoordinator::Suspect { log });
+            }
+        } else {
+            self.miss_pulse(log, &head_backups);
         }
         self.network.schedule(self.fault_at, Event::Request);
+    }
+
+    fn miss_pulse(&mut self, log: LogId, partners: &[Place]) {
+        let addr = self
+            .map
+            .master_of(log)
+            .expect("it was up")
+            .profile
+            .peer_addr;
+        let limit = Timing::default().pulse() * MISSES;
+        for silence in [first_report(limit), limit] {
+            for &partner in partners {
+                let (_, observer) = self.nodes[partner].incarnation.expect("it has joined");
+                let missed = Missed {
+                    log,
+                    addr,
+                    observer,
+                    silence,
+                    limit,
+                };
+                self.tell_at(
+                    self.fault_at + silence,
+                    partner,
+                    PulseMessage::Missed(missed),
+                );
+            }
+        }
     }
 
     fn restart_all(&mut self) {
@@ -190,7 +219,10 @@ impl<'a> Cluster<'a> {
     /// backups.
     fn scatter_log(&mut self, master: Place, custody: Custody) -> (LogId, Vec<Place>) {
         let id_of = |node: &Node| node.incarnation.expect("all nodes have joined");
-        let (log, lease) = (id_of(&self.nodes[master]).1, Timing::default().lease());
+        let (log, lease) = (
+            id_of(&self.nodes[master]).1,
+            Timing::default().short_lease(),
+        );
         let assignment = self.map.assignments().find(|it| it.log == log);
         let slots = assignment.expect("every node has slots").slots;
         let dead_log = DeadLog::new(log, slots, self.fault_at + lease, self.scenario);
@@ -479,8 +511,8 @@ impl<'a> Cluster<'a> {
         }
     }
 
-    fn tell_at(&mut self, at: Time, from: Place, message: ToCoordinator) {
-        let (to, message) = (self.network.coordinator, Message::from(message));
+    fn tell_at(&mut self, at: Time, from: Place, message: impl Into<Message>) {
+        let (to, message) = (self.network.coordinator, message.into());
         let is_first = self.network.connect(from, to, message.lane());
         self.network.send(
             at,
