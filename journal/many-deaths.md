@@ -3,7 +3,7 @@
 **Summary.** A recovery takes two writes to the store: one for the death, and one for the log's end and the new owners. That held only for a single death on a lucky day.
 Each log's heirs were recorded when its digest came, and its end when that had been copied, so a zone took several writes in series, and as many maps to every node.
 Now the recoveries that begin together are a *round*, which shares one write and one map. And the seal doubles as a roll call: a node that has not answered it inherits nothing.
-The aims for [a thousand nodes on one machine](#a-thousand-nodes-on-one-machine) are **not met**.
+Yet the workloads `rack`, `zone` and `thousand` still [**miss their limits**](#the-workloads-afterwards).
 
 ## What is in series
 
@@ -80,3 +80,19 @@ Three things fed the overload.
    With 300 nodes at three times their load on a busy machine, one run each gave 66,997 redirections before and 14,517 after, but no more throughput and no shorter freeze.
 
 The pulse took 2.5 cores, so nodes that yield the processor send none. A niceness of 15 did not end the coordinators' takeovers, and was dropped.
+
+## The workloads afterwards
+
+These are single runs of f1da6353, which also has the pulse and the short lease, on an otherwise idle machine of 32 cores. No answer was wrong, and no healthy node lost its slots. Times are in ms, and bold ones are over the limit in parentheses.
+
+| workload | from the recorded deaths to the last manifest | to the last heir that can answer | all keys back | longest wait of the failed keys | of other keys | the same before any fault |
+|---|---|---|---|---|---|---|
+| `rack`, with the active coordinator | 9 | 21 | **793** (400) | **546** (350) | **428** (250) | 113 |
+| `zone` | 37 | 41 | **663** (600) | 477 (500) | **577** (300) | 111 |
+| `thousand` | | | **6,488** and **11,177** (600) | 11,253 | **5,561** (200) | 5,561 |
+
+In `rack`, the standby declared the deaths 2 ms after it had taken over. So in the first two, little of the wait is the coordinator's. All their requests go through one proxy, and the reads' p99 was 34 ms even outside the fault.
+We guess that the proxy has too little time to spare for the burst that follows, and have not profiled it.
+
+In `thousand`, redirections fell from 5.9 million to 15,658, and the cluster answered 69,527 requests a second of 75,000. But the machine is saturated before any fault, with 284 µs of the servers' processor time for each request.
+Its starved coordinators took over from each other 25 times, since without pulses a standby cannot tell a slow one from a dead one. We did not run this code on 16 cores.

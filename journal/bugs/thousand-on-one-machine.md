@@ -55,3 +55,5 @@ A master that is cut off also [probes 32 new nodes](few-backups-keeps-slots.md) 
 
 **The second fix was attacked.** Its test fails without it. In 150 seeds of the simulator, we ran the master and the client port in the 1.6 million turns that leave them out, and noted what they did.
 About one turn in a hundred sent a message, and 80 ran a request. None of that would have waited for longer than `retry`, which is the cost above. We read all that a driver can do to the client port, and found no lost wake-up. `note_neglect` sets no flag, but always follows `receive`, which does.
+
+**Later,** we found three ways in which the overload fed itself, and removed them. The machine is still saturated ([the runs](../many-deaths.md#a-thousand-nodes-on-one-machine)).
