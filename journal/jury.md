@@ -3,6 +3,8 @@
 **Summary.** Each head now names two spares beside its three backups, and any three of those five jurors confirm reads, grant the lease and rule the head out. So a master replaces two backups with no coordinator or store.
 The lease lasts 40 ms where it lasted 250. A late backup is left once another disk has proven quicker, which replaced three timers and five known bugs. The price is that a recovery needs three jurors, where one backup was enough.
 
+The model is c8cc38ff, and the code f1da6353.
+
 ## The problems
 
 - A master could leave a dead backup only by a write to the store. Without one it served nothing, which every audit found to break our third promise ([the bug](bugs/limit-backup-fails-without-coordinator.md)).
@@ -91,5 +93,6 @@ So [slow syncs](bugs/slow-syncs-long-freeze.md) remain a known issue. What is le
 - **Spares added to an overload.** Where each message costs 1 ms, reads waited 215 to 275 ms, and the test allows 200. We had asked all five on every repeat, and whenever the lease looked old, which it always does there.
   Spares are now asked only once some backup has answered, a late juror gets one question at a time, and no close is sent twice. In an ordinary change the old spares are told only if a close is late.
   In 200 seeds, the longest read then has a median of 122 ms with spares and 121 ms without. **The tail is still worse:** 7 seeds pass 200 ms with spares, and 3 without. So that test's twelve seeds pass partly by luck.
+  Those figures include repeating the orders of slow copies less often. We took that out again, because it starved the cleaner, and did not measure anew.
 - **A passed trial forgave a node.** One that refuses appends passes trials, so a master went round its backups for ever, and never fell back to a head without writes.
 - **A raise that only frees replicas** went to the store just ahead of the recovery's commit. After trouble it now waits 100 ms.
