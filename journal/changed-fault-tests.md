@@ -673,14 +673,18 @@ With nodes that believe every message, both tests lose a write, as do `a_late_pi
 
 Each file lists the changes and their verdicts. Their second and third readers are models that had not written the change, and they went by reading unless they say otherwise.
 
-- [many-deaths.md](changed-fault-tests/many-deaths.md)
-- [order-of-closes.md](changed-fault-tests/order-of-closes.md) and [late-repeats.md](changed-fault-tests/late-repeats.md)
 - [late-writes-at-a-node.md](changed-fault-tests/late-writes-at-a-node.md) and [late-writes-at-the-proxy.md](changed-fault-tests/late-writes-at-the-proxy.md), which have changes that were **not approved**
-- [pulse.md](changed-fault-tests/pulse.md)
-- [leases.md](changed-fault-tests/leases.md) and [jury.md](changed-fault-tests/jury.md)
-- [review-0.3.0.md](changed-fault-tests/review-0.3.0.md)
+- [leases.md](changed-fault-tests/leases.md)
 - [audit.md](changed-fault-tests/audit.md)
 - [clocks.md](changed-fault-tests/clocks.md) and [time-in-doubt.md](changed-fault-tests/time-in-doubt.md)
 - [losses-and-disks.md](changed-fault-tests/losses-and-disks.md)
 - [scans-renames-messages.md](changed-fault-tests/scans-renames-messages.md)
 - [old-releases.md](changed-fault-tests/old-releases.md) and [older-etcd.md](changed-fault-tests/older-etcd.md)
+
+## The changes for release 0.3.0
+
+[review-0.3.0.md](changed-fault-tests/review-0.3.0.md) has two models' verdicts on these, and lists the tests that are **not as strict** as they were.
+
+- [pulse.md](changed-fault-tests/pulse.md), [jury.md](changed-fault-tests/jury.md), [many-deaths.md](changed-fault-tests/many-deaths.md) and [woken.md](changed-fault-tests/woken.md)
+- [order-of-closes.md](changed-fault-tests/order-of-closes.md) and [late-repeats.md](changed-fault-tests/late-repeats.md)
+- [jobs.md](changed-fault-tests/jobs.md)

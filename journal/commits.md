@@ -86,7 +86,7 @@ Records also grew from 32 to 48 KiB, since backups write smaller ones twice. The
 
 ## What is left
 
-- A reply within `ONCE` must fit one entry, so the proxy refuses a pop of a million items, and a `GETDEL` of a string of over 1 MiB.
+- A reply within `ONCE` is [saved in parts](jobs.md#other-decisions) of 16 MiB in all, so the proxy refuses a `GETDEL` of a longer string.
 - A trim of a tenth of a sorted set takes 18 times as long as in Valkey. Its members lie in half of the leaves by name, and each of those is staged.
 - Other reads wait up to 3 ms more at the p99, where the aim was 1 ms.
 - A trim needs room for its intents. At the limit of memory it may overdraw by one segment, and a larger one gets `-OOM`.

@@ -1,7 +1,7 @@
 # Review of the tests that changed for release 0.3.0
 
 A reader who wrote none of these changes listed every test whose text differs between 0ed0195a and f1da6353, and read the differences, with those of the rigs and of the simulator's judges.
-That reader wrote [order-of-closes.md](order-of-closes.md), which is therefore **not covered here**.
+That reader wrote [order-of-closes.md](order-of-closes.md), which [a second reader](#the-second-reader) has covered.
 
 ## Approved as they were
 
@@ -41,3 +41,29 @@ That reader wrote [order-of-closes.md](order-of-closes.md), which is therefore *
 
 With spares, `an_end_without_its_highest_number…` finds no incomplete log in seed 2, where it expects a refusal. The new owner's write is not undone there.
 It stays without spares, because only a release before level 4 records such an end.
+
+## The second reader
+
+This model wrote none of the release's code. It read the differences in the first reader's own changes, in the tests below, and in all tests that changed after f1da6353. It ran none of them.
+
+### As strict, or stricter
+
+| tests | verdict |
+|---|---|
+| The driver's `clients/tests.rs` (3f0c2967) | Stricter, but for the deleted one below. Two closes have lost their gap of 40 ms, and the crowds are back. |
+| The port's `late.rs` | The two expected failures have the same bodies. The scenes that relied on the bug now use a stuck close, with the same assertions. `a_slow_loader_that_acknowledges…` has also lost a wait of 1 s before its write. |
+| `no_write_runs_late_behind_large_replies…`, `nor_for_one_that_cannot_go_on` | They demanded that a write pass a client whose input might still hold its key, which was the bug. Writes to other slots must still pass once that input is known. |
+| The port's rig at the highest level | The tests that compare levels still do. |
+| The Rust client's `outcomes.rs` (c9f9d09a) | Only additions. |
+| The scan at another log (da9321d0) | Stricter: it has two real recoveries, and allows no key twice. Nothing now shows the old bug, which remains beside a node of 0.2.0. |
+| The proxy's scan of release 0.1.0 (53e9c7dc) | Deleted with its code. |
+| The two tests of `takeover::pace` | Each has the new pause's exact end, and every other assertion is kept. |
+| `real/upgrades.rs` | The roll is unchanged. A refused node of 0.1.0 need not stop, as one of 0.0.3 had to, but the refusal, the upgrade step and its absence from the map are checked. The new lock only keeps two tests apart. |
+| `second_ends.rs` (e12d888e) | It gained runs, and lost none. |
+| The full-size model's dark fault | It follows the product. It no longer times a recovery without pulses. |
+
+### Less strict
+
+- **`no_abandoned_write_follows_its_successor_through_any_proxy`** (d0b11203) is **not approved as equal.** It checks the order in 24 worlds, where it had 12. But it failed, and now lets two worlds end with a log that cannot be recovered, where it allowed none. The excuse is the one that random seeds have.
+- **`a_request_is_refused_once_it_has_had_its_processor_time`** is as strict for `--job-time`. But no real process now tests `--request-time-limit`, and the port's tests cannot show that the flag is connected.
+- **`a_write_does_not_wait_until_the_crowd…`** was deleted, since it contradicts the order of closes. Its successor bounds the wait by the connections that came earlier. The changelog lists the loss.
