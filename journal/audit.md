@@ -18,7 +18,7 @@ Some earlier runs broke P81 too, and P5 beside a slow disk.**
 
 ## The audit in this repository
 
-[testing/audit](../testing/audit/README.md) has the program and its [105 promises](../testing/audit/PROMISES.md). It checks 100 of them, in 87 scenarios. Up to release 0.1.0, it checked 80 of 82, in 70. Up to 954f715, it checked 76 of 80, in 58.
+[testing/audit](../testing/audit/README.md) has the program and its [121 promises](../testing/audit/PROMISES.md). It checks 114 of them, in 100 scenarios. For release 0.2.0, it checked 100 of 105, in 87. Up to release 0.1.0, it checked 80 of 82, in 70. Up to 954f715, it checked 76 of 80, in 58.
 [Some scenarios had to change](changed-fault-tests.md) with the fixes. Every whole run is listed here. The machine had 32 cores. In all but [the run at 6737967](#the-run-at-6737967) it was overloaded with other work, so the audit ran at a
 raised priority. Before 6737967, two timed scenarios ran at once, beside untimed ones. No history in these runs was illegal, apart from the losses that a scenario accepts on purpose.
 
@@ -356,6 +356,39 @@ All used release builds, on a machine that other tests kept busy. No history was
 
 In that case, a client sent `GET` and `SET` to one proxy as a crashed node returned, had no reply for 22 ms, and closed. Another proxy acknowledged its newer value 70 ms later, and the older one stayed.
 We have not found the cause. The kernel dates both packets by ticks of 4 ms, so one late tick would make that wait look shorter than 20 ms. Or a move made the write late twice, which gives it 20 ms more. It is in the known issues.
+
+### The runs for release 0.3.0
+
+Someone who wrote none of the product's code added P106 to P121, and 13 scenarios for the pulse, the jury, woken masters, gray links, long requests and the upgrade.
+All runs used optimised development builds unless they say otherwise. Five scenarios shared 18 cores with other work, the timed ones too, at a load of 80 to 200. So **their times mean little**.
+
+| commit | seed | scenarios | broken |
+|---|---|---|---|
+| dca85094, without the jury | 4801 | 6 older ones. We stopped the rest to free the cores. | none |
+| dca85094 | 4802 | 9 new ones, and `calm` | **P37**. `long-strings` and `calm` were in error, through our faults. |
+| ed08881d | 4803 | 6 new ones and 4 older ones | **P81**, **P89** and **P51**; P2 and P108, through our fault. `calm` was in error again. |
+
+| finding | what is known |
+|---|---|
+| P37, in `long-requests`: a long write through the proxy got `-INDOUBT` after 1.5 s. | Its master crashed, and the next two paused for about 90 ms each and lived. It is [a known issue](bugs/innocent-request-given-up.md), which the pulse has made much easier to meet. |
+| P89 and P81, in `silent-racks`: a departed client's write at a proxy replaced an acknowledged value, for 1 of 136 clients that closed at once and 1 of 2,542 that had waited. | Slots were moving, and writes took 74 ms. **The cause is not known.** The audit may have sent those closes late, as described below. |
+| P51, in the same run: slots were still moving 90 s after four of twelve nodes had returned empty. | All slots were served and all segments had three copies. The balancer had only 35 MiB to move, and had made over 600 maps. Other scenarios waited up to 65 s to heal. |
+| P2 and P108, in the first `lone-masters`: keys could not be read for 15 s. | Our fault. It left three nodes away as the coordinators returned, which then wait for an operator, as the runbook says. No history was illegal. It now restarts the master, and leaves two away. |
+| `long-strings` could not write 64 MiB. | Its client gave up after 5 to 10 s. Beside that load, such a `SET` took 3 s on an otherwise idle cluster, and 6.6 s within `ONCE`. That client now waits the 45 s of P30. |
+
+`calm` was in error because it demanded a forgery of a tally, and has none.
+
+**The audit's closes could be late.** While the audit starts a process, such as `status`, the child has a copy of every socket until its exec, and a close then sends nothing.
+In a small program that started a process every 100 ms, 61 of 5,779 closes arrived late, by up to 8 ms. None of 5,778 did after a `shutdown`.
+The two values above need delays of 37 and 48 ms, and both fell while `status` was being polled. The value of [release 0.2.0](#the-last-runs-for-release-020) fell as a node was started. That fits, but proves nothing about those runs.
+
+These checks of older scenarios changed. No other fault, load or limit did.
+
+| check | change | why |
+|---|---|---|
+| P81 and P89 | A departing client shuts its socket down, or resets it if replies are unread, before it closes it. | The promises count from the close's arrival. |
+| P28, in `calm` | The string that is too long has 64 MiB and a byte, and a list's element has the former size. The script of a million `SET`s makes a billion. The nodes have a `job-time` of 1 s. | The former requests are now legal, and each endless one would take a minute. |
+| P28, in `costly-requests` | It waits for the endless script's error. | That checks the default `job-time`. |
 
 ## The audit of the second version
 

@@ -37,6 +37,22 @@ func (c *conn) queued(request uintptr) (bytes int32) {
 	return bytes
 }
 
+// hangUp sends at once what a close would: a reset if replies are unread, and otherwise the end of the input. A close alone sends
+// nothing while a child of this process is between its fork and its exec, since that child has a copy of the socket.
+func (c *conn) hangUp() {
+	tcp := c.Conn.(*net.TCPConn)
+	if c.queued(syscall.TIOCINQ) == 0 {
+		tcp.CloseWrite()
+	} else {
+		raw, _ := tcp.SyscallConn()
+		raw.Control(func(fd uintptr) {
+			nowhere := syscall.RawSockaddr{Family: syscall.AF_UNSPEC}
+			syscall.Syscall(syscall.SYS_CONNECT, fd, uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere))
+		})
+	}
+	tcp.Close()
+}
+
 // A leaver writes "old", gets no reply in time, closes its connection, and writes "new" over another.
 type leaver struct {
 	key, shape string
@@ -73,7 +89,7 @@ func (l *leaver) run(s *scene) {
 		_, err = l.cn.read()
 	}
 	stuck := l.cn.unsent() > 0 // that is a known issue, which no server can mend
-	l.cn.Close()
+	l.cn.hangUp()
 	l.left.to = now()
 	l.hasLeft = answered < len(requests) && !stuck && s.within(patience, func() bool { return ask(l.next(), patience, "SET", l.key, "new").text == "OK" })
 }

@@ -186,7 +186,7 @@ func (s *scene) impatientClient() func(*client) {
 			time.Sleep(time.Duration(c.rng.IntN(15_000)) * time.Microsecond)
 		}
 		hasGivenUp, unread := sent && errors.Is(err, os.ErrDeadlineExceeded) && cn.unsent() == 0, cn.queued(syscall.TIOCINQ)
-		cn.Close()
+		cn.hangUp()
 		if delete(c.conns, addr); err != nil {
 			keys[i] = ""
 		}

@@ -234,9 +234,9 @@ func (s *scene) outvoteClocks() {
 	}
 }
 
-// pairsOfFaults makes each kind of event under two lasting conditions, which the seed chooses.
-func (s *scene) pairsOfFaults() {
-	conditions := []func() (undo func()){
+// conditions are faults that last while others happen.
+func (s *scene) conditions() []func() (undo func()) {
+	return []func() (undo func()){
 		func() func() { _, mend := s.wrongMinority([]int{7200, -7200}[s.rng.IntN(2)], 3); return mend },
 		func() func() { s.blockUDP(true); return func() { s.blockUDP(false) } },
 		func() func() {
@@ -251,6 +251,11 @@ func (s *scene) pairsOfFaults() {
 		},
 		func() func() { active := s.activeCoordinator(); s.kill(active); return func() { s.start(active) } },
 	}
+}
+
+// pairsOfFaults makes each kind of event under two lasting conditions, which the seed chooses.
+func (s *scene) pairsOfFaults() {
+	conditions := s.conditions()
 	for round := range 8 {
 		order := s.rng.Perm(len(conditions))
 		undoFirst, undoSecond := conditions[order[0]](), conditions[order[1]]()
