@@ -18,6 +18,7 @@ Both figures are from release 0.1.0.
 | **Verdicts of death that the same process outlives.** | Chosen. A restart is left out, since an operator causes many. |
 
 A node must lose three times as much as the median node, or a bad network would have its nodes shunned one by one.
+At first a node rounded its loss to whole percents, and counted its links to the coordinators too. With 1% lost between all nodes, a healthy one was evicted once in 20 minutes. Both can turn the median into 0, and rounding makes 2% of 1.5%.
 
 We first shunned at the second wrong verdict in a minute. But a master that wakes now [gets its slots back for almost nothing](woken-masters.md), whereas shunning it costs a replay and three new copies. So it takes a third.
 Our first version also counted its own eviction as a strike, which the simulator showed.

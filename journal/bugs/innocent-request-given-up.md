@@ -17,3 +17,6 @@
 **What would not do.** These were only reasoned about. A node that answers on another connection may not have read the request yet, so that proves nothing. Sparing commands that are known to be cheap would make the backstop depend on the prices, which it must not.
 
 **Attacked.** Only by reading. No way was found past six deaths, and a write is still repeated only under its own name. The parts of one command across slots count as separate requests, so if several of them are fatal they excuse each other, and each can cost six nodes.
+
+**With the pulse**, one crash and two pauses of about 90 ms were enough, as the audit found with a long request. A master whose process is back in the map now excuses its own death, within the same bound of six. We first went by its address, which also excused a quick restart.
+To excuse all such masters would let a request that hangs its node take down one after another until its timeout.

@@ -227,7 +227,7 @@ impl Map {
                 let usable = owners.is_some();
                 if let Some(owners) = owners.filter(|_| started >= newest_used) {
                     newest_used = started;
-                    self.set_owners(owners);
+                    self.set_owners(owners, &Follower::map(self));
                 }
                 if started == asked {
                     break usable;
@@ -240,14 +240,14 @@ impl Map {
 
     /// A node that has left gets new connections if it returns. If it was cut off, TCP would keep
     /// the old ones dumb for up to as long again as the cut lasted.
-    fn set_owners(&self, owners: Owners) {
+    fn set_owners(&self, owners: Owners, old: &pushed_map::Map) {
         for left in self
             .nodes()
             .iter()
             .filter(|node| owners.nodes.binary_search(node).is_err())
         {
             self.links().remove(left);
-            self.departures().note(*left);
+            self.departures().note(*left, old.process_at(*left));
         }
         self.owners
             .send_if_modified(|old| std::mem::replace(old, owners) != *old);
@@ -296,10 +296,11 @@ impl Follower for Map {
     }
 
     fn adopt(&self, map: Arc<pushed_map::Map>) {
-        self.pushed.send_replace(map.clone());
+        let old = self.pushed.send_replace(map.clone());
         if let Some(owners) = Owners::of(&map) {
-            self.set_owners(owners);
+            self.set_owners(owners, &old);
         }
+        self.departures().note_living(map.processes());
     }
 
     async fn outlive(&self, node: Node) {

@@ -27,6 +27,7 @@ pub struct Map {
     /// So long after a node's death, a message of its that a later one has passed is no longer delivered.
     pub last_delivery: Duration,
     nodes: Vec<Node>,
+    processes: Vec<u32>,
     /// By slot, a position in `nodes`.
     owners: Vec<Option<u16>>,
 }
@@ -39,6 +40,7 @@ impl Map {
             digest: -1,
             last_delivery: LAST_DELIVERY_DEFAULT,
             nodes: Vec::new(),
+            processes: Vec::new(),
             owners: vec![None; SLOT_COUNT],
         }
     }
@@ -63,11 +65,16 @@ impl Map {
             owners.resize(last.index() + 1, owner);
         }
         let ms = (fields.next().and_then(frames::integer)).and_then(|it| u32::try_from(it).ok());
+        let processes = fields.next().and_then(frames::items).into_iter().flatten();
+        let processes = processes
+            .map_while(|it| frames::integer(it)?.try_into().ok())
+            .collect();
         (owners.len() == SLOT_COUNT).then_some(Map {
             version,
             digest,
             last_delivery: ms.map_or(LAST_DELIVERY_DEFAULT, |it| Duration::from_millis(it.into())),
             nodes,
+            processes,
             owners,
         })
     }
@@ -75,6 +82,17 @@ impl Map {
     /// All that are alive.
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
+    }
+
+    /// For each of the nodes, a number that stays the same for as long as its process runs.
+    pub fn processes(&self) -> &[u32] {
+        &self.processes
+    }
+
+    /// That number, for the node with this address.
+    pub fn process_at(&self, addr: SocketAddr) -> Option<u32> {
+        let position = self.nodes.iter().position(|node| node.addr == addr)?;
+        self.processes.get(position).copied()
     }
 
     /// The live node with this address.

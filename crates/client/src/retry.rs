@@ -81,9 +81,18 @@ pub struct Losses<N> {
     first_at: Option<Instant>,
 }
 
-/// The nodes that have most lately left the map, and when.
+/// The nodes that have most lately left the map.
 #[derive(Debug)]
-pub struct Departures<N>(VecDeque<(N, Instant)>);
+pub struct Departures<N>(VecDeque<Departure<N>>);
+
+#[derive(Debug)]
+struct Departure<N> {
+    node: N,
+    at: Instant,
+    process: Option<u32>,
+    /// That process has joined again, so it was only paused or cut off.
+    has_survived: bool,
+}
 
 impl<N> Default for Losses<N> {
     fn default() -> Self {
@@ -102,11 +111,23 @@ impl<N> Default for Departures<N> {
 
 impl<N: PartialEq> Departures<N> {
     /// A new map no longer has this node.
-    pub fn note(&mut self, node: N) {
-        self.0.retain(|(known, _)| *known != node);
-        self.0.push_front((node, Instant::now()));
+    pub fn note(&mut self, node: N, process: Option<u32>) {
+        self.0.retain(|it| it.node != node);
+        self.0.push_front(Departure {
+            node,
+            at: Instant::now(),
+            process,
+            has_survived: false,
+        });
         // Enough to hold all of a request's own losses, and all the others that can excuse them.
         self.0.truncate(DEATHS_MAX + 2 * EXCUSED_MAX);
+    }
+
+    /// A new map has these processes.
+    pub fn note_living(&mut self, processes: &[u32]) {
+        for it in &mut self.0 {
+            it.has_survived |= it.process.is_some_and(|it| processes.contains(&it));
+        }
     }
 }
 
@@ -128,15 +149,16 @@ impl<N: PartialEq> Losses<N> {
     /// once another has taken its place, so connections may break any number of times.
     ///
     /// A request cannot have killed a node that never had it. Each such node that has left in the
-    /// meantime shows that something else is wrong, and excuses one death.
+    /// meantime shows that something else is wrong, and excuses one death. So does each of its own
+    /// masters whose process has survived.
     pub fn permit(&self, next: &N, departures: &Departures<N>) -> Result<(), Error> {
         let deaths = self.nodes.iter().filter(|&node| node != next).count();
         let Some(first_at) = self.first_at.filter(|_| deaths >= DEATHS_MAX) else {
             return Ok(());
         };
         let others = (departures.0.iter())
-            .filter(|(node, _)| node != next && !self.nodes.contains(node))
-            .filter(|(_, at)| *at + SAME_FAULT >= first_at);
+            .filter(|it| it.node != *next && (it.has_survived || !self.nodes.contains(&it.node)))
+            .filter(|it| it.at + SAME_FAULT >= first_at);
         if deaths < DEATHS_MAX + others.count().min(EXCUSED_MAX) {
             return Ok(());
         }
@@ -292,14 +314,26 @@ mod tests {
     async fn deaths_from_before_a_requests_trouble_excuse_nothing() {
         for (earlier_by, is_permitted) in [(SAME_FAULT, true), (2 * SAME_FAULT, false)] {
             let (mut losses, mut departures) = (Losses::default(), Departures::default());
-            departures.note(9);
+            departures.note(9, None);
             tokio::time::advance(earlier_by).await;
             for node in 0..3 {
                 losses.note(node);
-                departures.note(node);
+                departures.note(node, None);
             }
             assert_eq!(losses.permit(&3, &departures).is_ok(), is_permitted);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn masters_that_were_only_paused_are_excused_up_to_a_bound() {
+        let (mut losses, mut departures) = (Losses::default(), Departures::default());
+        for node in 1..=DEATHS_MAX + EXCUSED_MAX {
+            assert!(losses.permit(&node, &departures).is_ok(), "{node}");
+            losses.note(node);
+            departures.note(node, Some(node as u32));
+            departures.note_living(&[node as u32 - 1]);
+        }
+        assert!(losses.permit(&0, &departures).is_err());
     }
 
     #[tokio::test(start_paused = true)]

@@ -5,11 +5,12 @@
 //! quiet cluster from a silent node. The answer is
 //!
 //! ```text
-//! [version, digest, [address, log id, ...], [last slot, node's position or -1, ...], ms]
+//! [version, digest, [address, log id, ...], [last slot, node's position or -1, ...], ms, [process, ...]]
 //! ```
 //!
 //! It lists every live node, and every slot in order. A slot has no node from its master's death
-//! until it is given to another. The last number is [`Timing::last_delivery`].
+//! until it is given to another. `ms` is [`Timing::last_delivery`]. A node keeps its `process` if it
+//! outlives a verdict of death.
 //!
 //! [`Timing::last_delivery`]: scatterback_protocol::Timing::last_delivery
 
@@ -51,12 +52,16 @@ pub fn next_map(request: &mut Request, digest: &[u8]) -> Outcome {
         *encoded = EncodedMap::of(map);
     }
     if integer(digest)? != i64::from(encoded.digest) {
-        request.reply.array(5);
+        request.reply.array(6);
         request.reply.integer(map.version);
         request.reply.integer(encoded.digest);
         request.reply.encoded(&encoded.nodes_and_slots);
         let last_delivery = request.host.timing().last_delivery();
         request.reply.integer(last_delivery.as_millis() as u64 + 1);
+        request.reply.array(map.up().count());
+        // A process counts up from a random nonce.
+        map.up()
+            .for_each(|it| request.reply.integer(it.nonce >> 32));
     } else if since.is_some_and(|since| since + HEARTBEAT <= now) {
         request.reply.null();
     } else {

@@ -243,10 +243,13 @@ impl Cluster {
             return;
         }
         for &node in old.nodes().iter().filter(|&&node| map.has_lost(node)) {
-            self.departures.borrow_mut().note(node);
+            self.departures
+                .borrow_mut()
+                .note(node, old.process_at(node.addr));
             self.last_loss.set(map.version);
             self.last_loss_at.set(Some(Instant::now()));
         }
+        self.departures.borrow_mut().note_living(map.processes());
         // The versions go back if the store has lost its latest state.
         self.last_loss.update(|it| it.min(map.version));
         tracing::info!(version = map.version, nodes = map.nodes().len(), "new map");

@@ -123,7 +123,7 @@ fn the_disk_rate_takes_sizes() {
 fn the_next_map_is_sent_when_an_owner_changes_and_nil_while_none_does() {
     let mut rig = Rig::new();
     let first = rig.ask("CLUSTER NEXTMAP -1");
-    assert!(first.ends_with("*2 :16383 :0 :864"), "{first}");
+    assert!(first.contains("*2 :16383 :0 :864 *1 "), "{first}");
     let wait = format!("CLUSTER NEXTMAP {}", &first.split(' ').nth(2).unwrap()[1..]);
     assert_eq!(rig.ask(&wait), "");
     change(&mut rig, [MapChange::ExpiryWatermark { wall_ms: 1 }]);
@@ -141,7 +141,10 @@ fn the_next_map_is_sent_when_an_owner_changes_and_nil_while_none_does() {
     change(&mut rig, changes);
     rig.serve();
     let next = rig.read(0);
-    assert!(next.ends_with("*6 :9 :1 :19 :-1 :16383 :0 :864"), "{next}");
+    assert!(
+        next.contains("*6 :9 :1 :19 :-1 :16383 :0 :864 *2 "),
+        "{next}"
+    );
 }
 
 #[test]

@@ -98,7 +98,7 @@ impl Pulse {
             return None;
         }
         self.number = self.number.wrapping_add(1);
-        let (interval, own_loss) = (self.pace.interval(), self.own_loss());
+        let (interval, own_loss) = (self.pace.interval(), self.own_loss(|_| true));
         let heard_leader = self.order.leader.filter(|&it| self.reaches(it));
         for (&addr, link) in &mut self.links {
             let limit = link.limit(interval, self.timing);
@@ -132,8 +132,8 @@ impl Pulse {
     }
 
     /// Most links lose at least so much.
-    fn own_loss(&self) -> Option<Loss> {
-        let mut losses = Vec::from_iter(self.links.values().filter_map(Link::loss));
+    fn own_loss(&self, counts: fn(&&Link) -> bool) -> Option<Loss> {
+        let mut losses = Vec::from_iter(self.links.values().filter(counts).filter_map(Link::loss));
         losses.sort_unstable();
         (losses.len() >= LINKS_MIN).then(|| losses[(losses.len() - 1) / 2])
     }
@@ -149,7 +149,10 @@ impl Pulse {
         Standing {
             hears_nodes: (self.links.values()).any(|it| it.log.and(it.loss()).is_some()),
             is_lossy: own_loss >= Some(LOSSY),
-            loss: own_loss.unwrap_or_default().rounded(),
+            loss: self
+                .own_loss(|it| it.log.is_some())
+                .unwrap_or_default()
+                .rounded_down(),
             silent_leader: leader_if(&|it| {
                 it.has_stopped(self.limit(it)) && unreached_leader.is_none()
             }),

@@ -114,7 +114,7 @@ pub struct Standing {
     pub hears_nodes: bool,
     /// Most of this process's links lose so much that others' silence means little.
     pub is_lossy: bool,
-    /// What most of them lose, to the nearest percent.
+    /// What most of its links to nodes lose, in steps of a quarter of a percent.
     pub loss: Loss,
     /// The coordinator that this one stands by for, if its pulse has stopped.
     pub silent_leader: Option<Addr>,
@@ -134,8 +134,8 @@ impl PulseMessage {
 }
 
 impl Loss {
-    fn rounded(self) -> Loss {
-        Loss::percent((self.0 + Loss::percent(1).0 / 2) / Loss::percent(1).0)
+    fn rounded_down(self) -> Loss {
+        Loss(self.0 - self.0 % (Loss::percent(1).0 / 4))
     }
 
     pub const fn percent(percent: u32) -> Loss {

@@ -75,6 +75,18 @@ fn no_node_is_blamed_for_a_lossy_network() {
     });
 }
 
+/// Some nodes also pulse to the coordinators, and those sound links must not hide the network's loss.
+#[test]
+fn nor_for_a_slight_loss_between_all_nodes() {
+    play_with(setup, |world| {
+        world.obstruct_some(100, Fate::Lost, SECOND * 120, |it| {
+            it.message.datagram().is_some() && it.from < NODES && it.to < NODES
+        });
+        world.run_for(SECOND * 120);
+        assert_eq!(world.observer.deaths, []);
+    });
+}
+
 #[test]
 fn a_node_that_keeps_falling_silent_is_trusted_more_slowly_each_time() {
     play_with(setup, |world| {
