@@ -61,9 +61,22 @@ This model wrote none of the release's code. It read the differences in the firs
 | `real/upgrades.rs` | The roll is unchanged. A refused node of 0.1.0 need not stop, as one of 0.0.3 had to, but the refusal, the upgrade step and its absence from the map are checked. The new lock only keeps two tests apart. |
 | `second_ends.rs` (e12d888e) | It gained runs, and lost none. |
 | The full-size model's dark fault | It follows the product. It no longer times a recovery without pulses. |
+| `maps.rs` and `trust.rs` (142fe79a) | One follows a longer reply, and the other gained a test. |
 
 ### Less strict
 
 - **`no_abandoned_write_follows_its_successor_through_any_proxy`** (d0b11203) is **not approved as equal.** It checks the order in 24 worlds, where it had 12. But it failed, and now lets two worlds end with a log that cannot be recovered, where it allowed none. The excuse is the one that random seeds have.
 - **`a_request_is_refused_once_it_has_had_its_processor_time`** is as strict for `--job-time`. But no real process now tests `--request-time-limit`, and the port's tests cannot show that the flag is connected.
 - **`a_write_does_not_wait_until_the_crowd…`** was deleted, since it contradicts the order of closes. Its successor bounds the wait by the connections that came earlier. The changelog lists the loss.
+
+### The audit
+
+[Its changes](../audit.md#the-runs-for-release-030) are in ab70046d.
+
+| change | verdict |
+|---|---|
+| `hangUp` shuts a socket down or resets it before closing it. | As strict. The server gets the packets of a plain close, only never late, and the promises count from their arrival. **But it was made after P81 and P89 had failed, and does not explain that.** Delays of 8 ms were shown, and those failures need 37 and 48 ms. They stay in the known issues, whatever later runs show. |
+| `calm` has larger requests and a `job-time` of 1 s. | The old requests are now legal. The new ones must still have no effect and keep their connections. |
+| `costly-requests` waits for the endless script's error. | Stricter. It alone tests the default `job-time`, with a script that writes nothing. |
+| A killed script's error is allowed. | Only in the new scenario that kills scripts, where it must have had no effect. |
+| `racks`, `pairs` and the forgeries | Code was only moved. `calm` is spared only the new forgery, of a kind of key that it lacks. |
