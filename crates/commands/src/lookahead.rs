@@ -51,6 +51,7 @@ struct Forerunner {
     args: Vec<Vec<u8>>,
     role: Option<Role>,
     slot: Slot,
+    /// Empty while it waits for the slot itself.
     awaited: Vec<u8>,
     waits_until: Time,
     runs: u32,
@@ -108,8 +109,10 @@ pub fn advance_forerunners(context: &mut Context) -> bool {
 
 impl Forerunner {
     fn is_due(&self, host: &mut dyn Host, now: Time) -> bool {
-        let Access::Restoring { final_above, .. } = host.access(self.slot) else {
-            return true;
+        let final_above = match host.access(self.slot) {
+            Access::Restoring { final_above, .. } if !self.awaited.is_empty() => final_above,
+            Access::Wait => return now >= self.waits_until,
+            _ => return true,
         };
         let (log, key) = (&*host.log(), &self.awaited[..]);
         let settled = log.settled((self.slot, key), log.get(self.slot, key), final_above);
@@ -181,8 +184,13 @@ fn foresee<'a>(request: &mut Request<'a>, mut args: Args<'a>, has_run: bool) -> 
     }
     let command = args.first().and_then(|_| Command::find(args).ok())?;
     let slot = command.slot(args).ok()??;
-    if !matches!(request.host.access(slot), Access::Restoring { .. }) {
-        return None;
+    match request.host.access(slot) {
+        Access::Restoring { .. } => {}
+        Access::Wait => {
+            request.shared.forerunners.lacked.clear();
+            return Some(slot);
+        }
+        _ => return None,
     }
     let (reply_bytes, mut lacks_keys) = (request.reply.written().len(), false);
     // The body always fails, so nothing that it has written is appended.

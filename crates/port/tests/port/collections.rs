@@ -721,3 +721,16 @@ fn a_pipeline_on_a_large_collection_takes_as_few_round_trips_as_one_request() {
     });
     assert!(together <= alone + 1, "{together} against {alone}");
 }
+
+#[test]
+fn a_chain_of_pages_is_followed_through_a_lapse_of_the_lease() {
+    let (mut rig, round_trip) = recovering_board();
+    rig.ask("CLIENT NO-HOLD ON");
+    assert!(rig.ask("ZRANK board m777").starts_with("-TRYAGAIN"));
+    let restoring = std::mem::replace(&mut rig.host.access, Access::Wait);
+    rig.wait_ms(150);
+    rig.serve();
+    rig.host.access = restoring;
+    while round_trip(&mut rig) > 0 {}
+    assert_eq!(rig.ask("ZRANK board m777"), ":777");
+}
