@@ -27,8 +27,6 @@ use std::time::Duration;
 const DIRECTORIES_PER_BACKUP: usize = 32;
 /// A backup reads one segment while the one before is on its way.
 const CHUNKS_PER_BACKUP: usize = 2;
-/// Finding an entry's place in the index takes as long as replaying so many bytes.
-const ENTRY_COST_BYTES: usize = 384;
 /// Busy backups are passed over only if they are at most one in this many.
 const BUSY_SHARE_MAX: usize = 6;
 
@@ -68,8 +66,6 @@ struct Segment {
     info: SegmentInfo,
     /// The log that first wrote it, whose id seeds the hashes in its directory.
     author: LogId,
-    /// What each of its bytes costs the replay, in bytes. A collection's pages are small and many.
-    byte_cost: usize,
     /// Empty if the segment is lost.
     holders: Vec<usize>,
     /// The holder that last answered about it, and so has its block table at hand.
@@ -134,7 +130,6 @@ impl DeadLog {
         let segment = |&info| Segment {
             info,
             author: log,
-            byte_cost: 1,
             holders: Vec::new(),
             responsive: None,
             stage: Stage::Unknown,
@@ -326,8 +321,6 @@ impl DeadLog {
         self.directories.answered(position, backup, now);
         self.chunks.set_bytes(position, answer.entry_bytes as usize);
         self.segments[position].responsive = Some(backup);
-        self.segments[position].byte_cost =
-            1 + runs.words() * ENTRY_COST_BYTES / answer.entry_bytes.max(1) as usize;
         let author = answer.author.filter(|_| !Mutant::IgnoreAuthor.is_on());
         self.segments[position].author = author.unwrap_or(self.log);
         // A look-up could find an entry that is to be ignored, so it waits for the segment's replay.
@@ -473,8 +466,7 @@ impl DeadLog {
             let wanted = |slot, epoch, seq| {
                 (counts_whole || seq <= self.highest_seq) && self.wants(slot, epoch)
             };
-            let byte_cost = self.segments[position].byte_cost;
-            let outcome = log.replay_only(&chunk.entries, budget.bytes / byte_cost, wanted);
+            let outcome = log.replay_only(&chunk.entries, budget.bytes, wanted);
             if outcome == Err(ReplayError::Corrupt) {
                 tracing::warn!(source = %self.log, "a chunk was damaged on its way; asking again");
                 self.tally.waiting_bytes -= chunk.entries.len();
@@ -486,7 +478,7 @@ impl DeadLog {
             chunk.entries.advance(consumed);
             self.tally.waiting_bytes -= consumed;
             self.tally.replayed_bytes += consumed;
-            budget.spend_bytes(consumed * byte_cost);
+            budget.spend_bytes(consumed);
             if !chunk.entries.is_empty() {
                 self.waiting.push_front((position, chunk));
             } else if chunk.is_partial {
