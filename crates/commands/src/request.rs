@@ -429,7 +429,6 @@ impl<'a> Request<'a> {
     fn fetch(&mut self, slot: Slot, keys: &[&[u8]]) -> Outcome {
         let mut outcome = Ok(());
         for key in keys {
-            self.shared.forerunners.note_lacked(key);
             match self.host.fetch(slot, key) {
                 Ok(is_news) => self.tally.began_fetch |= is_news,
                 Err(why) => outcome = Err(unavailable(why)),

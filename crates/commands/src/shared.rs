@@ -53,7 +53,6 @@ pub struct Shared {
     pub slowlog: Slowlog,
     pub watches: Watches,
     pub waiters: Waiters,
-    pub forerunners: crate::lookahead::Forerunners,
     pub departed: Departed,
     pub walks: Walks,
     pub jobs: Jobs,
