@@ -87,6 +87,7 @@ These runs used a release build with the lease of 40 ms, just before it landed a
 
 The lease had ended before every verdict. So detection is within 16 ms of its floor under any of these loads, and the misses lie after it.
 In the fourth workload requests waited up to 110 and 164 ms even before the first fault. We guess that a saturated proxy was slow to work off its backlog, and have not shown that.
+One profile supports it. With nine nodes on three cores, a debug build and only 2,000 requests a second, the proxy's single thread ran for 250 ms of the 1.1 s around a fault, in which the test probed some keys of each of 1,821 slots. The cores were 84% busy, so that run cannot show a needless pause.
 
 ## What went wrong
 
