@@ -305,14 +305,14 @@ fn may_have_gone_on(
     // A spare's disk shows only a later head, which may have been left while it was empty. The
     // jurors of that one then know more.
     let has_spares = !terms.spares.is_empty();
+    let have_all_rebooted =
+        |id| open_replicas(replica_map, id).all(|(.., it)| it.custody == Custody::Rebooted);
     let mut replicas = (replica_map.replicas()).take_while(|(_, it)| it.segment.id >= id);
     replicas.any(|(_, Replica { segment, state, .. })| match state {
         ReplicaState::Closed => segment.id == id || segment.length > 0 || has_spares,
         ReplicaState::Open(_) if segment.id > id && segment.length > 0 => true,
         // It may look empty only because the power took its records.
-        ReplicaState::Open(head)
-            if segment.id > id && has_spares && head.custody == Custody::Rebooted =>
-        {
+        ReplicaState::Open(_) if segment.id > id && has_spares && have_all_rebooted(segment.id) => {
             true
         }
         ReplicaState::Open(head) => {
