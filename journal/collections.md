@@ -119,7 +119,7 @@ others.
 | and a held request is not refused while only recovering keys are behind it (3e2cafa) | 454, 1,302, 1,669, 1,152 | 2,303, 2,786, 3,709, 2,930 |
 
 Favouring the look-ups alone made things worse, which we had not expected. [freeze.md](freeze.md) has the results on 32
-cores.
+cores, and [busy-collections.md](busy-collections.md) a later trace.
 
 ## Freeing pages
 
