@@ -84,7 +84,7 @@ One client sent a `SET`, closed at once and went on at the same proxy. The other
 **They can.** A Go program with 1,000 sockets and a heap of 300 MB forked every 50 ms, on three cores beside up to 45 busy loops or a loaded cluster. Of 45,828 closes, 1,632 were held back, 29 for over 8 ms, and the longest for at least 18 ms. No `shutdown` was.
 We had thought that a hold must last until the newer write's reply, 37 and 48 ms. That was wrong: one of 9 ms lost a value that was acknowledged after 177.
 
-Then 64 clients that never fork left writes at that build, with six nodes. In the first three runs, a quarter of the closes were held back by a copy of the socket. These are the values that were replaced.
+Then 64 clients that never fork left writes at that build, with six nodes. In the runs with a hold, a quarter of the closes were held back by a copy of the socket. These are the values that were replaced.
 
 | run | hold | at once, held | at once, prompt | watched, held | watched, prompt |
 |---|---|---|---|---|---|
@@ -92,9 +92,11 @@ Then 64 clients that never fork left writes at that build, with six nodes. In th
 | and moving slots | 20 ms | 15 of 2,505 | 0 of 7,928 | 124 of 2,685 | 0 of 7,835 |
 | 30 loops, moves, and pauses of the proxy of 10 to 60 ms | 8 ms | 9 of 2,058 | 0 of 6,098 | 1 of 2,042 | **2 of 6,018** |
 | the same faults | none | | | | 0 of 8,195 |
+| the same, at 97c73b1c with a trace | none | | | | 0 of 15,354 |
+| that again | 8 ms | 0 of 1,314 | 0 of 3,947 | 0 of 2,642 | 0 of 7,800 |
 
 So a held close can cause both, though nothing shows that it did in the audit's run. **But the second case also came twice without a copy, and that is not explained.** Both clients had waited for 30 ms, had read no reply, and had had their data acknowledged.
-Reading the proxy's and the node's paths found no flaw. Three guesses are untested: the kernel's ticks stood still, so that the wait looked like none; a reply that TCP had yet to send passed for an acknowledged one; or the client's kernel delayed the close.
+Reading the proxy's and the node's paths found no flaw. The traced runs prove little, since even held closes lost nothing in them. Three guesses are untested: the kernel's ticks stood still, so that the wait looked like none; a reply that TCP had yet to send passed for an acknowledged one; or the client's kernel delayed the close.
 
 ## Cost
 
