@@ -359,13 +359,13 @@ We have not found the cause. The kernel dates both packets by ticks of 4 ms, so 
 
 ### The runs for release 0.3.0
 
-Someone who wrote none of the product's code added P106 to P121, and 13 scenarios for the pulse, the jury, woken masters, gray links, long requests and the upgrade.
+A model that wrote none of the product's code added P106 to P121, and 13 scenarios for the pulse, the jury, woken masters, gray links, long requests and the upgrade.
 All runs used optimised development builds unless they say otherwise. Five scenarios shared 18 cores with other work, the timed ones too, at a load of 80 to 200. So **their times mean little**.
 
 | commit | seed | scenarios | broken |
 |---|---|---|---|
-| dca85094, without the jury | 4801 | 6 older ones. We stopped the rest to free the cores. | none |
-| dca85094 | 4802 | 9 new ones, and `calm` | **P37**. `long-strings` and `calm` were in error, through our faults. |
+| d3938b0e, without the jury | 4801 | 6 older ones. We stopped the rest to free the cores. | none |
+| d3938b0e | 4802 | 9 new ones, and `calm` | **P37**. `long-strings` and `calm` were in error, through our faults. |
 | ed08881d | 4803 | 6 new ones and 4 older ones | **P81**, **P89** and **P51**; P2 and P108, through our fault. `calm` was in error again. |
 
 | finding | what is known |

@@ -14,7 +14,7 @@ These are all runs of *leaderboard*, in order. "Main" is a release build of `f1d
 
 | build | longest wait, ms | all in memory, ms | |
 |---|---|---|---|
-| `dca85094` | 3,805 | 4,241 | This was a development build, with its checks on. |
+| `d3938b0e` | 3,805 | 4,241 | This was a development build, with its checks on. |
 | 0.2.0 | 1,083 | 2,798 | |
 | main | over 5,000 | 7,723 | We ran tests on three of its cores, by mistake. Clients gave up 12,586 requests. |
 | main with forerunners | 1,482 | 3,589 | After the recovery, other keys once waited 1,036 ms, which is unexplained. |

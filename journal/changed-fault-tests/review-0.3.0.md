@@ -75,7 +75,7 @@ This model wrote none of the release's code. It read the differences in the firs
 
 | change | verdict |
 |---|---|
-| `hangUp` shuts a socket down or resets it before closing it. | As strict. The server gets the packets of a plain close, only never late, and the promises count from their arrival. **But it was made after P81 and P89 had failed, and does not explain that.** Delays of 8 ms were shown, and those failures need 37 and 48 ms. They stay in the known issues, whatever later runs show. |
+| `hangUp` shuts a socket down or resets it before closing it. | As strict. The server gets the packets of a plain close, only never late, and the promises count from their arrival. **But it was made after P81 and P89 had failed, and does not explain that.** Held closes [can lose such values](../late-repeats.md), but two were also lost without one. So they stay in the known issues, whatever later audits show. |
 | `calm` has larger requests and a `job-time` of 1 s. | The old requests are now legal. The new ones must still have no effect and keep their connections. |
 | `costly-requests` waits for the endless script's error. | Stricter. It alone tests the default `job-time`, with a script that writes nothing. |
 | A killed script's error is allowed. | Only in the new scenario that kills scripts, where it must have had no effect. |
