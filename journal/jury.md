@@ -90,6 +90,7 @@ So [slow syncs](bugs/slow-syncs-long-freeze.md) remain a known issue. What is le
 
 ## What failed
 
+- **A change of `--durability` to `disk` passed for a lost journal,** so the node could no longer vouch for its disk. A wide seed found a log whose end could then not be proven. The identity file now says whether its last process kept a journal.
 - **Spares added to an overload.** Where each message costs 1 ms, reads waited 215 to 275 ms, and the test allows 200. We had asked all five on every repeat, and whenever the lease looked old, which it always does there.
   Spares are now asked only once some backup has answered, a late juror gets one question at a time, and no close is sent twice. In an ordinary change the old spares are told only if a close is late.
   In 200 seeds, the longest read then has a median of 122 ms with spares and 121 ms without. **The tail is still worse:** 7 seeds pass 200 ms with spares, and 3 without. So that test's twelve seeds pass partly by luck.

@@ -635,9 +635,7 @@ impl Backup {
                     Err(_) => {}
                 }
                 self.identity.loaded_second(&bytes);
-                if self.config.durability == Durability::Disk && self.startup.lacks_journal() {
-                    self.identity.note_lost_journal();
-                }
+                (self.identity).note_journal(self.config.durability, self.startup.lacks_journal());
                 (self.seats).inherit(&IdentityFile::seats_in(&bytes).unwrap_or_default());
             }
             Finished::Read(Subject::Identify { key, whole }, read) => {

@@ -123,6 +123,9 @@ pub struct Identity {
     /// The first incarnation that is known to have used this disk (rule: proof-of-end).
     #[n(3)]
     pub since: Option<LogId>,
+    /// Its last process kept no journal, so none is missing.
+    #[cbor(n(4), default)]
+    pub is_unjournaled: bool,
 }
 
 /// Why a block could not be read.

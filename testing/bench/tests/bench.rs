@@ -278,7 +278,7 @@ fn drill_charges_a_freeze_to_every_class_of_the_failed_masters_keys() {
         nodes: 6,
         base_port,
         segment_bytes: 64 << 10,
-        failure_timeout: Duration::from_secs(1),
+        failure_timeout: Duration::from_secs(5),
         ..Settings::default()
     };
     let folder = TempDir::new().unwrap();
@@ -305,7 +305,7 @@ fn drill_charges_a_freeze_to_every_class_of_the_failed_masters_keys() {
     assert!(progress.any(|line| line.contains("Faults may begin")));
     sleep(Duration::from_secs(1));
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
-    // Without its watcher's report, the node's keys wait for its lease of over 700 ms.
+    // Without its watcher's report, the node's keys wait for a verdict by its pulse, after 700 ms.
     kill_process(cluster.watcher_of(&victim.name).unwrap(), Signal::KILL).unwrap();
     cluster.kill(&[&victim.name]).unwrap();
     assert!(progress.any(|line| line.contains("No answer was wrong")));

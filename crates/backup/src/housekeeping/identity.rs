@@ -37,6 +37,7 @@ pub struct IdentityFile {
     /// The node's latest incarnation, if it is sure to know of every counter that this one heard.
     incarnation: Option<LogId>,
     awaits_last_save: bool,
+    is_unjournaled: bool,
     seats: Vec<Seat>,
     has_unsaved_seats: bool,
     /// Each master's newest trial that waits for the next write of the second sector, and those that
@@ -85,9 +86,16 @@ impl IdentityFile {
         (sum == checksum(&encode(&seats))).then_some(seats)
     }
 
-    /// A head may have been in the journal alone, so the disk shows no more than an empty one.
-    pub fn note_lost_journal(&mut self) {
-        self.current.since = None;
+    /// If a journal is lost, a head may have been in it alone, so the disk shows no more than an empty one.
+    pub fn note_journal(&mut self, durability: Durability, is_missing: bool) {
+        self.is_unjournaled = durability == Durability::Memory;
+        if is_missing && !self.is_unjournaled && !self.current.is_unjournaled {
+            self.current.since = None;
+        }
+        if self.current.is_unjournaled && !self.is_unjournaled {
+            self.current.is_unjournaled = false;
+            self.hurry();
+        }
     }
 
     pub fn keep_seats(&mut self, seats: Vec<Seat>) {
@@ -168,7 +176,12 @@ impl IdentityFile {
         self.set_cluster(cluster);
         self.incarnation = Some(incarnation);
         let is_first = *self.current.since.get_or_insert(incarnation) == incarnation;
-        if self.current.stopped_as.take().is_some() || is_first {
+        let was_unjournaled =
+            std::mem::replace(&mut self.current.is_unjournaled, self.is_unjournaled);
+        if self.current.stopped_as.take().is_some()
+            || is_first
+            || was_unjournaled != self.is_unjournaled
+        {
             self.hurry();
         }
     }
