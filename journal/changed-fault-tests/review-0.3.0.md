@@ -62,6 +62,7 @@ This model wrote none of the release's code. It read the differences in the firs
 | `second_ends.rs` (e12d888e) | It gained runs, and lost none. |
 | The full-size model's dark fault | It follows the product. It no longer times a recovery without pulses. |
 | `maps.rs` and `trust.rs` (142fe79a) | One follows a longer reply, and the other gained a test. |
+| `drill_charges_a_freeze…` (9c15a3a7) | It tests the measuring tool, by a lower bound that is unchanged. The longer timeout gives its scene the former freeze of 700 ms, and so tolerates a longer stall of a serving thread. |
 
 ### Less strict
 
