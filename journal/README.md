@@ -146,6 +146,7 @@ master's keys waited until its whole log had been replayed.
 - [what-our-checks-missed.md](what-our-checks-missed.md): why all those had passed our tests
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what their fixes cost a read and a write
 - [cost-of-0.2.0.md](cost-of-0.2.0.md): release 0.2.0 beside 0.1.0, with every run
+- [cost-of-0.3.0.md](cost-of-0.3.0.md): release 0.3.0 beside 0.1.0, with every run
 - [workloads-after-the-fixes.md](workloads-after-the-fixes.md): the 28 workloads and seven applications, run again after the fixes
 - [second-hunt.md](second-hunt.md): a second hunt on real processes, and what held
 - [unexplained-delays.md](unexplained-delays.md): delays that were seen once, and never traced
