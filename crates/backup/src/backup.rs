@@ -76,7 +76,7 @@ impl Backup {
         Backup {
             membership: None,
             is_stopping: false,
-            identity: IdentityFile::new(config.notes.counter),
+            identity: IdentityFile::new(config.notes.counter, config.durability),
             startup: Startup::new(config.durability, timing.disk_retry()),
             catalog: Catalog::default(),
             seals: Seals::default(),
@@ -635,7 +635,7 @@ impl Backup {
                     Err(_) => {}
                 }
                 self.identity.loaded_second(&bytes);
-                (self.identity).note_journal(self.config.durability, self.startup.lacks_journal());
+                (self.identity).note_journal(self.startup.lacks_journal());
                 (self.seats).inherit(&IdentityFile::seats_in(&bytes).unwrap_or_default());
             }
             Finished::Read(Subject::Identify { key, whole }, read) => {

@@ -49,9 +49,10 @@ pub struct IdentityFile {
 impl IdentityFile {
     pub const BYTES_MAX: usize = SEATS_START + seats::ENDED_MAX * SEAT_BYTES_MAX;
 
-    pub fn new(note: Option<CounterNote>) -> IdentityFile {
+    pub fn new(note: Option<CounterNote>, durability: Durability) -> IdentityFile {
         IdentityFile {
             note,
+            is_unjournaled: durability == Durability::Memory,
             ..IdentityFile::default()
         }
     }
@@ -87,8 +88,7 @@ impl IdentityFile {
     }
 
     /// If a journal is lost, a head may have been in it alone, so the disk shows no more than an empty one.
-    pub fn note_journal(&mut self, durability: Durability, is_missing: bool) {
-        self.is_unjournaled = durability == Durability::Memory;
+    pub fn note_journal(&mut self, is_missing: bool) {
         if is_missing && !self.is_unjournaled && !self.current.is_unjournaled {
             self.current.since = None;
         }
@@ -311,6 +311,24 @@ mod tests {
             file.set_cluster(ClusterId(1));
             file.remember_counter(12);
             assert_eq!(file.get().counter, 12);
+        }
+    }
+
+    #[test]
+    fn only_a_journal_that_was_kept_can_be_lost() {
+        for (earlier, since) in [
+            (Durability::Memory, Some(LogId(1))),
+            (Durability::Disk, None),
+        ] {
+            let mut first = IdentityFile::new(None, earlier);
+            first.admit(ClusterId(7), LogId(1));
+            let mut second = IdentityFile::new(None, Durability::Disk);
+            second.loaded(first.get());
+            second.note_journal(true);
+            assert_eq!(
+                (second.get().since, second.get().is_unjournaled),
+                (since, false)
+            );
         }
     }
 }
