@@ -15,6 +15,7 @@ Its run at 12331f3d kept 79 and broke P5. One of the 79 was checked afterwards, 
 Its last whole run, at 4315e2bd, also kept 79 and broke P5.
 Some earlier runs broke P81 too, and P5 beside a slow disk.**
 [The runs for release 0.2.0](#the-runs-for-release-020) have 23 more promises. They found no illegal history that was the product's fault, but seven newer values that a departed client's write had replaced, and P5 is still broken. [The last runs](#the-last-runs-for-release-020) found one more such value.
+[The runs for release 0.3.0](#the-runs-for-release-030) kept P5 and found no illegal history, but two more such values and one panic.
 
 ## The audit in this repository
 
@@ -367,11 +368,19 @@ All runs used optimised development builds unless they say otherwise. Five scena
 | d3938b0e, without the jury | 4801 | 6 older ones. We stopped the rest to free the cores. | none |
 | d3938b0e | 4802 | 9 new ones, and `calm` | **P37**. `long-strings` and `calm` were in error, through our faults. |
 | ed08881d | 4803 | 6 new ones and 4 older ones | **P81**, **P89** and **P51**; P2 and P108, through our fault. `calm` was in error again. |
+| ed08881d | 4804 to 4807 | 101 runs, with 45.0 million requests and 1,090 faults. With the row above, that covers all 100 scenarios. | none |
+| 2ece3bbe, with two threads | 4808, 4809 | 8 new ones, `stutter` and `stalls`, with 6.9 million requests and 272 faults | none |
+| **9c15a3a7**, the last build, with two threads and six at a time | 4810 | 45 of 100, among them all 13 new ones, with 21.5 million requests and 795 faults | **P29**. `gone-clients` was in error. |
+
+No history was illegal in any of these. **The other 55 scenarios did not finish on the last build**, for lack of time. They include `upgrade` with its rollback, and most of those for the store, damage, full disks and snapshots.
 
 | finding | what is known |
 |---|---|
+| P29, in `short-hidden-pauses`: a node panicked in `Stopwatch::time` with `overflow when subtracting durations`, just after a hidden pause of 83 ms. | A clock seems to have gone back. The audit's shim may have caused that, but this is not shown. Nothing was lost. It is open. |
+| `gone-clients` could not set its scene on the last build. | The paused master's keys answered after about 75 ms, so no client reached its timeout of 100 ms. The scenario needs a longer freeze, and has yet to be adapted. |
+| P107 was undecided in every run of `pulse`. | On the last build, at a load of 152, the median freezes were 140 ms for silence and 88 ms for a crash, against 100 and 50 ms. It needs a quiet machine. |
 | P37, in `long-requests`: a long write through the proxy got `-INDOUBT` after 1.5 s. | Its master crashed, and the next two paused for about 90 ms each and lived. It is [a known issue](bugs/innocent-request-given-up.md), which the pulse has made much easier to meet. |
-| P89 and P81, in `silent-racks`: a departed client's write at a proxy replaced an acknowledged value, for 1 of 136 clients that closed at once and 1 of 2,542 that had waited. | Slots were moving, and writes took 74 ms. **The cause is not known.** The audit may have sent those closes late, as described below. |
+| P89 and P81, in `silent-racks`: a departed client's write at a proxy replaced an acknowledged value, for 1 of 136 clients that closed at once and 1 of 2,542 that had waited. | Slots were moving, and writes took 74 ms. **The cause is not known.** The audit may have sent those closes late, as described below. But the second case [came again without a late close](late-repeats.md#two-values-that-the-audit-lost-at-ed08881d), so P81 stays broken. |
 | P51, in the same run: slots were still moving 90 s after four of twelve nodes had returned empty. | All slots were served and all segments had three copies. The balancer had only 35 MiB to move, and had made over 600 maps. Other scenarios waited up to 65 s to heal. |
 | P2 and P108, in the first `lone-masters`: keys could not be read for 15 s. | Our fault. It left three nodes away as the coordinators returned, which then wait for an operator, as the runbook says. No history was illegal. It now restarts the master, and leaves two away. |
 | `long-strings` could not write 64 MiB. | Its client gave up after 5 to 10 s. Beside that load, such a `SET` took 3 s on an otherwise idle cluster, and 6.6 s within `ONCE`. That client now waits the 45 s of P30. |
