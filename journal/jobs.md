@@ -112,3 +112,7 @@ All of this went through the proxy, on nodes with the default 256 MiB.
 
 A job's thread runs only while its node waits for it, for a counted number of checks, so seeds repeat. Three seeds in 25 tell a second story in which the serving thread's budget is 6,144 units in place of 4 Mi.
 Nearly every transaction, script and command on a collection of the usual clients is then a job, under all faults, directly and through the proxies' core. A sweep of 600 such seeds found nothing.
+
+## A pipeline of long reads
+
+The proxy repeated every read behind one that had been told to go alone, so a pipeline of them took quadratic time. Of 500 reads of 15 ms, 390 ran into the proxy's timeout, and the pipeline took 76 s. Each such read now stays alone.

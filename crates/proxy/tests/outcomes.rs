@@ -26,6 +26,24 @@ fn a_lost_write_is_sent_again_under_the_same_name() {
 }
 
 #[test]
+fn a_pipeline_of_long_reads_is_not_repeated_for_each_of_them() {
+    // Only a read that goes alone comes twice in a row.
+    let last = Mutex::new(String::new());
+    let rig = Rig::new(move |command, _| {
+        match std::mem::replace(&mut *last.lock().unwrap(), command.into()) == command {
+            true => ":1".into(),
+            false => format!("-{}", scatterback_protocol::ALONE),
+        }
+    });
+    let reads = Vec::from_iter((0..20).map(|it| format!("SCARD {{a}}{it}")));
+    assert_eq!(
+        rig.connect().ask(&reads.join(";"), 20),
+        [":1"; 20].join(" ")
+    );
+    assert!(rig.seen().len() <= 60, "{}", rig.seen().len());
+}
+
+#[test]
 fn a_refusal_is_passed_on_only_while_nothing_can_have_been_applied() {
     for refusal in ["-OOM full", "-UNAVAILABLE a segment is missing"] {
         let answer = |script: &[&'static str]| Rig::in_turn(script).connect().ask("INCR a", 1);

@@ -83,7 +83,8 @@ struct Reads<H: Host> {
     lane: Lane,
     unanswered: usize,
     /// The first that failed, and all that were sent after it.
-    to_repeat: Vec<Single>,
+    /// The flag says that the read is too long for a shared link.
+    to_repeat: Vec<(Single, bool)>,
 }
 
 /// What a batch waits for. Only an event with the same number ends the wait.
@@ -705,15 +706,19 @@ impl<H: Host> Pipeline<H> {
             Ok(reply) if reads.to_repeat.is_empty() => {
                 (self.host).answer_read(read.ask.place, reply, &reads.link, reads.lane)
             }
-            _ => reads.to_repeat.push(read),
+            other => {
+                let is_long = matches!(other, Err(Error::NoEffect(why)) if why == scatterback_protocol::ALONE);
+                reads.to_repeat.push((read, is_long))
+            }
         }
         reads.unanswered -= 1;
         if reads.unanswered > 0 {
             return;
         }
-        while let Some(read) = reads.to_repeat.pop() {
-            // If one of them kills masters, it must not take the others along to their end.
-            let goes_alone = reads.to_repeat.is_empty() || read.losses.is_last_chance();
+        while let Some((read, is_long)) = reads.to_repeat.pop() {
+            // If one of them kills masters, it must not take the others along to their end. And a long one
+            // would be refused again each time that the others are repeated.
+            let goes_alone = is_long || reads.to_repeat.is_empty() || read.losses.is_last_chance();
             line.waiting.push_front(match goes_alone {
                 true => Work::Reread(read),
                 false => Work::Read(read),

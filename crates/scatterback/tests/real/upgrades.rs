@@ -547,6 +547,15 @@ fn record_cluster(level: u16, archive: &Path) -> Home {
     let line = |read: &String| format!("{read}\t{}\n", ask(&mut client, read).unwrap());
     let replies: String = reads.iter().map(line).collect();
 
+    // A copy that the crash cuts short would pass for a file that the next build cannot read.
+    eventually("no copy is under way", || {
+        let nodes = fixture.cluster.status().unwrap().nodes;
+        let figures = nodes.iter().filter_map(|it| it.health);
+        let copies: u64 = figures
+            .map(|it| it.segments_short + it.segments_staged)
+            .sum();
+        (copies == 0).then_some(()).ok_or(copies)
+    });
     let nodes = fixture.names(Role::Node);
     let everyone = [fixture.names(Role::Coordinator), nodes.clone()].concat();
     fixture.cluster.kill(&everyone).unwrap();
