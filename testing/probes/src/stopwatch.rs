@@ -44,7 +44,7 @@ impl Stopwatch {
         let start = CLOCK.get().map(|clock| (clock, clock()));
         let result = work();
         if let Some(lap) = start
-            .map(|(clock, start)| clock() - start)
+            .map(|(clock, start)| clock().saturating_sub(start))
             .filter(|&lap| lap >= LAP_MIN)
         {
             LAPS.with_borrow_mut(|laps| laps[self as usize].record(lap.as_micros() as u64));
