@@ -122,16 +122,21 @@ impl Commit {
         if !self.has_staged_keys {
             return;
         }
-        shared.new_keys.lose_track();
-        let wanted = shared.watches.keys().chain(shared.waiters.awaited());
-        let staged = wanted
-            .filter(|key| Slot::of(key) == slot)
-            .filter_map(|key| Intent::of(&log.get(slot, key)?))
-            .filter(|it| it.commit == running.id());
-        let writes = Vec::from_iter(staged.map(|it| Write::from(it.current(true))));
-        shared.watches.note(&writes);
-        shared.waiters.note(&writes);
+        announce(log, slot, running.id(), shared);
     }
+}
+
+/// Tells whoever watches or waits for the keys of a commit's intents that those now count.
+pub(crate) fn announce(log: &Log, slot: Slot, commit: u64, shared: &mut Shared) {
+    shared.new_keys.lose_track();
+    let wanted = shared.watches.keys().chain(shared.waiters.awaited());
+    let staged = wanted
+        .filter(|key| Slot::of(key) == slot)
+        .filter_map(|key| Intent::of(&log.get(slot, key)?))
+        .filter(|it| it.commit == commit);
+    let writes = Vec::from_iter(staged.map(|it| Write::from(it.current(true))));
+    shared.watches.note(&writes);
+    shared.waiters.note(&writes);
 }
 
 /// The intents for the first of these writes, as many as make one record. None if what some of the
@@ -147,37 +152,58 @@ fn stage(
     let mut intents = WriteList::with_capacity(log.part_bytes());
     for write in writes.iter() {
         match current(log, slot, write.key, final_above) {
-            Err(key) => awaited.push(key),
+            Err(obstacle) => awaited.push(obstacle),
             Ok(_) if !awaited.is_empty() => {}
-            Ok(before) => running.stage(before, write, &mut intents),
+            Ok(before) => running.stage(before.map(Write::from), write, &mut intents),
         }
         if intents.bytes() >= log.part_bytes() {
             break;
         }
     }
-    for key in &awaited {
+    for obstacle in &awaited {
+        let Obstacle::Unsettled(key) = obstacle else {
+            continue;
+        };
         let unavailable = |why| Stop::Refused(format!("UNAVAILABLE {why}").into());
         host.fetch(slot, key).map_err(unavailable)?;
     }
     Ok(awaited.is_empty().then_some(intents))
 }
 
-/// The version of a key that counts, or else the key that has to be settled first.
-fn current<'l>(
+/// Why it is not known yet what a key has.
+pub(crate) enum Obstacle {
+    /// This key has to be fetched.
+    Unsettled(Vec<u8>),
+    /// A trade's home has yet to say.
+    Promised,
+}
+
+/// The version of a key that counts.
+pub(crate) fn current<'l>(
     log: &'l Log,
     slot: Slot,
     key: &[u8],
     final_above: Option<Seq>,
-) -> Result<Option<Entry<'l>>, Vec<u8>> {
-    let settled = |key: &[u8]| match (log.get(slot, key), final_above) {
-        (entry, None) => Ok(entry),
-        (entry, Some(above)) => (log.settled((slot, key), entry, above)).map_err(|_| key.to_vec()),
-    };
-    let entry = settled(key)?;
+) -> Result<Option<Entry<'l>>, Obstacle> {
+    let entry = settled(log, slot, key, final_above)?;
     let Some(intent) = entry.as_ref().and_then(Intent::of) else {
         return Ok(entry);
     };
-    let decision = settled(&decision_key(slot, intent.commit))?;
-    let is_decided = decision.is_some_and(|it| it.kind == Kind::Decision);
-    Ok(Some(intent.current(is_decided)))
+    let decision = settled(log, slot, &decision_key(slot, intent.commit), final_above)?;
+    match decision.map(|it| it.kind) {
+        Some(Kind::Promise) => Err(Obstacle::Promised),
+        kind => Ok(Some(intent.current(kind == Some(Kind::Decision)))),
+    }
+}
+
+/// The key's entry as it is stored.
+pub(crate) fn settled<'l>(
+    log: &'l Log,
+    slot: Slot,
+    key: &[u8],
+    final_above: Option<Seq>,
+) -> Result<Option<Entry<'l>>, Obstacle> {
+    let entry = log.get(slot, key);
+    let settled = final_above.map_or(Ok(entry), |above| log.settled((slot, key), entry, above));
+    settled.map_err(|_| Obstacle::Unsettled(key.into()))
 }

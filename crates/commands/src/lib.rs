@@ -20,6 +20,7 @@
 //! | `request` | running one request on a `View` of the `keyspace` crate |
 //! | `jobs` | requests that take too long for the serving thread |
 //! | `commit` | writes that are too many for one record |
+//! | `trades` | requests on the keys of several slots |
 //! | `lookahead` | dry runs of queued requests, to fetch their keys early in a recovery |
 //! | `blocking` | requests that wait for a key to be written |
 //! | `table`, `families` | the commands |
@@ -52,6 +53,7 @@ mod stats;
 pub mod sweeper;
 mod table;
 mod timer;
+pub mod trades;
 mod users;
 mod walks;
 mod watches;

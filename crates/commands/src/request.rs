@@ -26,6 +26,8 @@ use scatterback_protocol::late;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
 use std::time::Duration;
 
+pub(crate) const RESERVED_NAME: Stop =
+    refused("ERR a request across slots takes no key that begins with the bytes ff fe fd");
 const TIME_UNKNOWN: &str =
     "this node does not know the time yet, since too few machines' clocks agree";
 
@@ -152,6 +154,13 @@ impl<'a> Request<'a> {
                 self.reply.rewind(0);
                 self.tally.found_slot = Some(slot);
                 self.dispatch(command)
+            }
+            Err(Stop::Held(slot, Cause::Locked)) => {
+                self.shared
+                    .trades
+                    .waiters
+                    .insert((slot, self.session.origin.client));
+                Err(Stop::Held(slot, Cause::Locked))
             }
             outcome => outcome.map(|()| failovers::announce(self)),
         }
@@ -349,6 +358,9 @@ impl<'a> Request<'a> {
         if self.admit(slot)?.is_some() && !Mutant::ScanDuringReplay.is_on() {
             return Err(self.unless_blocked(Stop::Held(slot, Cause::NotReady)));
         }
+        if (self.shared.trades).has_doubt(slot, self.session.began.unwrap_or(self.clock.now)) {
+            return Err(self.unless_blocked(Stop::Held(slot, Cause::Locked)));
+        }
         self.confirm(Some(slot))?;
         self.tally.work += STEP_WORK / 4;
         self.tally.shown = self.tally.shown.max(self.host.log().last_seq());
@@ -461,8 +473,11 @@ impl<'a> Request<'a> {
         refused("OOM command not allowed: there is no room for more data")
     }
 
-    /// A request is not held for a replay that cannot go on.
+    /// A request is not held for a replay that cannot go on, nor for a trade while others share its connection.
     fn unless_blocked(&self, stop: Stop) -> Stop {
+        if matches!(stop, Stop::Held(_, Cause::Locked)) && self.session.is_shared {
+            return refused(scatterback_protocol::ALONE);
+        }
         let Stop::Held(slot, Cause::NotReady) = stop else {
             return stop;
         };
@@ -566,6 +581,10 @@ impl<'a> Request<'a> {
             Writes::Refused(why) => return Err(try_again(why)),
             Writes::Open | Writes::OnlyRemovals(_) => {}
             Writes::Backlogged => return Err(Stop::Held(slot, Cause::Backlog)),
+        }
+        let locks = &self.host.log().locks;
+        if writes.iter().any(|it| locks.forbid(it.key, true)) {
+            return Err(self.unless_blocked(Stop::Held(slot, Cause::Locked)));
         }
         if !self.host.log().reservations.is_empty() {
             self.await_jobs(slot, writes)?;

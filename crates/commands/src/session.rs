@@ -45,6 +45,8 @@ pub struct Session {
     pub transaction: Option<Arc<Transaction>>,
     /// If the front request has become a job.
     pub job: Option<Ticket>,
+    /// Dropping it ends the trade that the front request has begun.
+    pub trade: Option<Arc<()>>,
     pub watched: Watched,
     pub subscribed: Subscribed,
     /// Since when a subscription has been waiting for other nodes to know of it.

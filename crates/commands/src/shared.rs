@@ -54,6 +54,7 @@ pub struct Shared {
     pub watches: Watches,
     pub waiters: Waiters,
     pub departed: Departed,
+    pub trades: crate::trades::Trades,
     pub walks: Walks,
     pub jobs: Jobs,
     pub pubsub: Lendable<PubSub>,

@@ -265,6 +265,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
     ("Transactions and retries", &[
         control(1, Keys::None, transactions::discard, "DISCARD"),
         control(1, Keys::None, transactions::exec, "EXEC"),
+        server(-3, crate::trades::across, "ACROSS home-slot WATCH key | [WATCHED key token ...] CALL command ... | EXEC [count command ...]"),
         control(1, Keys::None, transactions::multi, "MULTI"),
         control(-6, Keys::Wrapped, once::once, "ONCE client seq acked sent-ms command [argument ...]").writing(),
         control(1, Keys::None, transactions::unwatch, "UNWATCH"),

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, btree_map};
 #[derive(Default)]
 pub struct Watches {
     counts: BTreeMap<Vec<u8>, Counts>,
+    begun: u64,
     /// The keys of watches that have ended, and are still counted.
     ended: Vec<btree_map::IntoKeys<Vec<u8>, Seen>>,
 }
@@ -52,6 +53,11 @@ impl Watches {
         self.counts.keys().map(Vec::as_slice)
     }
 
+    /// None unless somebody watches the key. The count of a later watch begins at another number.
+    pub fn writes_to(&self, key: &[u8]) -> Option<u64> {
+        self.counts.get(key).map(|it| it.writes)
+    }
+
     pub fn has_ended(&self) -> bool {
         !self.ended.is_empty()
     }
@@ -82,7 +88,13 @@ impl Watched {
         existed: bool,
     ) {
         if !self.keys.contains_key(key) {
-            let counts = all.counts.entry(key.to_vec()).or_default();
+            let counts = all.counts.entry(key.to_vec()).or_insert_with(|| {
+                all.begun += 1;
+                Counts {
+                    watchers: 0,
+                    writes: all.begun << 24,
+                }
+            });
             counts.watchers += 1;
             self.keys.insert(
                 key.to_vec(),

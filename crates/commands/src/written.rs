@@ -178,9 +178,10 @@ impl Written {
         }
     }
 
-    /// Ends a job's own, in which keys are only named. A script may name one a million times.
-    pub fn into_named(self) -> Named {
-        Named([self.keys.named, self.members.named].map(|mut named| {
+    /// For a job or a trade, which takes effect later. A script may name one a million times.
+    pub fn take_named(&mut self) -> Named {
+        Named([&mut self.keys, &mut self.members].map(|ring| {
+            let mut named = std::mem::take(&mut ring.named);
             named.sort_unstable();
             named.dedup();
             named
@@ -192,6 +193,11 @@ impl Written {
         self.keys.named.extend_from_slice(keys);
         // More would only pass through the ring.
         (self.members.named).extend(members.iter().take(ENTRIES_MAX));
+    }
+
+    /// The running request has waited for its keys since then. It makes no later request late.
+    pub fn note_sent_by(&mut self, time: Time) {
+        self.sent_by = Some(time);
     }
 
     /// Whether the running request is a write.
@@ -306,6 +312,13 @@ impl Written {
             });
         let args = Vec::from_iter(front.iter().chain(left.flatten()).copied());
         (args.len() > front.len()).then_some(args)
+    }
+}
+
+impl Named {
+    pub fn has(&self, key: &[u8]) -> bool {
+        let is_there = |it| self.0[0].binary_search(&it).is_ok();
+        is_there(hash(key)) || is_there(hash(key) | OVERWRITTEN)
     }
 }
 

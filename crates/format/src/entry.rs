@@ -64,6 +64,10 @@ pub enum Kind {
     Intent = 9,
     /// Says that a commit's intents count. Its key ends with the commit's id. It needs level 6 too.
     Decision = 10,
+    /// Stands in a decision's place while another slot's owner has yet to give it. It needs level 6 too.
+    Promise = 11,
+    /// Says that a request across slots has taken effect. It needs level 6 too.
+    Verdict = 12,
 }
 
 /// Which other keys were written together with a key's value, or with one that it was made from.
@@ -168,7 +172,7 @@ impl Kind {
     #[inline]
     fn from_byte(byte: u8) -> Option<Kind> {
         use Kind::*;
-        const ALL: [Kind; 10] = [
+        const ALL: [Kind; 12] = [
             Tombstone,
             String,
             Collection,
@@ -179,6 +183,8 @@ impl Kind {
             DedupWatermark,
             Intent,
             Decision,
+            Promise,
+            Verdict,
         ];
         let kind = *ALL.get(usize::from(byte & !TIES).wrapping_sub(1))?;
         (byte & TIES == 0 || kind.is_key()).then_some(kind)

@@ -18,7 +18,7 @@ pub struct Intent<'a> {
 }
 
 /// Copies of writes that have no place in a log yet. Each must be within the limits of an entry.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct WriteList {
     encoded: Vec<u8>,
     start: usize,
@@ -75,6 +75,21 @@ impl WriteList {
     pub fn with_capacity(bytes: usize) -> WriteList {
         let encoded = Vec::with_capacity(bytes);
         WriteList { encoded, start: 0 }
+    }
+
+    /// For bytes from outside. None if they are damaged.
+    pub fn checked(bytes: &[u8]) -> Option<WriteList> {
+        let mut rest = bytes;
+        while !rest.is_empty() {
+            rest = &rest[Encoded::checked(rest).ok()?.len()..];
+        }
+        let encoded = bytes.into();
+        Some(WriteList { encoded, start: 0 })
+    }
+
+    pub fn into_bytes(mut self) -> Vec<u8> {
+        self.encoded.drain(..self.start);
+        self.encoded
     }
 
     /// What the writes would take in the log.

@@ -253,7 +253,7 @@ impl LossCheck {
 
 /// What replaces an intent. Its commit's decision or its other writes may have been lost, so a client's
 /// key is withheld. Pages are left to the check of their collection.
-fn in_doubt(slot: Slot, current: Write) -> Write {
+pub fn in_doubt(slot: Slot, current: Write) -> Write {
     match current.kind {
         _ if current.key.starts_with(&hidden_tag(slot)) => current,
         Kind::Tombstone => Write {

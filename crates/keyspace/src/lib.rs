@@ -20,12 +20,14 @@
 //! | `contents` | reading and writing a whole value of any type |
 //! | `captured` | the same from a copy of a slot's entries, away from the log |
 //! | `glob` | the patterns that match keys and channels |
+//! | `borrowed` | the copies on which a request across slots runs |
 //! | `plan` | the order of writes that are too many for one record |
 //! | `ties` | which keys were written together |
 //! | `check` | finding the collections and transactions that an accepted loss has torn |
 
 #![warn(missing_docs)]
 
+pub mod borrowed;
 pub mod captured;
 pub mod check;
 pub mod collection;
@@ -42,6 +44,7 @@ mod reader;
 pub mod sorted_set;
 pub mod stream;
 pub mod string;
+mod summary;
 mod ties;
 mod tree;
 mod types;

@@ -3,7 +3,8 @@
 //! The job's thread borrows the log between the node's turns. It reserves a key in the same step in which
 //! it copies it, so all its copies stay true until it commits (rule: reserved-keys-stay).
 
-use crate::outcome::{Outcome, Stop};
+use crate::borrowed::Borrowed;
+use crate::outcome::{Cause, Outcome, Stop};
 use crate::reader::Reader;
 use bumpalo::Bump;
 use hashbrown::HashTable;
@@ -108,23 +109,52 @@ impl<'a> Copies<'a> {
         seed: u64,
         key: &'a [u8],
     ) -> Outcome<Option<Entry<'a>>> {
+        let arena = reader.effects.writes.bump();
+        // A page is reached only through its collection's key, which is written with every change.
+        let reserved = Some(key).filter(|it| !it.starts_with(&hidden_tag(reader.slot)));
+        self.find_or_make(seed, key, || {
+            loan.with_log(reserved, |log| {
+                Ok(reader.find(log, key)?.map(|it| copy(it, key, arena)))
+            })?
+        })
+    }
+
+    /// The same for a trade, which is held if it has yet to borrow the key.
+    #[inline(never)]
+    pub fn find_borrowed(
+        &mut self,
+        borrowed: &Borrowed,
+        reader: Reader<'_, 'a>,
+        seed: u64,
+        key: &'a [u8],
+    ) -> Outcome<Option<Entry<'a>>> {
+        self.find_or_make(seed, key, || {
+            let Some(entry) = borrowed.find(key) else {
+                reader.effects.awaited.push(key);
+                return Err(Stop::Held(reader.slot, Cause::Trading));
+            };
+            Ok(Some(copy(entry, key, reader.effects.writes.bump())))
+        })
+    }
+
+    fn find_or_make(
+        &mut self,
+        seed: u64,
+        key: &'a [u8],
+        make: impl FnOnce() -> Outcome<Option<&'a Entry<'a>>>,
+    ) -> Outcome<Option<Entry<'a>>> {
         let hash = SipHasher13::new_with_keys(seed, 0).hash(key);
         if let Some((_, _, copy)) = self.0.find(hash, |it| it.1 == key) {
             return Ok(copy.copied());
         }
-        let arena = reader.effects.writes.bump();
-        // A page is reached only through its collection's key, which is written with every change.
-        let reserved = Some(key).filter(|it| !it.starts_with(&hidden_tag(reader.slot)));
-        let copy = loan.with_log(reserved, |log| {
-            Ok(reader.find(log, key)?.map(|it| copy(it, key, arena)))
-        })??;
+        let copy = make()?;
         self.0.insert_unique(hash, (hash, key, copy), |it| it.0);
         Ok(copy.copied())
     }
 }
 
 /// `key` is the entry's.
-fn copy<'a>(entry: Entry, key: &'a [u8], arena: &'a Bump) -> &'a Entry<'a> {
+pub(crate) fn copy<'a>(entry: Entry, key: &'a [u8], arena: &'a Bump) -> &'a Entry<'a> {
     arena.alloc(Entry {
         slot: entry.slot,
         assignment: entry.assignment,

@@ -41,6 +41,10 @@ pub enum Cause {
     NotReady,
     /// The backups have yet to confirm the lease since the request arrived.
     Unconfirmed,
+    /// A request across slots has one of its keys.
+    Locked,
+    /// It is such a request, and waits for the other slots' owners.
+    Trading,
     /// The backups are behind.
     Backlog,
     /// The cleaner has yet to make room.

@@ -51,10 +51,9 @@ pub struct PageKey {
 
 impl PageKey {
     #[inline]
-    fn new(slot: Slot, purpose: u8, numbers: [u64; 2]) -> PageKey {
+    fn new(prefix: [u8; 4], numbers: [u64; 2]) -> PageKey {
         let (mut bytes, mut length) = ([0; 24], 4);
-        bytes[..3].copy_from_slice(&hidden_tag(slot));
-        bytes[3] = purpose;
+        bytes[..4].copy_from_slice(&prefix);
         for number in numbers {
             length += Varint::write(number, &mut bytes[length..]);
         }
@@ -63,6 +62,12 @@ impl PageKey {
             length: length as u8,
         }
     }
+}
+
+#[inline]
+fn prefix(slot: Slot, purpose: u8) -> [u8; 4] {
+    let [open, tag, close] = hidden_tag(slot);
+    [open, tag, close, purpose]
 }
 
 impl std::ops::Deref for PageKey {
@@ -107,11 +112,11 @@ impl Pages {
     }
 
     pub fn page_key(self, slot: Slot, number: u64) -> PageKey {
-        PageKey::new(slot, PAGE, [self.id, number])
+        PageKey::new(prefix(slot, PAGE), [self.id, number])
     }
 
     pub fn tally_key(self, slot: Slot, number: u64) -> PageKey {
-        PageKey::new(slot, TALLY, [self.id, number])
+        PageKey::new(prefix(slot, TALLY), [self.id, number])
     }
 
     /// Changes the sum by what this returns, if there is a sum.
@@ -205,7 +210,7 @@ impl Pages {
 
     #[inline]
     fn get<'log>(self, keys: &mut View<'_, 'log>, purpose: u8, number: u64) -> Outcome<&'log [u8]> {
-        let key = PageKey::new(keys.slot(), purpose, [self.id, number]);
+        let key = PageKey::new(keys.hidden_prefix(purpose), [self.id, number]);
         Ok(keys.page(&key)?.unwrap_or_default())
     }
 
@@ -216,7 +221,10 @@ impl Pages {
 
     #[inline]
     fn key<'a>(self, keys: &mut View<'a, '_>, purpose: u8, number: u64) -> &'a [u8] {
-        keys.keep(&PageKey::new(keys.slot(), purpose, [self.id, number]))
+        keys.keep(&PageKey::new(
+            keys.hidden_prefix(purpose),
+            [self.id, number],
+        ))
     }
 
     fn anchor_key<'a>(self, keys: &mut View<'a, '_>) -> &'a [u8] {

@@ -22,6 +22,9 @@ impl<'a> Reader<'_, 'a> {
     /// Also notes what the reply must wait for.
     #[inline]
     pub fn find<'l>(&mut self, log: &'l Log, key: &'a [u8]) -> Outcome<Option<Entry<'l>>> {
+        if log.locks.forbid(key, false) {
+            return Err(Stop::Held(self.slot, Cause::Locked));
+        }
         let mut entry = self.settled_entry(log, key)?;
         if let Some(intent) = entry.as_ref().and_then(Intent::of) {
             entry = Some(self.current_version(log, intent)?);
@@ -88,6 +91,9 @@ impl<'a> Reader<'_, 'a> {
             true => log.get(self.slot, key),
             false => self.find(log, key)?,
         };
+        if decision.is_some_and(|it| it.kind == Kind::Promise) && !Mutant::ReadPastPromise.is_on() {
+            return Err(Stop::Held(self.slot, Cause::Locked));
+        }
         Ok(intent.current(decision.is_some_and(|it| it.kind == Kind::Decision)))
     }
 }

@@ -3,6 +3,9 @@
 //! A view changes nothing in the log. It notes the newest entry that was looked at, which the reply
 //! must wait for, and collects the writes, which become one record or are dropped together.
 
+pub use crate::summary::Summary;
+
+use crate::borrowed::{self, Borrowed};
 use crate::loan::{self, Copies, Loan};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
 use crate::plan::{Plan, Sizes};
@@ -20,6 +23,7 @@ use scatterback_workers as workers;
 use siphasher::sip::SipHasher13;
 use std::cell::Cell;
 use std::mem::ManuallyDrop;
+use std::sync::Arc;
 
 /// Work is counted in bytes copied. Finding an entry that is in no cache is like copying this many.
 pub const LOOKUP_WORK: usize = 2048;
@@ -105,22 +109,7 @@ pub struct View<'a: 'log, 'log> {
 enum Source<'a, 'log> {
     Log(&'log Log),
     Loan(Box<(Loan, Copies<'a>)>),
-}
-
-/// A job's [`Effects`] other than its writes, away from its thread.
-pub struct Summary {
-    /// See [`Effects::only_removes`].
-    pub only_removes: bool,
-    /// See [`View::has_used_time`].
-    pub has_used_time: bool,
-    /// See [`Effects::work`].
-    pub work: usize,
-    only_expiries: Option<u64>,
-    newest_seen: Seq,
-    first_expiry_ms: Option<u64>,
-    awaited: Vec<Vec<u8>>,
-    /// Hits, misses and expired keys.
-    counts: [u32; 3],
+    Borrowed(Box<(Arc<Borrowed>, Copies<'a>)>),
 }
 
 /// Whether the keys that a request writes must survive a loss together.
@@ -196,6 +185,25 @@ impl<'a, 'log> View<'a, 'log> {
             deadline: Deadline::Asking(workers::must_stop),
             ..View::of(source, slot, final_above, wall_ms, seed, arena)
         }
+    }
+
+    /// A view like `home`, but of keys in any slots.
+    pub fn across(home: &Self, copies: Arc<Borrowed>) -> Self {
+        let source = Source::Borrowed(Box::new((copies, Copies::default())));
+        let mut it = View::of(source, home.slot, None, home.wall_ms, home.seed, home.arena);
+        (it.may_tie, it.may_chunk, it.deadline) = (home.may_tie, home.may_chunk, home.deadline);
+        (it.work_max, it.bytes_max) = (home.work_max, home.bytes_max);
+        it
+    }
+
+    /// Whether it was made by [`Self::across`].
+    pub fn is_across(&self) -> bool {
+        matches!(self.source, Source::Borrowed(_))
+    }
+
+    /// What it has written so far.
+    pub fn writes(&self) -> &[Write<'a>] {
+        &self.effects.writes
     }
 
     #[inline]
@@ -363,7 +371,7 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// Whether a key may not be back yet, so that it pays to ask for many at once.
     pub fn is_recovering(&self) -> bool {
-        self.final_above.is_some()
+        self.final_above.is_some() || self.is_across()
     }
 
     /// Visits each item, and goes on after one that holds the request. So a recovery is asked for
@@ -510,7 +518,10 @@ impl<'a, 'log> View<'a, 'log> {
     /// Begins the key of an entry that is ours and not a client's.
     #[inline]
     pub fn hidden_prefix(&self, purpose: u8) -> [u8; 4] {
-        let [open, tag, close] = hidden_tag(self.slot);
+        let [open, tag, close] = match self.is_across() {
+            true => borrowed::MARK,
+            false => hidden_tag(self.slot),
+        };
         [open, tag, close, purpose]
     }
 
@@ -525,6 +536,7 @@ impl<'a, 'log> View<'a, 'log> {
         match &mut self.source {
             Source::Log(log) => Seq(log.last_seq().0 + 1 + self.effects.writes.len() as u64),
             Source::Loan(loan) => loan.0.take_id(),
+            Source::Borrowed(it) => Seq(it.0.first_new_alias() + self.effects.writes.len() as u64),
         }
     }
 
@@ -558,7 +570,7 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// Refuses the request if it has had its processor time, and then so does every later charge.
     pub fn check_deadline(&mut self) -> Outcome {
-        if let Source::Loan(_) = self.source {
+        if !matches!(self.source, Source::Log(_)) {
             workers::note_bytes(self.arena.allocated_bytes() - self.arena.chunk_capacity());
         }
         if self.deadline.has_passed() {
@@ -613,7 +625,7 @@ impl<'a, 'log> View<'a, 'log> {
     pub(crate) fn record_bytes_max(&self) -> usize {
         match self.source {
             Source::Log(log) => log.record_bytes_max(),
-            Source::Loan(_) => self.bytes_max,
+            Source::Loan(_) | Source::Borrowed(_) => self.bytes_max,
         }
     }
 
@@ -627,6 +639,7 @@ impl<'a, 'log> View<'a, 'log> {
         match &self.source {
             Source::Log(log) => log.assignment(self.slot),
             Source::Loan(loan) => loan.0.terms.assignment,
+            Source::Borrowed(_) => None,
         }
     }
 
@@ -659,6 +672,7 @@ impl<'a, 'log> View<'a, 'log> {
         match &self.source {
             Source::Log(log) => log.value_bytes_max(),
             Source::Loan(loan) => loan.0.value_bytes_max,
+            Source::Borrowed(it) => it.0.value_bytes_max,
         }
     }
 
@@ -685,8 +699,12 @@ impl<'a, 'log> View<'a, 'log> {
         let (loan, writes) = (&source.0, &mut self.effects.writes);
         let mut has_intent = false;
         for write in (writes.iter()).filter(|it| !it.key.starts_with(&hidden_tag(self.slot))) {
-            has_intent |=
-                loan.with_log(Some(write.key), |log| log.is_intent(self.slot, write.key))?;
+            has_intent |= loan.with_log(Some(write.key), |log| {
+                match log.locks.forbid(write.key, true) {
+                    true => Err(Stop::Held(self.slot, Cause::Locked)),
+                    false => Ok(log.is_intent(self.slot, write.key)),
+                }
+            })??;
         }
         let may_tie = self.may_tie && self.togetherness == Togetherness::Needed;
         let is_quick = writes.len() + self.inherited.len() <= TIED_IN_LOG_MAX;
@@ -761,6 +779,7 @@ impl<'a, 'log> View<'a, 'log> {
         let gap = match &self.source {
             Source::Log(log) => log.gap(self.slot),
             Source::Loan(loan) => loan.0.terms.gap,
+            Source::Borrowed(_) => None,
         };
         let Some(gap) = gap else {
             return Ok(());
@@ -816,6 +835,7 @@ impl<'a, 'log> View<'a, 'log> {
         let entry = match &mut self.source {
             Source::Log(log) => reader.find(log, key)?,
             Source::Loan(it) => it.1.find(&it.0, reader, self.seed, key)?,
+            Source::Borrowed(it) => it.1.find_borrowed(&it.0, reader, self.seed, key)?,
         };
         match entry.map_or(Ties::None, |entry| entry.ties) {
             Ties::None => {}

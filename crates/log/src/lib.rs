@@ -25,6 +25,7 @@
 //! | `cleaner` | compaction of memory, merging on disk, and the choice of victims |
 //! | `sweeper` | finding expired keys, and dropping tombstones |
 //! | `observers` | snapshots of a slot, orphaned collections, and the indexes of receipts and commits |
+//! | `locks` | the keys that are lent to requests across slots |
 //! | `reservations` | the keys that long requests are using |
 //! | `turn` | the time limit on one step of background work |
 
@@ -34,6 +35,7 @@ mod cleaner;
 mod disk_log;
 #[cfg(test)]
 mod fixture;
+mod locks;
 mod log;
 mod memory;
 mod observers;
@@ -46,6 +48,7 @@ mod tail;
 mod turn;
 
 pub use disk_log::{Revision, RevisionId, SideBuffer};
+pub use locks::Locks;
 pub use log::{Config, Gap, Log, Prefix, RunningCommit};
 pub use memory::{AppendError, Usage};
 pub use observers::{CaptureStep, OrphanCandidate, OrphanCandidates, ReceiptCursor, decision_key};

@@ -16,6 +16,7 @@ use scatterback_commands::next_map::MapWaiters;
 use scatterback_commands::session::{Origin, Session};
 use scatterback_commands::shared::{Census, Config, Shared};
 use scatterback_commands::sweeper::{self, Sweeper};
+use scatterback_commands::trades;
 use scatterback_commands::{Access, Conditions, Host};
 use scatterback_keyspace::view::LOOKUP_WORK;
 use scatterback_probes::Mark;
@@ -23,6 +24,7 @@ use scatterback_protocol::late::Sighting;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::message::Heirs;
 use scatterback_protocol::pubsub::PubSubMessage;
+use scatterback_protocol::trade::TradeMessage;
 use scatterback_protocol::{Addr, Clock, Slot, Time};
 use scatterback_pubsub::{Peers, Scope, Subscribed};
 use scatterback_resp::parser::Parser;
@@ -145,7 +147,10 @@ impl Clients {
             self.schedule(client);
         }
         wake = wake.min(jobs::poll(clock.now, host, &mut self.shared));
-        while let Some(client) = self.shared.jobs.next_woken() {
+        wake = wake.min(trades::poll(clock.now, host, &mut self.shared));
+        while let Some(client) =
+            (self.shared.jobs.next_woken()).or_else(|| self.shared.trades.woken.pop())
+        {
             if self.scheduler.held_until(client).is_some() {
                 self.shared.waiters.offer_reserved(client);
                 self.scheduler.schedule(client);
@@ -200,10 +205,16 @@ impl Clients {
         self.wake_subscribing();
     }
 
+    /// Takes in what another master says about a request across slots.
+    pub fn hear_of_trades(&mut self, messages: Vec<TradeMessage>, now: Time) {
+        self.has_news = true;
+        self.shared.trades.hear(messages, now);
+    }
+
     /// Tells other nodes of this one's subscribers and messages. Returns when to be called again.
     pub fn tell(&mut self, peers: &mut Peers) -> Time {
         let wake = self.shared.pubsub.poll(peers);
-        if self.release_delivered() | self.wake_subscribing() {
+        if self.release_delivered() | self.wake_subscribing() | self.shared.trades.tell(peers) {
             peers.now
         } else {
             wake

@@ -35,7 +35,7 @@ pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Opti
         _ => since + HOLD_MAX,
     };
     (now < deadline).then(|| match cause {
-        Cause::Cleaner | Cause::Late | Cause::Kept | Cause::OldMap => now + POLL,
+        Cause::Cleaner | Cause::Late | Cause::Kept | Cause::OldMap | Cause::Locked => now + POLL,
         Cause::OwnJob | Cause::Reserved if session.has_hung_up => now + JOB_PATIENCE,
         _ => deadline,
     })

@@ -35,6 +35,7 @@ pub mod store;
 pub mod takeover;
 pub mod time;
 mod timeouts;
+pub mod trade;
 
 pub use average::{Average, Peak};
 pub use build::Build;

@@ -18,6 +18,7 @@ use crate::pubsub::PubSubMessage;
 use crate::pulse::PulseMessage;
 use crate::segment::{DurableMark, Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo, Size};
 use crate::takeover::{Chunk, DirectoryRuns, MigrationChunk, Pull, Read, TakeoverReport, Ticket};
+use crate::trade::TradeMessage;
 use crate::{Addr, AssignmentId, Build, FeatureLevel, LogId, NodeId, SegmentId, Slot, blob};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
@@ -212,6 +213,8 @@ pub enum ToNode {
         #[cbor(n(2), default)]
         is_split: bool,
     },
+    #[n(46)]
+    Trade(#[n(0)] Vec<TradeMessage>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -861,6 +864,11 @@ impl Message {
             Message::Master(ToMaster::Chunk(_) | ToMaster::MigrationChunk(_))
             | Message::PubSub(PubSubMessage::Deliver { .. })
             | Message::Backup(ToBackup::Fetched { .. }) => Lane::Bulk,
+            Message::Node(ToNode::Trade(it))
+                if it.iter().map(TradeMessage::bytes).sum::<usize>() > URGENT_BYTES_MAX =>
+            {
+                Lane::Bulk
+            }
             _ => Lane::Urgent,
         }
     }

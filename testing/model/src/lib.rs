@@ -21,4 +21,5 @@ pub mod late;
 pub mod leases;
 pub mod quorum;
 pub mod recording;
+pub mod trades;
 pub mod woken;

@@ -349,6 +349,18 @@ listed_enum! {
         DropDecisionEarly,
         /// The pages that a running commit writes ahead are swept (rule: one-record-decides).
         SweepWrittenAhead,
+        /// A participant votes although its keys were taken back (rule: trades-lock-first).
+        VoteWithoutLoan,
+        /// A participant votes before its promise is saved (rule: trades-lock-first).
+        VoteBeforeSaved,
+        /// A home tells of a verdict that is not saved (rule: trades-lock-first).
+        TellCommitBeforeSaved,
+        /// A home deletes a verdict once it has sent it (rule: trades-lock-first).
+        ForgetVerdictEarly,
+        /// A home calls a trade aborted that is still running (rule: trades-lock-first).
+        RunningCountsAsAborted,
+        /// A reader takes a promised intent to be undecided (rule: trades-lock-first).
+        ReadPastPromise,
         /// Large collections are served unchecked after an accepted loss.
         KeepTornCollections,
         /// Part of a log is given up before all of its new owners have heard of that.

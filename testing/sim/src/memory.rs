@@ -48,7 +48,9 @@ impl MemoryAudit {
                         "that has expired"
                     }
                     Kind::Page | Kind::Anchor if !has_collection => "of a collection that is gone",
-                    Kind::Intent | Kind::Decision => "of a commit that has ended",
+                    Kind::Intent | Kind::Decision | Kind::Promise | Kind::Verdict => {
+                        "of a commit that has ended"
+                    }
                     _ => continue,
                 };
                 let key = entry.key.escape_ascii();

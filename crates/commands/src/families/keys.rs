@@ -4,6 +4,7 @@ use crate::arguments::{Keyword, integer};
 use crate::outcome::{Outcome, SYNTAX, error};
 use crate::request::Call;
 use scatterback_keyspace::collection::{Collection, Type};
+use scatterback_protocol::Slot;
 
 pub fn del(call: &mut Call) -> Outcome {
     let mut deleted = 0;
@@ -84,6 +85,12 @@ fn move_value(call: &mut Call, overwrite: bool) -> Outcome<bool> {
         return Ok(false);
     }
     if let Some(collection) = Collection::of_value(&mut call.keys, from, value)? {
+        // Pages cannot change their slot.
+        if call.keys.is_across() && Slot::of(from) != Slot::of(to) {
+            collection.copy_to(&mut call.keys, to)?;
+            call.keys.delete(from);
+            return Ok(true);
+        }
         collection.note_renamed(&mut call.keys, to);
     }
     call.keys.pass_ties(from, to);

@@ -31,6 +31,10 @@ fn run(request: &mut Request) -> Outcome {
         return transactions::execute(request, Some(id));
     }
     transactions::forbid_in_transaction(request)?;
+    if command.name().as_str() == "across" {
+        let id = parse_id(request)?;
+        return crate::trades::run(request, args, Some(id));
+    }
     let (id, slot) = (parse_id(request)?, command.slot(args)?);
     // A script may name no key, and a command whose number of keys is malformed reports that
     // itself.

@@ -8,10 +8,12 @@ use crate::arguments::{Args, Keyword, integer, unknown_subcommand};
 use crate::jobs::Jobs;
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error, refused, wrong_arity};
 use crate::request::Call;
+use crate::request::RESERVED_NAME;
 use crate::script_cache::{Compiled, Origin, ScriptCache};
 use crate::table::Command;
 use crate::users::Role;
 use crate::view::STEP_WORK;
+use scatterback_keyspace::borrowed::MARK;
 use scatterback_lua::{Answer, Invocation, Server};
 use scatterback_probes::{Mark, Mutant};
 
@@ -249,7 +251,13 @@ impl Gateway<'_, '_, '_> {
                 "NOPERM the user has no permissions to run this command from a script",
             ));
         }
-        let needed = command.slot(args).map_err(|_| OTHER_SLOT)?;
+        let needed = match self.call.keys.is_across() {
+            true if command.keys_in(args).any(|it| it.starts_with(&MARK)) => {
+                return Err(RESERVED_NAME);
+            }
+            true => self.call.slot,
+            false => command.slot(args).map_err(|_| OTHER_SLOT)?,
+        };
         let is_once = self.call.names_no_key && self.call.first_sent_ms.is_some();
         let seeks_slot = is_once && self.call.slot.is_none();
         if seeks_slot {

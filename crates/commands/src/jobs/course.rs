@@ -390,6 +390,12 @@ impl Job {
                 request.shared.jobs.counts.repeated += 1;
                 request.shared.jobs.end_run(self, request.host.log());
             }
+            // That trade may be waiting for its keys.
+            (Err(Stop::Held(_, Cause::Locked)), _) => {
+                request.shared.jobs.counts.repeated += 1;
+                request.shared.jobs.end_run(self, request.host.log());
+                request.session.job = None;
+            }
             (Err(stop @ (Stop::Unfinished | Stop::Held(_, Cause::NotReady))), Err(_)) => {
                 // Nothing would announce the keys that have come back while it ran.
                 if self.slot.and_then(|slot| replay_of(slot, request.host)) != run.replay {

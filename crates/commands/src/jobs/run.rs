@@ -156,7 +156,7 @@ impl Brief {
             in_receipt,
             summary,
             publications,
-            named: written.into_named(),
+            named: written.take_named(),
             stats,
         };
         Report {

@@ -49,8 +49,8 @@ impl RunningCommit {
     }
 
     /// Adds the intent for a write to a record. `before` is what the key has now, which is no intent.
-    pub fn stage(&self, before: Option<Entry>, after: Write, record: &mut WriteList) {
-        let before = before.map_or(Write::tombstone(after.key), Write::from);
+    pub fn stage(&self, before: Option<Write>, after: Write, record: &mut WriteList) {
+        let before = before.unwrap_or(Write::tombstone(after.key));
         assert_ne!(before.kind, Kind::Intent, "intents are never nested");
         let value = Intent::encode(self.id(), [before, after]);
         let intent = Write {
@@ -198,6 +198,23 @@ impl Log {
         appended.inspect(|&seq| self.observers.commits.last_write = seq)
     }
 
+    /// The slots and ids of the commits that wait for another slot's verdict.
+    pub fn promises(&self, slots: SlotRange) -> impl Iterator<Item = (Slot, u64)> {
+        let commits = self.observers.commits.within(slots);
+        commits.filter(|it| it.1.is_promised).map(|it| *it.0)
+    }
+
+    /// The slots and keys of all verdicts.
+    pub fn verdicts(&self) -> impl Iterator<Item = &(Slot, Vec<u8>)> {
+        self.observers.commits.verdicts.iter()
+    }
+
+    /// Whether there are any promises or verdicts.
+    #[inline]
+    pub fn has_trades(&self) -> bool {
+        self.promises(SlotRange::ALL).next().is_some() || self.verdicts().next().is_some()
+    }
+
     /// Whether any commit in these slots is running, or has not been tidied up after.
     pub fn has_commits(&self, slots: SlotRange) -> bool {
         self.observers.commits.within(slots).next().is_some()
@@ -214,6 +231,19 @@ impl Log {
         first.map_or(Ok(WriteList::default()), |commit| self.tidy(commit, amend))
     }
 
+    /// The same for all of one commit, whose intents came in one record, and whose verdict is lost.
+    pub fn give_up_promise(
+        &mut self,
+        slot: Slot,
+        id: u64,
+        amend: fn(Slot, Write) -> Write,
+    ) -> Result<(), AppendError> {
+        while self.observers.commits.all.contains_key(&(slot, id)) {
+            self.tidy((slot, id), amend)?;
+        }
+        Ok(())
+    }
+
     /// Returns whether there is more to do at once.
     pub(super) fn tidy_turn(&mut self) -> bool {
         let commits = &self.observers.commits;
@@ -225,7 +255,10 @@ impl Log {
             let is_replaying = self.store.index().state(slot) == Some(SlotState::Replaying);
             (!is_replaying || Mutant::TidyDuringReplay.is_on()) && self.gap(slot).is_none()
         };
-        let mut ended = commits.all.iter().filter(|(_, it)| !it.is_running());
+        let mut ended = commits
+            .all
+            .iter()
+            .filter(|(_, it)| !it.is_running() && !it.is_promised);
         let next = ended.find(|&(&(slot, _), _)| is_whole(slot));
         (next.map(|(&commit, _)| commit)).is_some_and(|it| self.tidy(it, |_, write| write).is_ok())
     }
@@ -261,7 +294,7 @@ impl Log {
             }
             left -= 1;
         }
-        if is_done && traces.is_decided {
+        if is_done && (traces.is_decided || traces.is_promised) {
             record.push(Write::tombstone(&decision_key(slot, id)));
         } else if !is_done && !traces.is_decided {
             Mark::CommitUndone.hit();

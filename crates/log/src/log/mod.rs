@@ -53,6 +53,8 @@ pub enum Gap {
 pub struct Log {
     /// The log itself only keeps these keys from expiring.
     pub reservations: Reservations,
+    /// The log itself takes no notice of these.
+    pub locks: crate::Locks,
     store: Store,
     tail: Tail,
     /// See [`Log::forbid_writes`].
@@ -75,6 +77,7 @@ impl Log {
     /// An empty log without slots. It takes memory only as it fills.
     pub fn new(config: Config) -> Log {
         Log {
+            locks: Default::default(),
             reservations: Reservations::new(config.hash_seed),
             store: Store::new(config),
             tail: Tail::default(),

@@ -49,6 +49,7 @@ impl Prefix {
         }
         log.observers.orphans.forget_origins();
         log.observers.commits.end_all();
+        log.locks = Default::default();
         log.forget_settled();
 
         let unsaved = log.tail.abandon_unsaved(&mut log.store);

@@ -7,7 +7,7 @@ use crate::store::{KeyHash, Observer, hidden_tag};
 use scatterback_format::entry::{Encoded, Entry, Kind};
 use scatterback_format::intent::Intent;
 use scatterback_protocol::{Seq, Slot, SlotRange};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Weak;
 
 /// A commit's slot and id.
@@ -24,6 +24,8 @@ pub fn decision_key(slot: Slot, commit: u64) -> [u8; 12] {
 #[derive(Default)]
 pub(crate) struct Commits {
     pub all: BTreeMap<CommitKey, Traces>,
+    /// The slots and keys of all verdicts.
+    pub verdicts: BTreeSet<(Slot, Vec<u8>)>,
     /// The last record that any commit has staged, or that has tidied up after one.
     pub last_write: Seq,
     pub are_disks_full: bool,
@@ -38,6 +40,8 @@ pub(crate) struct Traces {
     /// How many of its intents are clients' keys before it is decided, and after.
     keys: [u64; 2],
     pub is_decided: bool,
+    /// Another slot's owner decides it, and has yet to say how.
+    pub is_promised: bool,
     /// Alive for as long as it may yet be decided.
     pub runner: Weak<()>,
     /// The ids, in order, of the collections that it writes ahead.
@@ -79,6 +83,7 @@ impl Commits {
     }
 
     pub fn forget_slot(&mut self, slot: Slot) {
+        self.verdicts.retain(|it| it.0 != slot);
         let of_slot = (slot, 0)..=(slot, u64::MAX);
         self.all.extract_if(of_slot, |_, _| true).for_each(drop);
     }
@@ -94,9 +99,21 @@ impl Commits {
             for (count, version) in traces.keys.iter_mut().zip(intent.versions) {
                 *count = count.strict_add_signed(change * i64::from(version.kind.is_key()));
             }
-        } else if let (Kind::Decision, Some(&id)) = (entry.kind, entry.key.last_chunk()) {
+        } else if entry.kind == Kind::Verdict {
+            match arrival {
+                Some(_) => self.verdicts.insert((entry.slot, entry.key.into())),
+                None => self.verdicts.remove(&(entry.slot, entry.key.into())),
+            };
+        } else if let Some(&id) = entry
+            .key
+            .last_chunk()
+            .filter(|_| entry.kind != Kind::Intent)
+        {
             let traces = self.all.entry((entry.slot, u64::from_le_bytes(id)));
-            traces.or_default().is_decided = arrival.is_some();
+            match entry.kind {
+                Kind::Promise => traces.or_default().is_promised = arrival.is_some(),
+                _ => traces.or_default().is_decided = arrival.is_some(),
+            }
         }
     }
 }
@@ -110,7 +127,12 @@ impl Traces {
 impl Observer for Commits {
     #[inline]
     fn observe(&mut self, key: KeyHash, old: Option<Encoded>, new: Encoded) {
-        let is_ours = |entry: &Encoded| matches!(entry.kind(), Kind::Intent | Kind::Decision);
+        let is_ours = |entry: &Encoded| {
+            matches!(
+                entry.kind(),
+                Kind::Intent | Kind::Decision | Kind::Promise | Kind::Verdict
+            )
+        };
         if let Some(old) = old.filter(is_ours) {
             self.count(old.decode(), None);
         }

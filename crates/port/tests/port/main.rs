@@ -30,6 +30,7 @@ mod sums;
 mod sweeping;
 mod time_limit;
 mod torn;
+mod trades;
 mod transactions;
 
 /// `REWRITE=1` brings the file up to date.

@@ -15,7 +15,8 @@ use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToNode, decode, encode};
 use scatterback_protocol::segment::{Digest, SegmentInfo};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
-use scatterback_protocol::{AssignmentId, FeatureLevels, LogId, SegmentId, Seq};
+use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
+use scatterback_protocol::{AssignmentId, FeatureLevels, LogId, SegmentId, Seq, Slot};
 use scatterback_sim::{Setup, run_script, storms};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -86,6 +87,54 @@ fn rare_messages() -> Vec<Message> {
     ]
 }
 
+/// No seed runs requests across slots.
+fn trade_messages() -> impl Iterator<Item = Message> {
+    use TradeStep::*;
+    let (log, slot, bytes) = (LogId(7), Slot::at(8), || vec![1, 2].into());
+    let (trade, loan) = (
+        TradeId {
+            began_ms: 1,
+            log,
+            number: 2,
+            home: Slot::at(3),
+        },
+        (log, 4),
+    );
+    let steps = [
+        Borrow {
+            round: 1,
+            keys: bytes(),
+            may_write: true,
+            life_ms: 2,
+        },
+        Lent {
+            round: 1,
+            loan,
+            entries: bytes(),
+            marks: vec![2],
+        },
+        Prepare {
+            loan,
+            writes: bytes(),
+            named: bytes(),
+            writer: 1,
+            overdue_ns: Some(2),
+            only_removes: true,
+            age_ns: 3,
+        },
+        Yes,
+        No(Some("why".into())),
+        Ask,
+        Commit,
+        Abort,
+        Done,
+        Unknown,
+    ];
+    steps
+        .into_iter()
+        .map(move |step| ToNode::Trade(vec![TradeMessage { trade, slot, step }]).into())
+}
+
 /// Only the releases from [`OLDEST_PEER`] on have to understand this build. But a store may keep a
 /// record of any.
 #[test]
@@ -138,6 +187,7 @@ fn this_builds_samples_serve_as_fixtures() {
     rare_messages()
         .iter()
         .for_each(|message| samples.offer_message(message));
+    trade_messages().for_each(|message| samples.offer_message(&message));
     for kind in ["message", "map", "digest", "figures", "record"] {
         assert!(
             samples.lines.iter().any(|line| line.starts_with(kind)),

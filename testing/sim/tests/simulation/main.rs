@@ -44,6 +44,7 @@ mod slow_links;
 mod stage;
 mod stranded;
 mod torn;
+mod trades;
 mod trust;
 mod upgrades;
 mod walks;

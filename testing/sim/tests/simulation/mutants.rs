@@ -5,7 +5,7 @@ use crate::stage::{threads, try_play, without_spares};
 use crate::{
     clocks, commits, ends, events, exits, handovers, hidden_pauses, jobs, juries, late, limits,
     losses, messages, old_stores, on_demand, pulses, racks, room, second_ends, stranded, torn,
-    woken,
+    trades, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -142,6 +142,14 @@ fn script(mutant: Mutant) -> Option<Script> {
         ExpireReserved => return Some((jobs::setup, jobs::key_expires_under_a_job)),
         UnfetchedDecisionIsAbsent | TidyDuringReplay | DropDecisionEarly | SweepWrittenAhead => {
             return Some((commits::setup, commits::master_dies_at_each_step));
+        }
+        VoteWithoutLoan
+        | VoteBeforeSaved
+        | TellCommitBeforeSaved
+        | ForgetVerdictEarly
+        | RunningCountsAsAborted
+        | ReadPastPromise => {
+            return Some((trades::setup, trades::players_pay_each_other_amid_faults));
         }
         KeepTornCollections => torn::collection_is_torn,
         ServeTornTransactions => torn::transactions_are_scattered_and_torn,

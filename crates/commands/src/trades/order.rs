@@ -1,0 +1,83 @@
+//! `ACROSS home-slot [WATCHED key token ...] CALL command ... | EXEC [count command ...] ...`
+
+use crate::arguments::{Args, Keyword, integer};
+use crate::outcome::{Outcome, SYNTAX, refused};
+use crate::request::Call;
+use crate::table::Command;
+use crate::users::Role;
+use scatterback_protocol::Slot;
+
+/// What a trade is to do.
+pub struct Order<'a> {
+    pub home: Slot,
+    /// A token is the key's mark, and in its lowest bit whether the key existed.
+    pub watched: Vec<(&'a [u8], u64)>,
+    commands: Vec<(&'static Command, Args<'a>)>,
+    is_transaction: bool,
+}
+
+impl<'a> Order<'a> {
+    pub fn parse(args: Args<'a>, role: Option<Role>) -> Outcome<Order<'a>> {
+        let home = u16::try_from(integer(args[1])?)
+            .ok()
+            .and_then(|it| it.try_into().ok());
+        let (mut rest, mut watched, mut all) = (&args[2..], Vec::new(), Vec::new());
+        let is_transaction = loop {
+            match (
+                Keyword::new(rest.split_off_first().ok_or(SYNTAX)?).as_str(),
+                rest,
+            ) {
+                ("watched", [key, token, more @ ..]) => {
+                    watched.push((*key, integer(token)? as u64));
+                    rest = more;
+                }
+                ("call", [_, ..]) => break false,
+                ("exec", _) => break true,
+                _ => return Err(SYNTAX),
+            }
+        };
+        while is_transaction && let Some(count) = rest.split_off_first() {
+            let count = usize::try_from(integer(count)?).ok().filter(|&it| it > 0);
+            all.push(count.and_then(|it| rest.split_off(..it)).ok_or(SYNTAX)?);
+        }
+        all.extend((!is_transaction).then_some(rest));
+        let find = |args| match Command::find(args)? {
+            it if !it.fits_transaction() => Err(refused("ERR ACROSS takes only commands on keys")),
+            it if it.role_needed(args) > role => {
+                Err(refused("NOPERM the user may not run this command"))
+            }
+            it => Ok((it, args)),
+        };
+        Ok(Order {
+            home: home.ok_or(SYNTAX)?,
+            watched,
+            commands: all.into_iter().map(find).collect::<Outcome<_>>()?,
+            is_transaction,
+        })
+    }
+
+    /// A script may touch others too.
+    pub fn keys(&self) -> impl Iterator<Item = &'a [u8]> {
+        let named = self.commands.iter().flat_map(|(it, args)| it.keys_in(args));
+        named.chain(self.watched.iter().map(|it| it.0))
+    }
+
+    pub fn writes(&self) -> bool {
+        self.commands.iter().any(|it| it.0.writes)
+    }
+
+    /// Writes the whole reply. `mark_of` gives a watched key's mark as it is now.
+    pub fn run(&self, call: &mut Call<'a, '_>, mark_of: impl Fn(&[u8]) -> Option<u64>) -> Outcome {
+        for &(key, token) in &self.watched {
+            let exists = call.keys.get(key)?.is_some();
+            if mark_of(key).map(|it| it | u64::from(exists)) != Some(token) {
+                call.reply.null_array();
+                return Ok(());
+            }
+        }
+        if self.is_transaction {
+            call.reply.array(self.commands.len());
+        }
+        (self.commands.iter()).try_for_each(|&(command, args)| call.run(command, args))
+    }
+}

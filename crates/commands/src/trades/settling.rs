@@ -1,0 +1,197 @@
+//! Brings a trade's outcome to its participants. All of it goes by what is in the log, so whoever owns a slot
+//! carries on with its promises and verdicts.
+
+use super::{TIME_FOR_EACH, Trades};
+use crate::commit::{announce, settled};
+use crate::host::{Access, Host, Writes};
+use crate::shared::Shared;
+use scatterback_keyspace::check::in_doubt;
+use scatterback_log::{Gap, Kind, Log, Write, decision_key, hidden_tag};
+use scatterback_probes::Mutant;
+use scatterback_protocol::message::{decode, encode};
+use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
+use scatterback_protocol::{Seq, Slot, SlotRange, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// After this long without an answer, a participant asks and a home tells again.
+const PAUSE: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct Doubts {
+    /// By their slots and commits: since when each is known to be there, and when to ask about it.
+    promises: BTreeMap<(Slot, u64), (Time, Time)>,
+    /// By their keys: the participants that have yet to save it, and when to tell them.
+    verdicts: BTreeMap<Vec<u8>, (BTreeSet<Slot>, Time)>,
+}
+
+/// The value of a verdict is the list of the slots that have promised.
+pub fn verdict_key(trade: TradeId) -> Vec<u8> {
+    [&hidden_tag(trade.home)[..], b"v", &encode(&trade)].concat()
+}
+
+impl Doubts {
+    pub fn is_empty(&self) -> bool {
+        self.promises.is_empty() && self.verdicts.is_empty()
+    }
+
+    pub fn add(&mut self, slot: Slot, commit: u64, now: Time, ask_at: Time) {
+        self.promises.insert((slot, commit), (now, ask_at));
+    }
+
+    pub fn has_any(&self, slot: Slot, before: Time) -> bool {
+        (self.promises.range((slot, 0)..=(slot, u64::MAX))).any(|(_, &(since, _))| since <= before)
+    }
+
+    pub fn note_done(&mut self, message: &TradeMessage) {
+        if let Some((left, due)) = self.verdicts.get_mut(&verdict_key(message.trade)) {
+            left.remove(&message.slot);
+            *due = if left.is_empty() { Time(0) } else { *due };
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, host: &mut dyn Host, out: &mut Vec<TradeMessage>) {
+        let is_served = |host: &dyn Host, slot| {
+            matches!(host.access(slot), Access::Open | Access::Restoring { .. })
+        };
+        let known = std::mem::take(&mut self.promises);
+        for place @ (slot, commit) in Vec::from_iter(host.log().promises(SlotRange::ALL)) {
+            let (since, mut due) = known.get(&place).copied().unwrap_or_default();
+            if due <= now && is_served(host, slot) {
+                let ask = |trade| TradeMessage {
+                    trade,
+                    slot,
+                    step: TradeStep::Ask,
+                };
+                out.extend(promised_to(host.log(), slot, commit).map(ask));
+                due = now + PAUSE;
+            }
+            self.promises.insert(place, (since, due));
+        }
+        let mut known = std::mem::take(&mut self.verdicts);
+        for (home, key) in Vec::from_iter(host.log().verdicts().cloned()) {
+            let listed = || decode(host.log().get(home, &key)?.value).ok();
+            let Some((left, mut due)) = known.remove(&key).or_else(|| Some(({ listed }()?, now)))
+            else {
+                continue;
+            };
+            let may_tell = |host: &mut dyn Host| {
+                is_served(host, home)
+                    && (!host.log().is_unsaved(home, &key) || Mutant::TellCommitBeforeSaved.is_on())
+            };
+            if due <= now
+                && may_tell(host)
+                && let Ok(trade) = decode(&key[4..])
+            {
+                let step = || TradeStep::Commit;
+                out.extend(left.iter().map(|&slot| TradeMessage {
+                    trade,
+                    slot,
+                    step: step(),
+                }));
+                if (left.is_empty() || Mutant::ForgetVerdictEarly.is_on()) && takes_removals(host) {
+                    // If the log has no room for this now, it is tried again.
+                    _ = host.log().append_removal(home, &[Write::tombstone(&key)]);
+                }
+                due = now + PAUSE + TIME_FOR_EACH * left.len() as u32;
+            }
+            self.verdicts.insert(key, (left, due));
+        }
+    }
+}
+
+/// A trade that has no verdict can get one only while its home's own keys are lent to it.
+pub fn answer(
+    &TradeMessage { trade, slot, .. }: &TradeMessage,
+    final_above: Option<Seq>,
+    host: &mut dyn Host,
+    trades: &mut Trades,
+) -> Option<()> {
+    let is_running = trades.loans.id_of(trade, trade.home).is_some();
+    if is_running && !Mutant::RunningCountsAsAborted.is_on() {
+        return Some(());
+    }
+    let step = match settled_kind(trade.home, &verdict_key(trade), final_above, host)? {
+        Kind::Verdict => TradeStep::Commit,
+        // The check after a loss begins a new era (rule: no-torn-transactions).
+        _ if host.log().gap(trade.home) == Some(Gap::Accepted) => return None,
+        _ if host.log().last_seq().era() > Seq(trade.number).era() => TradeStep::Unknown,
+        _ => TradeStep::Abort,
+    };
+    trades.send_when_safe(TradeMessage { trade, slot, step }, false, host);
+    Some(())
+}
+
+/// Carries out what the home has said.
+pub fn apply(
+    &TradeMessage {
+        trade,
+        slot,
+        ref step,
+    }: &TradeMessage,
+    final_above: Option<Seq>,
+    host: &mut dyn Host,
+    shared: &mut Shared,
+) -> Option<()> {
+    let (is_commit, log) = (*step == TradeStep::Commit, host.log());
+    shared.trades.loans.end(trade, slot, log);
+    let is_its = |&(_, commit): &(Slot, u64)| promised_to(log, slot, commit) == Some(trade);
+    let (found, mut has_written) = (
+        log.promises(SlotRange {
+            first: slot,
+            last: slot,
+        })
+        .find(is_its),
+        false,
+    );
+    if let Some((_, commit)) = found
+        && let key = decision_key(slot, commit)
+        // A replay may yet bring its outcome, and the home has then forgotten the trade.
+        && settled_kind(slot, &key, final_above, host)? == Kind::Promise
+    {
+        if *step == TradeStep::Unknown {
+            takes_removals(host).then_some(())?;
+            return host.log().give_up_promise(slot, commit, in_doubt).ok();
+        }
+        let kind = if is_commit {
+            Kind::Decision
+        } else {
+            Kind::Tombstone
+        };
+        let outcome = [Write {
+            kind,
+            ..Write::tombstone(&key)
+        }];
+        takes_removals(host).then(|| host.log().append_removal(slot, &outcome).ok())??;
+        if is_commit {
+            announce(host.log(), slot, commit, shared);
+        }
+        has_written = true;
+    }
+    // Until all of the slot is back, a promise that is not found may still come.
+    if is_commit && (has_written || final_above.is_none()) {
+        let step = TradeStep::Done;
+        (shared.trades).send_when_safe(TradeMessage { trade, slot, step }, has_written, host);
+    }
+    Some(())
+}
+
+fn promised_to(log: &Log, slot: Slot, commit: u64) -> Option<TradeId> {
+    decode(log.get(slot, &decision_key(slot, commit))?.value).ok()
+}
+
+/// None while the key is being fetched, or cannot be.
+fn settled_kind(
+    slot: Slot,
+    key: &[u8],
+    final_above: Option<Seq>,
+    host: &mut dyn Host,
+) -> Option<Kind> {
+    let kind = settled(host.log(), slot, key, final_above)
+        .map(|it| it.map_or(Kind::Tombstone, |it| it.kind));
+    kind.map_err(|_| _ = host.fetch(slot, key)).ok()
+}
+
+fn takes_removals(host: &dyn Host) -> bool {
+    matches!(host.writes(), Writes::Open | Writes::OnlyRemovals(_))
+}

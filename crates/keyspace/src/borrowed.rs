@@ -1,0 +1,180 @@
+//! What a trade's view reads in place of the log: copies of entries from several slots.
+//!
+//! Collections of different slots may have the same id, and a page's key does not say which slot it is
+//! in. So the view sees each collection under an *alias*, its position in a table.
+
+use crate::item::Varint;
+use scatterback_log::{Entry, Kind, Ties, Write, WriteList, hidden_tag};
+use scatterback_protocol::{AssignmentId, Seq, Slot};
+use std::collections::BTreeMap;
+
+/// The copies, by the keys under which the view knows them.
+#[derive(Clone)]
+pub struct Borrowed {
+    pub(crate) home: Slot,
+    pub(crate) value_bytes_max: usize,
+    entries: BTreeMap<Vec<u8>, WriteList>,
+    /// The slot and the id of each alias.
+    collections: Vec<(Slot, u64)>,
+    aliases: BTreeMap<(Slot, u64), u64>,
+}
+
+impl Borrowed {
+    /// Nothing is borrowed yet.
+    pub fn new(home: Slot, value_bytes_max: usize) -> Borrowed {
+        Borrowed {
+            home,
+            value_bytes_max,
+            entries: BTreeMap::new(),
+            collections: Vec::new(),
+            aliases: BTreeMap::new(),
+        }
+    }
+
+    /// Whether it has a copy for this key of a client.
+    pub fn has(&self, key: &[u8]) -> bool {
+        self.entries.contains_key(key)
+    }
+
+    /// Takes in an entry of this slot. A key that has none comes as a tombstone.
+    pub fn add(&mut self, slot: Slot, entry: Write) {
+        let mut alias_of = |id| {
+            let alias = self.aliases.entry((slot, id)).or_insert_with(|| {
+                self.collections.push((slot, id));
+                self.collections.len() as u64 - 1
+            });
+            Some(*alias)
+        };
+        let key = match entry.key.strip_prefix(&hidden_tag(slot)).and_then(split) {
+            Some((purpose, id, rest)) => join(&MARK, purpose, alias_of(id).unwrap_or(id), rest),
+            None => entry.key.to_vec(),
+        };
+        let mut copy = WriteList::default();
+        push_renamed(&mut copy, entry, &[], alias_of);
+        self.entries.insert(key, copy);
+    }
+
+    /// Where a key that the view lacks is stored.
+    pub fn place_of(&self, key: &[u8]) -> (Slot, Vec<u8>) {
+        self.place(key, &BTreeMap::new())
+    }
+
+    /// Sorts the view's writes by slot, as they are to be stored. `new_id` gives the id for a new
+    /// collection in a slot. Returns `None` if it has none.
+    pub fn share_out(
+        &self,
+        writes: &[Write],
+        mut new_id: impl FnMut(Slot) -> Option<u64>,
+    ) -> Option<BTreeMap<Slot, WriteList>> {
+        // A collection's first write is that of its anchor, which names its key.
+        let mut made = BTreeMap::new();
+        for anchor in writes.iter().filter(|it| it.kind == Kind::Anchor) {
+            let (_, alias, _) = split(anchor.key.strip_prefix(&MARK)?)?;
+            if alias >= self.first_new_alias() {
+                let slot = Slot::of(crate::pages::Pages::anchored_key(anchor.value)?);
+                made.insert(alias, (slot, new_id(slot)?));
+            }
+        }
+        let mut shares = BTreeMap::<Slot, WriteList>::new();
+        for &write in writes {
+            let (slot, key) = self.place(write.key, &made);
+            // Its partners are in other slots (rule: no-torn-transactions).
+            let ties = if write.kind.is_key() {
+                Ties::Unlisted
+            } else {
+                Ties::None
+            };
+            let id_of = |alias| Some(self.collection(alias, &made)?.1);
+            push_renamed(
+                shares.entry(slot).or_default(),
+                Write { ties, ..write },
+                &key,
+                id_of,
+            );
+        }
+        Some(shares)
+    }
+
+    pub(crate) fn first_new_alias(&self) -> u64 {
+        self.collections.len() as u64
+    }
+
+    /// None if the key is yet to be borrowed.
+    pub(crate) fn find<'s>(&'s self, key: &'s [u8]) -> Option<Entry<'s>> {
+        let is_new = |(_, alias, _)| alias >= self.first_new_alias();
+        let write = match key.strip_prefix(&MARK).and_then(split).is_some_and(is_new) {
+            true => Write::tombstone(key),
+            false => self.entries.get(key)?.iter().next()?,
+        };
+        Some(Entry {
+            slot: self.home,
+            assignment: AssignmentId::default(),
+            seq: Seq(0),
+            kind: write.kind,
+            expires_at_ms: write.expires_at_ms,
+            key,
+            value: write.value,
+            ties: write.ties,
+        })
+    }
+
+    fn collection(&self, alias: u64, made: &BTreeMap<u64, (Slot, u64)>) -> Option<(Slot, u64)> {
+        self.collections
+            .get(alias as usize)
+            .or(made.get(&alias))
+            .copied()
+    }
+
+    fn place(&self, key: &[u8], made: &BTreeMap<u64, (Slot, u64)>) -> (Slot, Vec<u8>) {
+        let hidden = key
+            .strip_prefix(&MARK)
+            .and_then(split)
+            .and_then(|(purpose, alias, rest)| {
+                let (slot, id) = self.collection(alias, made)?;
+                Some((slot, join(&hidden_tag(slot), purpose, id, rest)))
+            });
+        hidden.unwrap_or_else(|| (Slot::of(key), key.to_vec()))
+    }
+}
+
+/// Begins the hidden keys of a trade's view. Any hash tag could be a client's there, so a trade may not
+/// name a key that begins so.
+pub const MARK: [u8; 3] = [0xff, 0xfe, 0xfd];
+
+/// The purpose, the collection and the rest of a hidden key without its tag.
+fn split(key: &[u8]) -> Option<(u8, u64, &[u8])> {
+    match key.split_first()? {
+        (b'a', id) => Some((b'a', u64::from_le_bytes(id.try_into().ok()?), &[])),
+        (&purpose, mut rest) => Some((purpose, Varint::read(&mut rest)?, rest)),
+    }
+}
+
+fn join(tag: &[u8], purpose: u8, id: u64, rest: &[u8]) -> Vec<u8> {
+    match purpose {
+        b'a' => [tag, &[purpose], &id.to_le_bytes()].concat(),
+        _ => [tag, &[purpose], &Varint::new(id), rest].concat(),
+    }
+}
+
+/// Adds a write under another key. If it is a collection's root, that gets another id.
+fn push_renamed(
+    to: &mut WriteList,
+    write: Write,
+    key: &[u8],
+    rename: impl FnOnce(u64) -> Option<u64>,
+) {
+    let root = write
+        .value
+        .split_first_chunk()
+        .filter(|_| write.kind == Kind::Root);
+    let renamed = root.map(|(id, rest)| {
+        let id = rename(u64::from_le_bytes(*id)).expect("every root has an anchor or was borrowed");
+        [&id.to_le_bytes(), rest].concat()
+    });
+    let value = renamed.as_deref().unwrap_or(write.value);
+    to.push(Write {
+        key,
+        value,
+        ..write
+    });
+}

@@ -1,0 +1,227 @@
+//! Players in different slots pay each other while their masters fail (rule: trades-lock-first).
+
+use crate::stage::{SECOND, play_with};
+use scatterback_protocol::Slot;
+use scatterback_protocol::message::{Message, ToNode};
+use scatterback_sim::clients::Reply;
+use scatterback_sim::world::network::Fate;
+use scatterback_sim::{Promise, Setup, World};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// It moves a coin, does the same between two large boards, and counts itself in a third slot.
+const PAY: &str = "redis.call('DECR', KEYS[1]) redis.call('INCR', KEYS[2]) \
+    if ARGV[1] % 4 == 0 then for side = 1, 2 do for i = 1, 5 do \
+      redis.call('ZINCRBY', KEYS[side] .. 'board', 2 * side - 3, (ARGV[1] + i * 7) % 40) \
+    end end end return redis.call('INCR', KEYS[3])";
+const SUM_OF_BOARDS: &str = "local sum = 0 for _, key in ipairs(KEYS) do \
+      local all = redis.call('ZRANGE', key .. 'board', 0, -1, 'WITHSCORES') \
+      for i = 2, #all, 2 do sum = sum + all[i] end \
+    end return sum";
+const PLAYERS: usize = 6;
+const TICK: Duration = Duration::from_micros(500);
+const TICKS_PER_ROUND: u32 = 3000;
+const ROUNDS: u32 = 6;
+
+/// A client with one request under way, which it repeats until it is answered.
+#[derive(Default)]
+struct Payer {
+    paid: i64,
+    step: usize,
+    words: Vec<String>,
+    /// Its listener, its node, and how many replies it has had there.
+    line: Option<(usize, usize, usize)>,
+    /// For how many ticks it has waited, if it has sent its request.
+    waited: Option<u32>,
+}
+
+pub fn setup(seed: u64) -> Setup {
+    Setup {
+        segment_bytes: 16 << 10,
+        memory_bytes: 4 << 20,
+        rebalance: true,
+        ..Setup::plain(seed, 6)
+    }
+}
+
+#[test]
+fn trades_are_whole_and_run_once_and_show_at_once_whatever_fails() {
+    play_with(setup, players_pay_each_other_amid_faults);
+}
+
+pub fn players_pay_each_other_amid_faults(world: &mut World) {
+    let tags = world
+        .workload
+        .keys
+        .iter()
+        .filter_map(|it| it.name.split_inclusive('}').next());
+    let purses = Vec::from_iter(
+        BTreeSet::from_iter(tags)
+            .into_iter()
+            .take(PLAYERS)
+            .map(|it| format!("{it}purse")),
+    );
+    let clock = world.listen(0, "TIME");
+    world.run_for(SECOND / 10);
+    let [Reply::Array(time)] = world.heard(clock) else {
+        panic!("no time")
+    };
+    let Reply::Bulk(seconds) = &time[0] else {
+        panic!("no time")
+    };
+    let sent_ms = format!("{}000", String::from_utf8_lossy(seconds));
+    let mut payers: [Payer; 4] = Default::default();
+    let mut run = |world: &mut World, ticks| {
+        for _ in 0..ticks {
+            (0..)
+                .zip(&mut payers)
+                .for_each(|(name, it)| it.act(world, name, &purses, &sent_ms));
+            world.run_for(TICK);
+        }
+        payers.each_ref().map(|it| it.paid)
+    };
+    for _ in 0..ROUNDS {
+        let slot = Slot::of(purses[world.rng.usize(..PLAYERS)].as_bytes());
+        let Some(victim) = world.observer.owner(slot) else {
+            continue;
+        };
+        let fate = [
+            Fate::Lost,
+            Fate::Delayed(SECOND / 25),
+            Fate::Repeated(SECOND / 10),
+        ][world.rng.usize(..3)];
+        world.obstruct_some(12, fate, SECOND / 4, |it| {
+            matches!(it.message, Message::Node(ToNode::Trade(_)))
+        });
+        run(world, TICKS_PER_ROUND / 4);
+        match world.rng.u8(..5) {
+            0 => world.isolate(&[victim], SECOND / 2),
+            1 => world.stop(victim),
+            2 => world.kill(victim),
+            // It goes on trading for a while, and none of that is saved.
+            _ => {
+                world.obstruct(Fate::Lost, SECOND / 100, move |it| {
+                    it.from == victim && matches!(it.message, Message::Backup(_))
+                });
+                run(world, 16);
+                world.kill(victim);
+            }
+        }
+        run(world, TICKS_PER_ROUND / 2);
+        if !world.is_running(victim) {
+            world.start(victim);
+        }
+        run(world, TICKS_PER_ROUND / 4);
+    }
+    world.end_faults();
+    let (before, after) = (run(world, TICKS_PER_ROUND), run(world, TICKS_PER_ROUND));
+    if before
+        .iter()
+        .zip(after)
+        .any(|(before, after)| after < before + 8)
+    {
+        Promise::Recovery.fail(format!(
+            "some client's trades do not get through: {before:?} {after:?}"
+        ));
+    }
+}
+
+impl Payer {
+    fn act(&mut self, world: &mut World, name: usize, purses: &[String], sent_ms: &str) {
+        if let (Some(waited), Some((listener, _, count))) = (&mut self.waited, &mut self.line) {
+            *waited += 1;
+            match world.heard(*listener).get(*count).cloned() {
+                Some(reply) => {
+                    *count += 1;
+                    self.judge(reply);
+                }
+                None if *waited < 600 && !world.was_hung_up_on(*listener) => return,
+                None => self.line = None,
+            }
+            self.waited = None;
+            return;
+        }
+        if self.words.is_empty() {
+            let [from, to] = [(); 2].map(|()| &*purses[world.rng.usize(..PLAYERS)]);
+            let (home, counter) = (
+                &Slot::of(from.as_bytes()).to_string(),
+                &format!("{}count", purses[name]),
+            );
+            let (client, seq) = (&format!("payer{name}"), &(self.paid + 1).to_string());
+            let all = purses.iter().map(String::as_str);
+            let words = match self.step % 3 {
+                0 => {
+                    let once = ["ONCE", client, seq, "EARLIER", sent_ms];
+                    [
+                        &once[..],
+                        &[
+                            "ACROSS", home, "CALL", "EVAL", PAY, "3", from, to, counter, seq,
+                        ],
+                    ]
+                    .concat()
+                }
+                1 => vec!["GET", counter],
+                _ if self.paid % 8 > 0 => ["ACROSS", home, "CALL", "MGET"]
+                    .into_iter()
+                    .chain(all)
+                    .collect(),
+                _ => ["ACROSS", home, "CALL", "EVAL_RO", SUM_OF_BOARDS, "6"]
+                    .into_iter()
+                    .chain(all)
+                    .collect(),
+            };
+            self.words = words.into_iter().map(String::from).collect();
+        }
+        let slot = match self.words.iter().position(|it| it == "ACROSS") {
+            Some(at) => Slot::at(self.words[at + 1].parse().expect("a slot")),
+            None => Slot::of(self.words[1].as_bytes()),
+        };
+        let Some(owner) = world
+            .observer
+            .owner(slot)
+            .filter(|&it| world.is_running(it))
+        else {
+            return;
+        };
+        if let Some((listener, ..)) = self.line.take_if(|it| it.1 != owner) {
+            world.hang_up(listener);
+        }
+        let (listener, ..) = *self
+            .line
+            .get_or_insert_with(|| (world.listen(owner, "PING"), owner, 1));
+        world.say_words(
+            listener,
+            &Vec::from_iter(self.words.iter().map(|it| it.as_bytes())),
+        );
+        self.waited = Some(0);
+    }
+
+    fn judge(&mut self, reply: Reply) {
+        if ["MOVED", "TRYAGAIN", "UNAVAILABLE"]
+            .iter()
+            .any(|it| reply.is_error(it))
+        {
+            return;
+        }
+        let wanted = if self.step % 3 == 2 {
+            0
+        } else {
+            self.paid + i64::from(self.step.is_multiple_of(3))
+        };
+        if sum(&reply) != Some(wanted) {
+            Promise::RightAnswers.fail(format!("{:?} got {reply:?}, and not {wanted}", self.words));
+        }
+        self.paid += i64::from(self.step.is_multiple_of(3));
+        (self.step, self.words) = (self.step + 1, Vec::new());
+    }
+}
+
+fn sum(reply: &Reply) -> Option<i64> {
+    match reply {
+        Reply::Nil => Some(0),
+        Reply::Integer(number) => Some(*number),
+        Reply::Bulk(digits) => str::from_utf8(digits).ok()?.parse().ok(),
+        Reply::Array(parts) => parts.iter().map(sum).sum(),
+        _ => None,
+    }
+}
