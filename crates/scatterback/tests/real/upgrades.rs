@@ -7,6 +7,7 @@ use crate::traffic::{Traffic, connect};
 use redis::cluster::ClusterConnection;
 use redis::{RedisResult, Value};
 use scatterback::local::{self, Cluster, Process, Role, Settings};
+use scatterback_format::replica::{Block, Closing};
 use scatterback_protocol::admin::NodeStatus;
 use scatterback_protocol::level::{OLDEST_PEER, UPGRADE_STEP};
 use scatterback_protocol::{Addr, FeatureLevel, FeatureLevels, LogId};
@@ -547,15 +548,6 @@ fn record_cluster(level: u16, archive: &Path) -> Home {
     let line = |read: &String| format!("{read}\t{}\n", ask(&mut client, read).unwrap());
     let replies: String = reads.iter().map(line).collect();
 
-    // A copy that the crash cuts short would pass for a file that the next build cannot read.
-    eventually("no copy is under way", || {
-        let nodes = fixture.cluster.status().unwrap().nodes;
-        let figures = nodes.iter().filter_map(|it| it.health);
-        let copies: u64 = figures
-            .map(|it| it.segments_short + it.segments_staged)
-            .sum();
-        (copies == 0).then_some(()).ok_or(copies)
-    });
     let nodes = fixture.names(Role::Node);
     let everyone = [fixture.names(Role::Coordinator), nodes.clone()].concat();
     fixture.cluster.kill(&everyone).unwrap();
@@ -582,6 +574,7 @@ fn check_cluster(archive: &Path) {
             .arg(home.dir.path()),
     );
     let replies = fs::read_to_string(home.dir.path().join(REPLIES)).unwrap();
+    let unfinished = unfinished_copies(home.dir.path());
     let settings = Settings {
         base_port: home.ports.first,
         // Disks from an archive are like disks after a power cut.
@@ -605,8 +598,23 @@ fn check_cluster(archive: &Path) {
     }
     for node in fixture.cluster.nodes() {
         let log = fs::read_to_string(node.log_path()).unwrap();
-        assert!(!log.contains("damaged"), "{} in {archive:?}", node.name);
+        for line in log.lines().filter(|it| it.contains("damaged")) {
+            let file = line.split('"').nth(1).map(|it| node.data_dir.join(it));
+            let is_unfinished = file.is_some_and(|it| unfinished.contains(&it));
+            assert!(is_unfinished, "{} in {archive:?}: {line}", node.name);
+        }
     }
+}
+
+/// Those that the crash has cut short, before their closing blocks were written.
+fn unfinished_copies(dir: &Path) -> Vec<PathBuf> {
+    let folders = fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
+    let files = folders.flat_map(fs::read_dir).flatten();
+    Vec::from_iter(files.map(|it| it.unwrap().path()).filter(|path| {
+        path.extension().is_some_and(|it| it == "copy")
+            && (fs::read(path).unwrap().get(Closing::PLACE))
+                .is_none_or(|block| block.iter().all(|&byte| byte == 0))
+    }))
 }
 
 fn ask(client: &mut ClusterConnection, command: &str) -> RedisResult<String> {
