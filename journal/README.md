@@ -90,6 +90,7 @@ master's keys waited until its whole log had been replayed.
 - [refused-pipelines.md](refused-pipelines.md): why a node holds a pipeline, and refuses its rest with the first
 - [order-of-closes.md](order-of-closes.md): connections that wait to be accepted, departed clients with much left to do, and writes that the Rust client gives up
 - [late-writes-at-the-proxy.md](late-writes-at-the-proxy.md): vouching for a client in place of judging its close, and the order that is kept
+- [interrupted-looks.md](interrupted-looks.md): the late write that two audits met, and a proxy without room
 - [late-repeats.md](late-repeats.md): keeping a hot key for a late write in place of a grace, and the proxy's other late writes
 - [proxy.md](proxy.md): keeping a pipeline's order through retries, and what the proxy costs
 - [rust-client.md](rust-client.md): where a request waits during a recovery, and how `WATCH` survives a lost reply

@@ -688,3 +688,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 - [pulse.md](changed-fault-tests/pulse.md), [jury.md](changed-fault-tests/jury.md), [many-deaths.md](changed-fault-tests/many-deaths.md) and [woken.md](changed-fault-tests/woken.md)
 - [order-of-closes.md](changed-fault-tests/order-of-closes.md) and [late-repeats.md](changed-fault-tests/late-repeats.md)
 - [jobs.md](changed-fault-tests/jobs.md)
+
+## The changes for release 0.4.0
+
+- [crowded-proxy.md](changed-fault-tests/crowded-proxy.md)

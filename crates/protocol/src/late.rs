@@ -43,7 +43,7 @@ pub struct Stamp {
 }
 
 impl Stamp {
-    /// The last two fields are left out if they are empty, and release 0.2 knows only that form.
+    /// The last two fields are left out if they are empty.
     #[inline]
     pub fn encode(&self, mut append: impl FnMut(&[u8])) {
         append(&[b':', self.finishes.into()]);
@@ -319,6 +319,17 @@ impl Presence {
     }
 }
 
+/// Returns a sighting and its time. It is taken again if the thread has stood still meanwhile, since all its
+/// dates would be wrong by that much, in one direction or the other.
+pub fn look(clock: impl Fn() -> Time, sight: impl Fn() -> Sighting) -> (Time, Sighting) {
+    loop {
+        let (now, sighting) = (clock(), sight());
+        if clock() - now < GRACE / 20 {
+            return (now, sighting);
+        }
+    }
+}
+
 /// The time so long before another, on the same clock.
 pub fn earlier(time: Time, by: Duration) -> Time {
     Time(time.0.saturating_sub(by.as_nanos() as u64))
@@ -367,6 +378,24 @@ mod tests {
             assert!((4..word.len()).all(|it| it == 29 || Stamp::split(&word[..it]).is_none()));
         }
         assert_eq!(Stamp::split(b"123"), Some((&b"123"[..], None)));
+    }
+
+    #[test]
+    fn a_pause_on_either_side_of_a_sighting_does_not_move_the_close() {
+        for pause_before_step in 1..=2 {
+            let step = std::cell::Cell::new(0);
+            let ms = || match step.replace(step.get() + 1) < pause_before_step {
+                true => 100,
+                false => 200,
+            };
+            let sight = || match ms() {
+                ms @ 150.. => sighting(Socket::HungUp, ms - 100, ms - 150),
+                _ => sighting(Socket::Open, 0, 0),
+            };
+            let (now, seen) = look(|| at(ms()), sight);
+            let close = (seen.socket, earlier(now, seen.since_packet));
+            assert_eq!(close, (Socket::HungUp, at(150)));
+        }
     }
 
     #[test]

@@ -3,7 +3,8 @@
 //! Whatever the proxy keeps for a client is charged to it. When the sum passes the limit, the
 //! client that holds most is disconnected, so a slow or hostile client harms only itself.
 //!
-//! A disconnected client's requests stay until they end, which in an outage takes the whole timeout.
+//! The requests of a client that has hung up or is disconnected stay until they end, which in an outage
+//! takes the whole timeout. Nobody is disconnected for those.
 //! While they keep the sum above the limit, the clients that hold more than a small share wait.
 //! They also wait while the links have more than the limit unsent, since some commands end with their
 //! client and leave only their bytes there.
@@ -21,7 +22,7 @@ pub struct Clients {
     /// What a client may hold even while memory is short.
     share_bytes: usize,
     bytes: Cell<usize>,
-    /// The part of `bytes` that killed clients hold, which no eviction can free.
+    /// The part of `bytes` that clients have left behind, which no eviction can free.
     lingering_bytes: Cell<usize>,
     /// What the links to the nodes have yet to send. Most of it is a copy of what `bytes` counts.
     unsent_bytes: Cell<usize>,
@@ -29,6 +30,8 @@ pub struct Clients {
     relieved: Notify,
     evictions: Cell<u64>,
     last_id: Cell<u64>,
+    /// How many of the clients have hung up.
+    departed: Cell<usize>,
     by_id: RefCell<BTreeMap<u64, Weak<Client>>>,
 }
 
@@ -45,6 +48,9 @@ pub struct Client {
     pub killed: Latch,
     /// It has hung up, and the proxy does not go on with its requests, since that would harm others.
     pub is_dismissed: Latch,
+    has_departed: Cell<bool>,
+    /// The part of `bytes` that its unanswered requests take.
+    request_bytes: Cell<usize>,
     bytes: Cell<usize>,
     all: Rc<Clients>,
 }
@@ -74,6 +80,7 @@ impl Clients {
             relieved: Notify::new(),
             evictions: Cell::new(0),
             last_id: Cell::new(0),
+            departed: Cell::new(0),
             by_id: RefCell::default(),
         })
     }
@@ -89,6 +96,8 @@ impl Clients {
             ending: Latch::default(),
             killed: Latch::default(),
             is_dismissed: Latch::default(),
+            has_departed: Cell::new(false),
+            request_bytes: Cell::new(0),
             bytes: Cell::new(0),
             all: self.clone(),
         });
@@ -109,6 +118,12 @@ impl Clients {
     /// A client counts until the last of its requests has ended, even if it has hung up.
     pub fn count(&self) -> usize {
         self.by_id.borrow().len()
+    }
+
+    /// Those that have hung up have as many seats again. So their writes can wait out an outage in their
+    /// order, and keep nobody out until those seats are taken too.
+    pub fn has_seat(&self) -> bool {
+        self.count() - self.departed.get().min(self.clients_max) < self.clients_max
     }
 
     pub fn count_ever(&self) -> u64 {
@@ -181,9 +196,14 @@ impl Client {
         self.all.bytes_max / 8
     }
 
-    /// Whether over half of the connections or of the memory that the proxy allows is in use.
-    pub fn is_one_of_too_many(&self) -> bool {
-        self.all.count() > self.all.clients_max / 2 || !self.is_memory_ample()
+    /// Whether the clients that have hung up, and hold so much, take over half of their seats or of the memory.
+    pub fn are_departed_too_many(&self, their_bytes: usize) -> bool {
+        self.all.departed.get() > self.all.clients_max / 2 || their_bytes > self.all.bytes_max / 2
+    }
+
+    pub fn note_departure(&self) {
+        let is_news = !self.change(|| self.has_departed.replace(true));
+        self.all.departed.update(|it| it + usize::from(is_news));
     }
 
     pub fn is_memory_ample(&self) -> bool {
@@ -196,22 +216,44 @@ impl Client {
 
     /// No other client is evicted for its memory from now on, since that will be freed.
     pub fn kill(&self) {
-        if !self.killed.is_set() {
-            self.all.lingering_bytes.update(|it| it + self.bytes());
-        }
+        self.note_departure();
         self.ending.set();
-        self.killed.set();
+        self.change(|| self.killed.set());
+    }
+
+    pub fn request_bytes(&self) -> usize {
+        self.request_bytes.get()
+    }
+
+    /// They are charged separately.
+    #[inline]
+    pub fn set_request_bytes(&self, bytes: usize) {
+        self.change(|| self.request_bytes.set(bytes));
+    }
+
+    /// Keeps the sum of what lingers right across a change.
+    #[inline]
+    fn change<T>(&self, change: impl FnOnce() -> T) -> T {
+        let lingering = || match (self.has_departed.get(), self.killed.is_set()) {
+            (false, _) => 0,
+            (true, false) => self.request_bytes(),
+            (true, true) => self.bytes(),
+        };
+        let (before, result) = (lingering(), change());
+        (self.all.lingering_bytes).update(|it| it + lingering() - before);
+        result
     }
 
     #[inline]
     fn adjust(&self, before: usize, after: usize) {
         let (all, change) = (&self.all, |bytes| bytes + after - before);
         let was_short = all.bytes() > all.bytes_max;
-        self.bytes.update(change);
+        self.change(|| self.bytes.update(change));
         all.bytes.update(change);
-        if self.killed.is_set() {
-            all.lingering_bytes.update(change);
-        } else if after > before && all.bytes() - all.lingering_bytes.get() > all.bytes_max {
+        if after > before
+            && all.bytes() > all.bytes_max + all.lingering_bytes.get()
+            && !self.killed.is_set()
+        {
             all.evict_largest();
         }
         if was_short && all.bytes() <= all.bytes_max {
@@ -223,6 +265,7 @@ impl Client {
 impl Drop for Client {
     fn drop(&mut self) {
         self.all.by_id.borrow_mut().remove(&self.id);
+        (self.all.departed).update(|it| it - usize::from(self.has_departed.get()));
     }
 }
 

@@ -67,6 +67,7 @@ impl HangUps {
         self.sockets.get_ref().add(socket, pipeline.id())?;
         if has_hung_up(socket) {
             self.new.borrow_mut().insert(pipeline.id());
+            pipeline.host.output.client().note_departure();
         }
         Ok(())
     }
@@ -174,15 +175,16 @@ impl HangUps {
         let living = pipelines.values().filter_map(Weak::upgrade);
         let departed = Vec::from_iter(living.filter(|it| it.host.has_hung_up.is_set()));
         drop(pipelines);
+        let bytes = (departed.iter().map(|it| it.host.output.client().bytes())).sum();
         for pipeline in departed {
             pipeline.host.stalls.update(|it| it.saturating_add(1));
-            keep_from_harm(&pipeline);
+            keep_from_harm(&pipeline, bytes);
         }
     }
 }
 
 /// The requests of a client that has hung up go on, but they must not stop everyone else's.
-fn keep_from_harm(pipeline: &Rc<Pipeline>) {
+fn keep_from_harm(pipeline: &Rc<Pipeline>, departed_bytes: usize) {
     let (seat, output) = (&pipeline.host, &pipeline.host.output);
     let (client, has_stalled) = (output.client(), seat.stalls.get() > STALLS_MAX);
     let is_stuck = has_stalled && seat.is_held_up.get();
@@ -194,9 +196,8 @@ fn keep_from_harm(pipeline: &Rc<Pipeline>) {
         seat.has_given_way.set();
         pipeline.give_way(output.next_place());
     }
-    pipeline.set_stuck(is_stuck && client.is_one_of_too_many());
     // In a long outage, clients that time out would take every seat.
-    if client.is_one_of_too_many()
+    if client.are_departed_too_many(departed_bytes)
         && pipeline.judge(pipeline.ask(output.oldest(), false)) == Verdict::GivenUp
     {
         client.is_dismissed.set();

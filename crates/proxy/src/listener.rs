@@ -121,7 +121,7 @@ fn admit(
     tcp: Option<(SocketAddr, Rc<Cell<Arrival>>)>,
 ) {
     let (addr, arrival) = tcp.unzip();
-    if proxy.clients.count() >= proxy.config.clients_max {
+    if !proxy.clients.has_seat() {
         // A new socket has room for this, so the write does not wait.
         spawn_local(async move {
             socket

@@ -5,7 +5,7 @@ use crate::link::SPARE_BYTES;
 use crate::machine::{GAVE_WAY, GIVEN_UP, Place};
 use scatterback_resp::frames;
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
@@ -24,7 +24,6 @@ const BULK_REPLY_BYTES: usize = 64 << 10;
 const SLOW_REPLIES_MIN: u32 = 4;
 /// The most requests of one client that those of a client without a pipeline may have to wait for.
 const SHALLOW_MAX: usize = 16;
-const OVERTOOK: &[u8] = b"-INDOUBT a client that has hung up may yet replace this write, which had no room to wait for that\r\n";
 
 pub struct Output {
     client: Rc<Client>,
@@ -52,9 +51,6 @@ struct State {
     /// The requests from the oldest that is unanswered on.
     pending: VecDeque<Pending>,
     first: u64,
-    /// The places of the writes that have overtaken an earlier one.
-    in_doubt: BTreeSet<u64>,
-    request_bytes: usize,
     /// The largest of the latest replies.
     reply_bytes: usize,
     /// A bit for each of the latest reads, which is set if it held up others on its link.
@@ -84,8 +80,6 @@ impl Output {
                 has_left_waiting: false,
                 pending: VecDeque::new(),
                 first: 0,
-                in_doubt: BTreeSet::new(),
-                request_bytes: 0,
                 reply_bytes: FIRST_REPLY_BYTES,
                 slow_replies: 0,
                 unsent: Vec::new(),
@@ -114,7 +108,8 @@ impl Output {
         state
             .pending
             .push_back(Pending::Request { bytes, is_wanted });
-        state.request_bytes += bytes;
+        self.client
+            .set_request_bytes(self.client.request_bytes() + bytes);
         state.charge.add(bytes);
         Place(state.first + state.pending.len() as u64 - 1)
     }
@@ -133,10 +128,6 @@ impl Output {
         self.state.borrow().has_declined_replies
     }
 
-    pub fn put_in_doubt(&self, Place(place): Place) {
-        self.state.borrow_mut().in_doubt.insert(place);
-    }
-
     pub fn fill(&self, Place(place): Place, reply: &[u8]) {
         let state = &mut *self.state.borrow_mut();
         let position = (place - state.first) as usize;
@@ -147,13 +138,12 @@ impl Output {
         if !is_wanted && self.is_for_hanging_up(reply) {
             self.client.kill();
         }
-        let is_in_doubt = state.in_doubt.remove(&place);
         let reply = match is_wanted && !self.client.killed.is_set() {
-            true if is_in_doubt && frames::error(reply).is_none() => OVERTOOK,
             true => reply,
             false => &[],
         };
-        state.request_bytes -= bytes;
+        self.client
+            .set_request_bytes(self.client.request_bytes() - bytes);
         state.reply_bytes = reply.len().max(state.reply_bytes - state.reply_bytes / 16);
         state.charge.set(state.charge.bytes() + reply.len() - bytes);
         if position > 0 {
@@ -214,7 +204,7 @@ impl Output {
             } else {
                 WINDOW_MAX
             }
-            && state.request_bytes + count * state.reply_bytes < WINDOW_BYTES
+            && self.client.request_bytes() + count * state.reply_bytes < WINDOW_BYTES
             && !self.is_left_unread()
     }
 
@@ -253,6 +243,7 @@ impl Output {
     }
 
     pub fn note_hang_up(&self) {
+        self.client.note_departure();
         let was_waiting = !self.is_all_answered() && self.is_awaited();
         self.state.borrow_mut().has_left_waiting = was_waiting;
     }
@@ -345,7 +336,7 @@ impl Output {
     pub fn discard(&self) {
         let state = &mut *self.state.borrow_mut();
         (state.unsent, state.messages) = Default::default();
-        state.charge.set(state.request_bytes);
+        state.charge.set(self.client.request_bytes());
         for pending in &mut state.pending {
             if let Pending::Reply(reply) = pending {
                 *reply = Vec::new();

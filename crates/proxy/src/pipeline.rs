@@ -147,13 +147,6 @@ impl Host for Seat {
         }
     }
 
-    /// The other write may yet replace it, so it is never acknowledged.
-    fn may_overtake(&self, place: Place, is_stuck: bool) -> bool {
-        let output = &self.output;
-        let overtakes = output.client().is_one_of_too_many() && (is_stuck || !output.is_awaited());
-        overtakes.then(|| output.put_in_doubt(place)).is_some()
-    }
-
     fn answer(&self, place: Place, result: Result<&[u8], Error>) {
         match result {
             Ok(reply) => self.output.fill(place, reply),

@@ -218,12 +218,25 @@ fn is_short_of_memory(socket: std::os::fd::RawFd) -> bool {
 
 /// Looks at a client's socket. Only one of TCP can date its traffic.
 pub fn sight(socket: std::os::fd::RawFd) -> late::Sighting {
+    sight_with(socket, tcp_info)
+}
+
+/// A look takes several system calls, and the thread may stand still between any two.
+fn sight_with(
+    socket: std::os::fd::RawFd,
+    mut tcp_info: impl FnMut(std::os::fd::RawFd) -> TcpInfo,
+) -> late::Sighting {
+    let mut info = tcp_info(socket);
     let unread = unread_bytes(socket);
     let is_full = unread >= late::FULL_BYTES || unread > 0 && is_short_of_memory(socket);
-    // A reset ends the wait for an acknowledgement too, so it is looked for afterwards.
-    let info = tcp_info(socket);
+    let has_hung_up = has_hung_up(socket);
+    // With dates from before the close, a long wait would pass for none.
+    if has_hung_up {
+        info = tcp_info(socket);
+    }
     late::Sighting {
-        socket: match has_hung_up(socket) {
+        // A reset ends the wait for an acknowledgement too, so it is looked for last.
+        socket: match has_hung_up {
             true if has_gone(socket) => late::Socket::Reset,
             true => late::Socket::HungUp,
             false if is_full => late::Socket::Full,
@@ -344,6 +357,25 @@ mod tests {
     use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
     use std::time::{Duration, Instant};
+
+    #[test]
+    fn a_client_that_gives_up_in_the_middle_of_a_look_has_not_closed_at_once() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).ok();
+        let (server, _) = listener.accept().unwrap();
+        client.as_ref().unwrap().write_all(b"SET k v\r\n").unwrap();
+        let sighting = sight_with(server.as_raw_fd(), |socket| {
+            let info = tcp_info(socket);
+            if let Some(client) = client.take() {
+                std::thread::sleep(late::GRACE * 5);
+                drop(client);
+                (&server).read_to_end(&mut Vec::new()).unwrap();
+            }
+            info
+        });
+        assert_eq!(sighting.socket, late::Socket::HungUp);
+        assert!(sighting.since_data >= sighting.since_packet + late::GRACE);
+    }
 
     #[test]
     fn a_socket_that_holds_its_sender_back_is_full_however_little_is_unread() {

@@ -17,8 +17,6 @@ const BETWEEN_READINGS: Duration = Duration::from_millis(250);
 pub struct LinkClock {
     knowledge: Cell<Knowledge>,
     asked_at: Cell<Time>,
-    /// The node is of release 0.2, and knows only the short form of a stamp.
-    is_old: Cell<bool>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -39,26 +37,17 @@ impl LinkClock {
         self.reading().is_some() && now - self.asked_at.get() >= BETWEEN_READINGS
     }
 
-    pub(super) fn is_old(&self) -> bool {
-        self.is_old.get()
-    }
-
     pub(super) fn ask(&self, now: Time) -> Command {
         self.asked_at.set(now);
-        let question = Command::keyless("CLIENT").arg("CLOCK");
-        match self.is_old() {
-            true => question,
-            false => question.arg(STAMP_VERSION),
-        }
+        Command::keyless("CLIENT").arg("CLOCK").arg(STAMP_VERSION)
     }
 
-    /// Takes the answer to that. The question is to be asked again if the clock is still not known.
-    pub(super) fn note_answer(&self, answer: &[u8], was_old: bool, now: Time) -> Result<(), Error> {
+    /// Takes the answer to that.
+    pub(super) fn note_answer(&self, answer: &[u8], now: Time) -> Result<(), Error> {
         match (frames::integer(answer), frames::error(answer)) {
             (Some(reading), _) => self.learn(Time(reading as u64), now),
             (_, Some(text)) if !text.starts_with("ERR") => return Err(error_of(text.into())),
-            _ if was_old => self.knowledge.set(Knowledge::Unable),
-            _ => self.is_old.set(true),
+            _ => self.knowledge.set(Knowledge::Unable),
         }
         Ok(())
     }

@@ -110,12 +110,6 @@ pub trait Host: 'static {
     /// A look has found the client's close. The pipelines of those that closed earlier are to be told first.
     fn report_closes(&self) {}
 
-    /// For a client that has hung up: whether this write need not wait for another's, since the proxy has no
-    /// room for that. The other `is_stuck` if it lies in input that an outage holds up.
-    fn may_overtake(&self, _: Place, _is_stuck: bool) -> bool {
-        false
-    }
-
     fn answer(&self, place: Place, result: Result<&[u8], Error>);
 
     /// For a read whose first attempt has succeeded on that link.

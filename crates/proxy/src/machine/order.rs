@@ -57,8 +57,6 @@ pub struct Listed {
     client: u64,
     /// Where its first attempt is, until that fails.
     way: RefCell<Option<Way>>,
-    /// It lies in input that an outage holds up.
-    pub(super) is_stuck: Cell<bool>,
     waiters: RefCell<Vec<Waiter>>,
 }
 
@@ -178,7 +176,6 @@ impl Claim {
         let listed = Rc::new(Listed {
             client,
             way: RefCell::default(),
-            is_stuck: Cell::new(false),
             waiters: RefCell::default(),
         });
         self.unlist();
@@ -200,13 +197,6 @@ impl Claim {
             if way.is_some() {
                 order.woken.borrow_mut().extend(listed.waiters.take());
             }
-        }
-    }
-
-    pub fn set_stuck(&self, is_stuck: bool) {
-        if let Some((order, _, listed)) = &self.listing {
-            listed.is_stuck.set(is_stuck);
-            order.woken.borrow_mut().extend(listed.waiters.take());
         }
     }
 

@@ -24,7 +24,7 @@ use scatterback_client::routing::{Losses, pause};
 use scatterback_client::{Command, Error};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{GRACE, Stamp, Verdict};
+use scatterback_protocol::late::{Stamp, Verdict};
 use scatterback_protocol::time::drift;
 use scatterback_resp::slot::Slot;
 use std::cell::{Cell, RefCell};
@@ -221,12 +221,6 @@ impl<H: Host> Pipeline<H> {
         self.pass(u64::MAX);
     }
 
-    /// Says whether an outage holds that input up.
-    pub fn set_stuck(&self, is_stuck: bool) {
-        (self.rest.borrow_mut().iter_mut()).for_each(|it| it.set_stuck(is_stuck));
-        self.tidy();
-    }
-
     pub fn rest_bytes(&self) -> usize {
         self.rest.borrow().as_ref().map_or(0, Rest::bytes)
     }
@@ -394,10 +388,10 @@ impl<H: Host> Pipeline<H> {
         then: impl FnOnce(Result<(), Error>) + 'static,
     ) {
         let (this, clock) = (self.clone(), link.clock().clone());
-        let (question, was_old) = (clock.ask(self.host.routes().time()), clock.is_old());
+        let question = clock.ask(self.host.routes().time());
         link.send(question, encode_one, move |_, outcome| {
             let now = this.host.routes().time();
-            let learnt = outcome.and_then(|answer| clock.note_answer(answer, was_old, now));
+            let learnt = outcome.and_then(|answer| clock.note_answer(answer, now));
             then(learnt.map_err(|error| Kind::Question.weigh(error)))
         });
     }
@@ -428,7 +422,7 @@ impl<H: Host> Pipeline<H> {
         if course.has_queued && !has_time {
             return Err(course.abandon(waited_in_vain()));
         }
-        let (mut follows, way) = (Time::NEVER, Some(clock).filter(|it| !it.is_old()));
+        let (mut follows, way) = (Time::NEVER, Some(clock));
         for claim in claims {
             match self.admit(ask, Some(course.slot), &claim.keys, way) {
                 Ok(first) => follows = follows.min(first),
@@ -448,10 +442,6 @@ impl<H: Host> Pipeline<H> {
         let is_checked = course.retries.ticket.is_some() && clock.translate(time).is_some();
         if course.is_late || !is_checked && until <= time {
             match self.voucher.judge(&self.host, ask) {
-                // A node of release 0.2 keeps no key for a repeat, so only a grace lets it write a hot one.
-                Verdict::Again(later) if clock.is_old() && course.lates > 0 => {
-                    until = later + GRACE * course.lates
-                }
                 Verdict::Again(later) => until = later,
                 Verdict::Undecided if has_time => {
                     let waiters = routes.counters().waiting.get() as usize;
@@ -477,11 +467,7 @@ impl<H: Host> Pipeline<H> {
             if Mutant::ProxyRenewsTicket.is_on() {
                 ticket.renew();
             }
-            course.first_sent = if clock.is_old() {
-                time
-            } else {
-                course.first_sent.min(time)
-            };
+            course.first_sent = course.first_sent.min(time);
             let waited = time - course.first_sent;
             ticket.stamp =
                 (clock.translate(until).zip(clock.translate(time))).map(|(until, sent)| Stamp {
@@ -508,13 +494,7 @@ impl<H: Host> Pipeline<H> {
         keys: &Keys,
         link: Option<&Rc<LinkClock>>,
     ) -> Result<Time, Rc<Listed>> {
-        let has_hung_up = self.standing.get() != Standing::Connected;
-        match self.order.admit((self.id, ask.number), slot, keys, link) {
-            Err(it) if has_hung_up && self.host.may_overtake(ask.place, it.is_stuck.get()) => {
-                Ok(Time::NEVER)
-            }
-            admitted => admitted,
-        }
+        self.order.admit((self.id, ask.number), slot, keys, link)
     }
 
     fn claim(&self, ask: Ask, slot: Slot, keys: Keys) -> Claim {

@@ -23,7 +23,6 @@ pub(super) struct Rest {
     keys: HashMap<Key, (u64, Claim)>,
     /// In the order of the requests.
     uses: VecDeque<(u64, Key)>,
-    is_stuck: bool,
 }
 
 impl Rest {
@@ -37,7 +36,6 @@ impl Rest {
             unseen: Some(unseen),
             keys: HashMap::default(),
             uses: VecDeque::new(),
-            is_stuck: false,
         }
     }
 
@@ -70,13 +68,6 @@ impl Rest {
             if self.keys.get(&key).is_some_and(|it| it.0 == used) {
                 self.keys.remove(&key);
             }
-        }
-    }
-
-    pub fn set_stuck(&mut self, is_stuck: bool) {
-        if std::mem::replace(&mut self.is_stuck, is_stuck) != is_stuck {
-            let claims = self.keys.values().map(|it| &it.1).chain(&self.unseen);
-            claims.for_each(|claim| claim.set_stuck(is_stuck));
         }
     }
 

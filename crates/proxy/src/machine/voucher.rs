@@ -7,7 +7,7 @@ use super::{Ask, Host, Place, Routes};
 use scatterback_client::Error;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{GRACE, LATE, Presence, Sighting, Socket, Verdict, earlier};
+use scatterback_protocol::late::{GRACE, LATE, Presence, Sighting, Socket, Verdict, earlier, look};
 use std::cell::Cell;
 use std::time::Duration;
 
@@ -108,9 +108,7 @@ impl Voucher {
     }
 
     pub fn look(&self, host: &impl Host) -> (Time, Sighting) {
-        // A pause after the look must not lengthen what the look vouches for.
-        let now = host.routes().time();
-        let mut sighting = host.sight();
+        let (now, mut sighting) = look(|| host.routes().time(), || host.sight());
         if Mutant::ProxyTrustsFullSocket.is_on() && sighting.socket == Socket::Full {
             sighting.socket = Socket::Open;
         }

@@ -763,8 +763,7 @@ fn a_client_that_closes_at_once_after_a_lull_loses_no_large_value() {
 }
 
 #[test]
-#[should_panic(expected = "an older value has come back")]
-fn known_bug_a_crowded_proxy_lets_a_departed_clients_write_overtake_anothers() {
+fn a_crowded_proxy_lets_no_departed_clients_write_overtake_anothers() {
     let node = Node::with(Fault::Refuses, |it| it.clients_max = 8);
     let idle = [(); 4].map(|()| node.rig.connect());
     node.close_at_once("SET k old");
@@ -775,8 +774,7 @@ fn known_bug_a_crowded_proxy_lets_a_departed_clients_write_overtake_anothers() {
 }
 
 #[test]
-#[should_panic(expected = "an uncontested write was dropped")]
-fn known_bug_a_crowded_proxy_drops_the_write_of_a_client_that_has_ended_its_input_after_a_wait() {
+fn a_crowded_proxy_keeps_the_write_of_a_client_that_has_ended_its_input_after_a_wait() {
     let node = Node::with(Fault::Refuses, |it| it.clients_max = 8);
     let _idle = [(); 4].map(|()| node.rig.connect());
     let mut client = node.waiting("SET k old");

@@ -449,29 +449,45 @@ fn a_loader_whose_close_lagged_is_not_stopped_at_the_end_of_its_input() {
     assert!((0..5).any(is_served));
 }
 
+/// Four clients that have left wait for an outage to end, and `newer` behind them.
+fn assert_line_takes_no_seat(newer: &str) {
+    let (rig, is_over) = with_outage(|it| it.clients_max = 8);
+    (0..4).for_each(|_| leave(&rig, "WATCH a;SET k old"));
+    let last = half_close(rig.connect(), newer);
+    let others = [(); 8].map(|()| {
+        let mut other = rig.connect();
+        assert_eq!(other.ask("SET other 1", 1), "+OK");
+        other
+    });
+    sleep(MOMENT * 20);
+    is_over.store(true, SeqCst);
+    rig.await_request("new", 0);
+    drop((last, others));
+    assert_order(&rig, "old", "new");
+}
+
 #[test]
 fn a_line_behind_input_that_is_not_taken_does_not_use_up_the_proxys_connections() {
-    for newer in ["SET k new", "EVAL new 0"] {
-        let (rig, _) = with_outage(|it| it.clients_max = 8);
-        (0..4).for_each(|_| leave(&rig, "WATCH a;SET k old"));
-        let replies = half_close(rig.connect(), &format!("{newer};PING")).read(2);
-        let is_in_doubt = replies.starts_with("-INDOUBT") && replies.ends_with("+PONG");
-        assert!(is_in_doubt && !rig.seen("new").is_empty(), "{replies}");
-    }
+    assert_line_takes_no_seat("SET k new");
+    assert_line_takes_no_seat("EVAL new 1 k");
 }
 
 #[test]
 fn a_line_of_clients_that_want_no_replies_does_not_use_up_the_proxys_connections() {
-    for newer in ["SET k new", "EVAL new 0"] {
-        let (rig, _) = with_outage(|it| it.clients_max = 8);
-        (0..4).for_each(|_| leave(&rig, "WATCH a;SET k old"));
-        drop(half_close(
-            rig.connect(),
-            &format!("CLIENT REPLY OFF;{newer}"),
-        ));
-        rig.await_request("new", 0);
-        assert!(await_clients(&rig, 4, 5));
-    }
+    assert_line_takes_no_seat("CLIENT REPLY OFF;SET k new");
+    assert_line_takes_no_seat("CLIENT REPLY OFF;EVAL new 1 k");
+}
+
+#[test]
+fn a_line_beyond_all_seats_has_further_clients_refused_and_keeps_its_order() {
+    let (rig, is_over) = with_outage(|it| it.clients_max = 4);
+    (0..7).for_each(|_| leave(&rig, "WATCH a;SET k old"));
+    leave(&rig, "SET k new");
+    assert_eq!(rig.connect().read(1), "-ERR max number of clients reached");
+    sleep(MOMENT * 20);
+    is_over.store(true, SeqCst);
+    assert_order(&rig, "old", "new");
+    assert_eq!(rig.seen("old").len(), 7);
 }
 
 #[test]

@@ -165,8 +165,7 @@ impl Clients {
         let Some(socket) = self.sockets.get(key) else {
             return;
         };
-        let sighting = sight(socket.stream.socket.as_raw_fd());
-        let now = clock::now();
+        let (now, sighting) = late::look(clock::now, || sight(socket.stream.socket.as_raw_fd()));
         if matches!(sighting.socket, late::Socket::HungUp | late::Socket::Reset) {
             self.date_hang_up(key, port);
         }
@@ -303,6 +302,8 @@ impl Clients {
             }
             Ok(0) if !socket.broken => {
                 socket.readiness.readable = false;
+                // The close may have come since the events were taken, and long after the request.
+                self.look(key, port);
                 self.date_hang_up(key, port);
                 port.end_input(ClientId(key));
             }

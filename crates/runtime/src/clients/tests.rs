@@ -19,6 +19,7 @@ struct Record {
     closes: BTreeMap<u16, Time>,
     neglects: BTreeMap<u16, Time>,
     told_until: Time,
+    looks: usize,
 }
 
 /// Stands for the writes that a client has left behind, or for one of a client that stays.
@@ -42,6 +43,7 @@ impl ClientPort for Record {
     }
     fn observe(&mut self, client: ClientId, _: Time, sighting: Sighting) {
         assert_eq!(sighting.socket, late::Socket::HungUp);
+        self.looks += 1;
         self.end_input(client);
     }
     fn end_input(&mut self, client: ClientId) {
@@ -312,4 +314,23 @@ fn the_reads_keep_up_with_a_flood_of_connections_that_has_lulls() {
     }
     rig.turn();
     assert_eq!(rig.clients.to_read.len(), 0, "a turn can accept more");
+}
+
+/// Only the kernel's dates tell a client that has given up from one that has closed at once.
+#[test]
+fn a_close_that_a_read_finds_before_its_event_is_looked_at() {
+    let mut rig = Rig::new();
+    let caller = rig.accepted();
+    let (looked, number) = (rig.poll(), number_of(&caller));
+    let (&ClientId(key), _) = rig.port.numbers.iter().find(|it| *it.1 == number).unwrap();
+    // As after a read that has filled its buffer.
+    rig.clients.sockets[key].readiness.readable = true;
+    drop(caller);
+    wait_until(|| has_hung_up(rig.clients.sockets[key].stream.socket.as_raw_fd()));
+    rig.clients.hung_up.clear();
+    rig.clients.to_read.clear();
+    rig.clients.plan_read(key);
+    rig.port.looks = 0;
+    rig.receive(looked);
+    assert_eq!(rig.port.looks, 1);
 }
