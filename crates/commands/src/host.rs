@@ -3,6 +3,7 @@
 use scatterback_log::Log;
 use scatterback_protocol::lease::Grant;
 use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Addr, Seq, Slot, Time, Timing};
 use scatterback_workers::Lendable;
 
@@ -64,10 +65,14 @@ pub trait Host {
     /// A request for this slot has been run.
     fn count_request(&mut self, _slot: Slot) {}
 
-    /// A request waits for this key of a slot that is being restored. Returns whether that is news,
-    /// or why the key cannot be had.
-    fn fetch(&mut self, _slot: Slot, _key: &[u8]) -> Result<bool, &str> {
-        Ok(false)
+    /// A request waits for this key of a slot that is being restored. Fails if the key cannot be had.
+    fn fetch(&mut self, _slot: Slot, _key: &[u8]) -> Result<Fetch, &str> {
+        Ok(Fetch::Later)
+    }
+
+    /// Whether that look-up has yet to end.
+    fn is_fetching(&self, _id: FetchId) -> bool {
+        false
     }
 
     /// The cluster's timeouts.
@@ -131,6 +136,8 @@ pub struct Conditions {
     access: Access<'static>,
     writes: Writes,
     confirmed_at: Time,
+    /// The look-up that the request waits for.
+    fetch: Option<FetchId>,
 }
 
 impl Conditions {
@@ -156,6 +163,23 @@ impl Conditions {
             access,
             writes: host.writes(),
             confirmed_at: host.confirmed_at(),
+            fetch: None,
+        }
+    }
+
+    /// For a request that has lacked a key.
+    pub fn awaiting(self, fetch: Option<Fetch>) -> Conditions {
+        let fetch = fetch.and_then(Fetch::id);
+        Conditions { fetch, ..self }
+    }
+
+    /// Whether the request may fare differently now. Other keys' arrival is nothing to it.
+    pub fn have_changed(self, slot: Slot, host: &dyn Host) -> bool {
+        match self.fetch {
+            Some(id) => {
+                !host.is_fetching(id) || !matches!(host.access(slot), Access::Restoring { .. })
+            }
+            None => self != Conditions::of(slot, host),
         }
     }
 }

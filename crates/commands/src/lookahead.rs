@@ -12,6 +12,7 @@ use crate::outcome::{Outcome, Stop};
 use crate::receipts;
 use crate::request::Request;
 use crate::table::Command;
+use scatterback_protocol::takeover::Fetch;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -64,7 +65,16 @@ impl DryRuns {
 
 /// Starts fetching the keys for which this request would be held. Its reply is dropped.
 pub fn dry_run<'a>(request: &mut Request<'a>, args: Args<'a>) -> Finding {
-    foresee(request, args, false)
+    let work_max = request.tally.work + DRY_RUN_WORK;
+    loop {
+        request.tally.fetch = None;
+        let finding = foresee(request, args, false);
+        let gets_further =
+            finding == Finding::LacksKeys && request.tally.fetch == Some(Fetch::Ended);
+        if !gets_further || request.tally.work >= work_max {
+            return finding;
+        }
+    }
 }
 
 /// The same for a request that has just been held, and whose command would only do that work again.

@@ -23,6 +23,7 @@ use bumpalo::Bump;
 use scatterback_log::{AppendError, Kind, Rank, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::late;
+use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
 use std::time::Duration;
 
@@ -92,6 +93,8 @@ pub struct Tally {
     pub found_slot: Option<Slot>,
     /// It is held for a key that was not being fetched yet.
     pub began_fetch: bool,
+    /// What became of the keys that it stopped for: the first look-up that has not ended, if any.
+    pub fetch: Option<Fetch>,
     /// It is a command that blocks if it finds nothing.
     pub may_block: bool,
     /// It has published, or it repeats a request that may have.
@@ -439,13 +442,17 @@ impl<'a> Request<'a> {
 
     /// Has these keys fetched. Fails if one of them may be in a segment that is lost.
     fn fetch(&mut self, slot: Slot, keys: &[&[u8]]) -> Outcome {
-        let mut outcome = Ok(());
+        let (mut outcome, mut first) = (Ok(()), Fetch::Ended);
         for key in keys {
             match self.host.fetch(slot, key) {
-                Ok(is_news) => self.tally.began_fetch |= is_news,
+                Ok(fetch) => {
+                    self.tally.began_fetch |= matches!(fetch, Fetch::Begun(_) | Fetch::Ended);
+                    first = if first == Fetch::Ended { fetch } else { first };
+                }
                 Err(why) => outcome = Err(unavailable(why)),
             }
         }
+        self.tally.fetch.get_or_insert(first);
         outcome
     }
 

@@ -26,7 +26,7 @@ fn main() {
         let in_batches = |key| {
             let (mut next, mut candidates) = (0, 0);
             while next < all.len() {
-                let passed = Runs::count_without(key, all[next..].iter().map(Some));
+                let passed = Runs::count_without(key, all[next..].iter());
                 (next, candidates) = (next + passed.max(1), candidates + usize::from(passed == 0));
             }
             candidates

@@ -36,6 +36,8 @@ const BUCKET_BITS: u32 = 18;
 const CELLS_PER_BUCKET: usize = 16;
 /// So many runs are searched side by side.
 const BATCH_RUNS: usize = 32;
+/// Grains are multiples of this, since a look-up tries each that occurs.
+const GRAIN_STEP: u32 = 3;
 const HEADER_BYTES: usize = 8;
 const BOUNDARY_BYTES: usize = 8;
 const ROW_BYTES: usize = 6;
@@ -52,6 +54,17 @@ pub struct KeyHash {
     /// A cell whose block is zero.
     fingerprint: u32,
 }
+
+/// A hash of what a cell says about its key, by which the cells of many directories can share a table.
+///
+/// A long run has many cells with one fingerprint, so the signature also has the first bits of the
+/// bucket. How many is the run's *grain*, which depends on its length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Signature(pub u64);
+
+/// A set of grains, with one bit for each.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Grains(u32);
 
 /// Builds a directory from a segment's bytes, as they arrive.
 pub struct Builder {
@@ -110,8 +123,30 @@ impl KeyHash {
         }
     }
 
+    /// Any cell of the key has one of these signatures, if its run has one of these grains.
+    pub fn signatures(self, grains: Grains) -> impl Iterator<Item = Signature> {
+        let all = (0..=BUCKET_BITS).step_by(GRAIN_STEP as usize);
+        all.filter(move |grain| grains.0 >> grain & 1 == 1)
+            .flat_map(move |grain| {
+                // A cell goes by where its bucket begins, and no bucket is wider than a part.
+                let part = self.bucket >> (BUCKET_BITS - grain);
+                (part.saturating_sub(1)..=part)
+                    .map(move |part| Signature::new(self.slot, grain, part, self.fingerprint))
+            })
+    }
+
     fn bucket_among(self, buckets: usize) -> usize {
         bucket_among(self.bucket, buckets)
+    }
+}
+
+impl Signature {
+    /// `part` is the first `grain` bits of the bucket.
+    #[inline]
+    fn new(slot: Slot, grain: u32, part: u32, cell: u32) -> Signature {
+        let place = (slot.index() as u64) << (BUCKET_BITS + 1) | u64::from(1 << grain | part);
+        let known = place << (32 - BLOCK_BITS) | u64::from(cell >> BLOCK_BITS);
+        Signature(known.wrapping_mul(0x9E37_79B9_7F4A_7C15))
     }
 }
 
@@ -351,15 +386,15 @@ impl Runs {
     }
 
     /// How many of the first of these runs have no candidate for the key. It looks at no more than
-    /// a batch of them, and None stands for runs that are empty.
+    /// a batch of them.
     ///
     /// A search of one misses the cache three times, and each read depends on the one before. Here
     /// each step is taken for the whole batch, so that the misses overlap.
-    pub fn count_without<'a>(key: KeyHash, all: impl Iterator<Item = Option<&'a Runs>>) -> usize {
+    pub fn count_without<'a>(key: KeyHash, all: impl Iterator<Item = &'a Runs>) -> usize {
         let (mut batch, mut count) = ([None; BATCH_RUNS], 0);
         for (place, runs) in batch.iter_mut().zip(all) {
-            (*place, count) = (runs, count + 1);
-            black_box(runs.and_then(|runs| runs.0.first()).copied());
+            (*place, count) = (Some(runs), count + 1);
+            black_box(runs.0.first().copied());
         }
         let mut parts = [&[][..]; BATCH_RUNS];
         for (part, runs) in parts.iter_mut().zip(&batch[..count]) {
@@ -372,6 +407,29 @@ impl Runs {
         let matches = |&cell: &Word| u32::from_le_bytes(cell) & !BLOCK_MASK == key.fingerprint;
         let has_none = |cells: &&&[Word]| !cells.iter().fold(false, |any, it| any | matches(it));
         parts[..count].iter().take_while(has_none).count()
+    }
+
+    /// Tells of each cell's signature, and adds the runs' grains to `grains`.
+    #[inline]
+    pub fn signatures(&self, grains: &mut Grains, mut each: impl FnMut(Signature)) {
+        let (rows, words) = self.sections();
+        for (index, row) in rows.iter().enumerate() {
+            let Ok(slot) = Slot::try_from(row_slot(row)) else {
+                continue;
+            };
+            let (ends, cells) = split_run(&words[run_start(rows, index)..row_end(row)]);
+            let buckets = ends.len() + 1;
+            let grain = buckets.ilog2().min(BUCKET_BITS) / GRAIN_STEP * GRAIN_STEP;
+            grains.0 |= 1 << grain;
+            let ends = ends.iter().map(|&end| to_usize(end)).chain([cells.len()]);
+            let mut start = 0;
+            for (bucket, end) in ends.enumerate() {
+                let part = ((bucket << grain) / buckets) as u32;
+                for &cell in &cells[std::mem::replace(&mut start, end)..end] {
+                    each(Signature::new(slot, grain, part, u32::from_le_bytes(cell)));
+                }
+            }
+        }
     }
 
     /// Empty if the slot has no entries.

@@ -3,11 +3,12 @@
 //! The fuzz target `key_directories` uses the public items too.
 
 use bytes::Bytes;
-use scatterback_format::directory::{Builder, Directory, KeyHash, PAGE_BYTES, Runs};
+use scatterback_format::directory::{Builder, Directory, Grains, KeyHash, PAGE_BYTES, Runs};
 use scatterback_format::entry::{Encoded, Kind, Ties, Write};
 use scatterback_protocol::checksum::{self, checksum};
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{AssignmentId, LogId, SegmentId, Seq, Slot, SlotRange};
+use std::collections::BTreeSet;
 
 pub const LOG: LogId = LogId(7);
 
@@ -36,7 +37,7 @@ fn the_stored_form_is_as_it_was() {
 
 #[test]
 fn runs_of_every_length_around_a_bucket_find_all_their_keys() {
-    for count in (0..70).chain([1000, 20_000]) {
+    for count in (0..70).chain([128, 129, 1000, 1025, 8200, 20_000]) {
         let records = records(&Vec::from_iter((0..count).map(|key| (3, key, key % 50))));
         check_every_entry_is_found(&records, &directory_of(&records));
     }
@@ -201,10 +202,11 @@ fn fuzz_arbitrary_runs() {
 }
 
 pub fn use_runs(runs: &Runs) {
+    runs.signatures(&mut Grains::default(), |_| {});
     for key in 0..100u16 {
         let hash = KeyHash::new(LOG, Slot::at(usize::from(key) % 4), &key.to_le_bytes());
         let has_none = runs.last_candidate(hash, u16::MAX).is_none();
-        let passed = Runs::count_without(hash, [Some(runs)].into_iter());
+        let passed = Runs::count_without(hash, [runs].into_iter());
         assert_eq!(passed, usize::from(has_none));
     }
     assert!(Runs::parse(runs.select(&[SlotRange::ALL]).bytes().clone()).is_some());
@@ -212,12 +214,15 @@ pub fn use_runs(runs: &Runs) {
 
 pub fn check_every_entry_is_found(records: &[u8], directory: &Directory) {
     let (runs, table) = (directory.runs(), directory.block_table());
+    let (none, mut grains, mut signatures) = (runs.select(&[]), Grains::default(), BTreeSet::new());
+    runs.signatures(&mut grains, |it| _ = signatures.insert(it.0));
     for (offset, entry) in entries(records) {
         let hash = KeyHash::new(LOG, entry.slot(), entry.key());
         assert_eq!(
-            Runs::count_without(hash, [None, Some(&runs), None].into_iter()),
+            Runs::count_without(hash, [&none, &runs, &none].into_iter()),
             1
         );
+        assert!(hash.signatures(grains).any(|it| signatures.contains(&it.0)));
         let next = |&before: &u16| runs.last_candidate(hash, before);
         let candidates = std::iter::successors(next(&u16::MAX), next);
         let mut spans = candidates.map(|block| table.span(block).unwrap());

@@ -31,6 +31,7 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{ToCoordinator, ToMaster};
 use scatterback_protocol::segment::Size;
+use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Addr, Clock, LogId, NodeId, Slot, Time, Timing};
 use scatterback_workers::Lendable;
 use std::collections::BTreeMap;
@@ -180,10 +181,14 @@ impl Master {
         self.takeovers.service(slot, now)
     }
 
-    /// A client is waiting for this key of a slot that is being restored. Returns whether that is
-    /// news, or why the key cannot be had.
-    pub fn fetch(&mut self, slot: Slot, key: &[u8], now: Time) -> Result<bool, &str> {
-        self.takeovers.fetch(slot, key, now)
+    /// A client is waiting for this key of a slot that is being restored. Fails if the key cannot be had.
+    pub fn fetch(&mut self, slot: Slot, key: &[u8], now: Time) -> Result<Fetch, &str> {
+        self.takeovers.fetch((slot, key), &mut self.log, now)
+    }
+
+    /// Whether that look-up has yet to end.
+    pub fn is_fetching(&self, id: FetchId) -> bool {
+        self.takeovers.is_fetching(id)
     }
 
     /// The slots whose data is not all in memory yet.

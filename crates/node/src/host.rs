@@ -13,6 +13,7 @@ use scatterback_protocol::clocks::{Certainty, TOLERANCE_MS};
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::lease::Grant;
 use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Addr, Slot, Time, Timing};
 use scatterback_workers::Lendable;
 use std::time::Duration;
@@ -163,9 +164,13 @@ impl Host for NodeHost<'_> {
         self.traffic.count(slot);
     }
 
-    fn fetch(&mut self, slot: Slot, key: &[u8]) -> Result<bool, &str> {
+    fn fetch(&mut self, slot: Slot, key: &[u8]) -> Result<Fetch, &str> {
         let master = self.master.as_deref_mut();
-        master.map_or(Ok(false), |master| master.fetch(slot, key, self.now))
+        master.map_or(Ok(Fetch::Later), |it| it.fetch(slot, key, self.now))
+    }
+
+    fn is_fetching(&self, id: FetchId) -> bool {
+        self.master.as_deref().is_some_and(|it| it.is_fetching(id))
     }
 
     fn info(&self) -> Vec<(&'static str, String)> {

@@ -17,7 +17,7 @@ use scatterback_commands::session::{Origin, Session};
 use scatterback_commands::shared::{Census, Config, Shared};
 use scatterback_commands::sweeper::{self, Sweeper};
 use scatterback_commands::trades;
-use scatterback_commands::{Access, Conditions, Host};
+use scatterback_commands::{Access, Host};
 use scatterback_keyspace::view::LOOKUP_WORK;
 use scatterback_probes::Mark;
 use scatterback_protocol::late::Sighting;
@@ -135,9 +135,8 @@ impl Clients {
         if self.unauthenticated_due <= clock.now {
             self.close_unauthenticated(clock.now);
         }
-        let conditions_of = |slot| Conditions::of(slot, host);
         let on_due = |client| self.shared.waiters.offer_reserved(client);
-        let mut wake = self.scheduler.retry_held(clock.now, conditions_of, on_due);
+        let mut wake = self.scheduler.retry_held(clock.now, host, on_due);
         wake = wake.min(self.unauthenticated_due);
         self.shared.census.connections_held = self.scheduler.held().len();
         for client in self.map_waiters.take_due(clock.now, host) {

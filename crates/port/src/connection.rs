@@ -23,6 +23,7 @@ use scatterback_keyspace::outcome::{Cause, Outcome, Stop, refused};
 use scatterback_keyspace::read_ahead::read_ahead;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::late::{FULL_BYTES, Sighting, Socket, Stamp};
+use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, Slot, Time};
 use scatterback_resp::parser::{Parsed, Parser};
 
@@ -246,6 +247,14 @@ impl Connection {
             {
                 self.refuse(&request::late(now), tally, context)
             }
+            // The keys that it lacked were settled on the spot, so it runs again at once.
+            Stop::Held(_, cause @ Cause::NotReady)
+                if tally.fetch == Some(Fetch::Ended)
+                    && (*self.session.began.get_or_insert(now) == now
+                        || self.hold_until(cause, now).is_some()) =>
+            {
+                return Some(Step::Worked(work));
+            }
             Stop::Held(slot, cause) => {
                 if let Some(until) = self.hold_until(cause, now) {
                     Mark::RequestHeld.hit();
@@ -254,7 +263,7 @@ impl Connection {
                     return Some(Step::Held(Hold {
                         slot,
                         cause,
-                        conditions: Conditions::of(slot, context.host),
+                        conditions: Conditions::of(slot, context.host).awaiting(tally.fetch),
                         until,
                         work,
                     }));
@@ -581,7 +590,7 @@ impl Connection {
             return 0;
         }
         // The last dry run did not get as far as that key, and so will not have for the others.
-        if held.began_fetch {
+        if held.began_fetch && held.fetch != Some(Fetch::Ended) {
             self.input.restart_dry_runs();
         }
         let mut request = Request {

@@ -3,10 +3,10 @@
 
 use crate::connection::Hold;
 use crate::queue::ClientQueue;
-use scatterback_commands::Conditions;
+use scatterback_commands::Host;
 use scatterback_keyspace::outcome::Cause;
+use scatterback_protocol::Time;
 use scatterback_protocol::machine::ClientId;
-use scatterback_protocol::{Slot, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -80,7 +80,7 @@ impl Scheduler {
     pub fn retry_held(
         &mut self,
         now: Time,
-        conditions_of: impl Fn(Slot) -> Conditions,
+        host: &dyn Host,
         mut on_due: impl FnMut(ClientId),
     ) -> Time {
         let mut wake = Time::NEVER;
@@ -90,7 +90,7 @@ impl Scheduler {
         self.held.retain(|&client, hold| {
             let is_due = hold.until <= now
                 || !matches!(hold.cause, Cause::OwnJob | Cause::Reserved)
-                    && hold.conditions != conditions_of(hold.slot);
+                    && hold.conditions.have_changed(hold.slot, host);
             match is_due {
                 true => {
                     self.runnable.push(client);

@@ -8,6 +8,31 @@ use crate::{Addr, AssignmentId, LogId, SegmentId, Seq, Slot, SlotRange, blob};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
+/// Names one of a master's look-ups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FetchId(pub u64);
+
+/// What a master has done about a key that a request waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fetch {
+    /// Nobody had to be asked, and the key is settled now.
+    Ended,
+    Begun(FetchId),
+    UnderWay(FetchId),
+    /// No look-up can be started now.
+    Later,
+}
+
+impl Fetch {
+    /// The look-up to wait for.
+    pub fn id(self) -> Option<FetchId> {
+        match self {
+            Fetch::Begun(id) | Fetch::UnderWay(id) => Some(id),
+            Fetch::Ended | Fetch::Later => None,
+        }
+    }
+}
+
 /// What a dead log consists of, and where its replicas are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Manifest {

@@ -94,6 +94,7 @@ listed_enum! {
         LossAccepted,
         KeyFetchedOnDemand,
         KeyMayBeLost,
+        DirectoryMerged,
         DirectoryRebuilt,
         DirectoryRewritten,
         LogIncomplete,

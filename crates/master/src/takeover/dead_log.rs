@@ -4,6 +4,7 @@
 //! may hold any key, so the replay of the entries can take its time.
 
 use super::Budget;
+use super::locator::Locator;
 use super::lookups::{Place, Search};
 use super::pace::Pace;
 use super::schedule::{Ask, Schedule};
@@ -21,6 +22,7 @@ use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Seq, Slot, Slot
 use scatterback_protocol::{Time, Timing};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 /// Directories are small, so a backup is asked for many at once.
@@ -48,6 +50,11 @@ pub struct DeadLog {
     positions: BTreeMap<SegmentId, usize>,
     /// All segments before this one are replayed.
     first_unreplayed: usize,
+    locator: Locator,
+    /// The logs that first wrote the segments, whose ids seed the hashes in their directories.
+    authors: Vec<LogId>,
+    /// How many blocks clients have had read from it.
+    heat: u64,
     backups: Backups,
     directories: Schedule,
     chunks: Schedule,
@@ -64,8 +71,8 @@ pub struct DeadLog {
 
 struct Segment {
     info: SegmentInfo,
-    /// The log that first wrote it, whose id seeds the hashes in its directory.
-    author: LogId,
+    /// An index into the log's authors.
+    author: usize,
     /// Empty if the segment is lost.
     holders: Vec<usize>,
     /// The holder that last answered about it, and so has its block table at hand.
@@ -129,7 +136,7 @@ impl DeadLog {
         }
         let segment = |&info| Segment {
             info,
-            author: log,
+            author: 0,
             holders: Vec::new(),
             responsive: None,
             stage: Stage::Unknown,
@@ -144,6 +151,9 @@ impl DeadLog {
             segments: infos.iter().map(segment).collect(),
             positions: infos.iter().map(|info| info.id).zip(0..).collect(),
             first_unreplayed: 0,
+            locator: Locator::new(count),
+            authors: vec![log],
+            heat: 0,
             backups: Backups::default(),
             directories: Schedule::new(
                 count,
@@ -217,7 +227,11 @@ impl DeadLog {
     }
 
     pub fn directory_bytes(&self) -> usize {
-        self.tally.directory_bytes
+        self.tally.directory_bytes + self.locator.bytes()
+    }
+
+    pub fn heat(&self) -> u64 {
+        self.heat
     }
 
     pub fn bytes_waiting(&self) -> usize {
@@ -322,7 +336,10 @@ impl DeadLog {
         self.chunks.set_bytes(position, answer.entry_bytes as usize);
         self.segments[position].responsive = Some(backup);
         let author = answer.author.filter(|_| !Mutant::IgnoreAuthor.is_on());
-        self.segments[position].author = author.unwrap_or(self.log);
+        let author = author.unwrap_or(self.log);
+        let known = self.authors.iter().position(|&it| it == author);
+        self.segments[position].author = known.unwrap_or(self.authors.len());
+        self.authors.extend(known.is_none().then_some(author));
         // A look-up could find an entry that is to be ignored, so it waits for the segment's replay.
         if !self.ignores_part_of(answer.segment) {
             self.set_stage(position, Stage::Listed(runs));
@@ -358,6 +375,7 @@ impl DeadLog {
 
     /// This backup was the first to answer about a block.
     pub fn note_responsive(&mut self, place: Place, backup: Addr) {
+        self.heat += 1;
         if let Some(&backup) = self.backups.indexes.get(&backup)
             && let Some(segment) = self.segments.get_mut(place.segment)
         {
@@ -374,26 +392,14 @@ impl DeadLog {
         place: &mut Place,
         budget: &mut Budget,
     ) -> Search {
-        let (mut author, mut hash) = (self.log, KeyHash::new(self.log, slot, key));
+        let hash_of = |&author| KeyHash::new(author, slot, key);
+        let hashes = Vec::from_iter(self.authors.iter().map(hash_of));
         if place.segment < self.first_unreplayed {
             *place = Place::end_of(self.first_unreplayed);
         }
-        while let Some(segment) = self.segments.get(place.segment)
-            && segment.info.highest_seq > best
-        {
-            if segment.author != author {
-                (author, hash) = (segment.author, KeyHash::new(segment.author, slot, key));
-            }
-            let known = self.segments[place.segment..]
-                .iter()
-                .take_while(|it| it.author == author)
-                .map_while(Segment::runs);
-            let passed = Runs::count_without(hash, known);
-            budget.probes = budget.probes.saturating_sub(passed.max(1));
-            if passed > 0 {
-                *place = Place::end_of(place.segment + passed);
-                continue;
-            }
+        let end = (self.segments).partition_point(|it| it.info.highest_seq > best);
+        while let Some(segment) = self.segments[..end].get(place.segment) {
+            let hash = hashes[segment.author];
             let block = match &segment.stage {
                 Stage::Replayed => None,
                 Stage::Listed(runs) => runs.last_candidate(hash, place.before_block),
@@ -405,10 +411,55 @@ impl DeadLog {
             match block {
                 Some(_) if segment.is_lost() => return Search::Lost,
                 Some(block) => return Search::Block(block),
-                None => *place = Place::end_of(place.segment + 1),
+                None => {
+                    *place =
+                        Place::end_of(self.next_suspect(&hashes, place.segment + 1..end, budget))
+                }
             }
         }
         Search::Done
+    }
+
+    /// The first of these segments that may have the key, or else their end.
+    fn next_suspect(
+        &self,
+        hashes: &[KeyHash],
+        mut left: Range<usize>,
+        budget: &mut Budget,
+    ) -> usize {
+        for &hash in hashes {
+            let (first, lines) = self.locator.first(hash, left.clone());
+            budget.spend_probes(lines);
+            left.end = first.unwrap_or(left.end);
+        }
+        let mut loose = self
+            .locator
+            .loose(left.start)
+            .take_while(|&it| it < left.end);
+        while let Some(first) = loose.clone().next() {
+            let author = self.segments[first].author;
+            let batch = loose.clone().map(|it| &self.segments[it]);
+            let batch = batch.take_while(|it| it.author == author);
+            let passed = Runs::count_without(hashes[author], batch.map_while(Segment::runs));
+            budget.spend_probes(passed);
+            self.locator.note_probes(passed);
+            match passed.checked_sub(1) {
+                Some(last) => loose.nth(last),
+                None => return first,
+            };
+        }
+        left.end
+    }
+
+    /// Does some of the merging of directories, or undoes it without `has_memory`. Returns whether
+    /// more is to be done.
+    pub fn merge(&mut self, has_memory: bool, budget: &mut Budget) -> bool {
+        if !has_memory {
+            self.locator.unmerge();
+        }
+        let runs_of = |position: usize| self.segments[position].runs().expect("it is listed");
+        self.locator.merge(runs_of, &mut budget.cells);
+        self.locator.is_merging()
     }
 
     /// Whom to ask about a block of this segment, after so many attempts that brought nothing.
@@ -550,6 +601,11 @@ impl DeadLog {
             Stage::Replayed => [0, 0, 0],
         };
         let before = weight(segment);
+        match &stage {
+            Stage::Unknown | Stage::Damaged => self.locator.loosen(position),
+            Stage::Listed(runs) => self.locator.list(position, runs),
+            Stage::Replayed => self.locator.remove(position),
+        }
         segment.stage = stage;
         let after = weight(segment);
         let Tally {
@@ -587,13 +643,10 @@ impl DeadLog {
 }
 
 impl Segment {
-    /// None if any key may be in it. Otherwise its runs, of which it needs none once it is
-    /// replayed.
-    fn runs(&self) -> Option<Option<&Runs>> {
+    fn runs(&self) -> Option<&Runs> {
         match &self.stage {
-            Stage::Listed(runs) => Some(Some(runs)),
-            Stage::Replayed => Some(None),
-            Stage::Unknown | Stage::Damaged => None,
+            Stage::Listed(runs) => Some(runs),
+            Stage::Unknown | Stage::Damaged | Stage::Replayed => None,
         }
     }
 

@@ -11,7 +11,7 @@ use scatterback_log::Log;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::Message;
-use scatterback_protocol::takeover::Ticket;
+use scatterback_protocol::takeover::{Fetch, FetchId, Ticket};
 use scatterback_protocol::{
     Addr, AssignmentId, Average, Backoff, COPIES, LogId, Retry, Seq, Slot, Time, Timing,
 };
@@ -81,14 +81,17 @@ pub struct Lookups {
     owner: LogId,
     timing: Timing,
     /// The key of each look-up, which is in exactly one of the next three.
-    pending: KeySet,
+    pending: Keys<FetchId>,
     runnable: VecDeque<Lookup>,
     /// Those that wait for news of their sources.
     parked: Vec<Lookup>,
     asking: BTreeMap<u64, Asking>,
+    pending_ids: BTreeSet<FetchId>,
     /// The keys that may be in a lost segment.
-    unavailable: KeySet,
+    unavailable: Keys<()>,
     last_ticket: u64,
+    /// How many have ended since the last poll.
+    ended: u64,
     /// The moving average of the time to an answer.
     usual: Average<8>,
 }
@@ -108,9 +111,8 @@ struct Asking {
     retry: Retry,
 }
 
-#[derive(Default)]
-struct KeySet {
-    keys: BTreeSet<Key>,
+struct Keys<T> {
+    keys: BTreeMap<Key, T>,
     bytes: usize,
 }
 
@@ -154,32 +156,64 @@ impl Lookups {
         Lookups {
             owner,
             timing,
-            pending: KeySet::default(),
+            pending: Keys::new(),
             runnable: VecDeque::new(),
             parked: Vec::new(),
             asking: BTreeMap::new(),
-            unavailable: KeySet::default(),
+            pending_ids: BTreeSet::new(),
+            unavailable: Keys::new(),
             last_ticket: 0,
+            ended: 0,
             usual: Average::default(),
         }
     }
 
     pub fn is_unavailable(&self, slot: Slot, key: &[u8]) -> bool {
         let keys = &self.unavailable.keys;
-        !keys.is_empty() && keys.contains(&(slot, Bytes::copy_from_slice(key)))
+        !keys.is_empty() && keys.contains_key(&(slot, Bytes::copy_from_slice(key)))
     }
 
-    /// Starts a look-up unless there is one, or too many. Returns whether it did.
-    pub fn start(&mut self, slot: Slot, key: &[u8], now: Time) -> bool {
-        let key = (slot, Bytes::copy_from_slice(key));
-        let starts = !self.pending.is_full() && self.pending.insert(key.clone());
-        self.runnable.extend(starts.then(|| Lookup {
+    /// Starts a look-up unless there is one, or too many. One that needs no question ends at once,
+    /// as that of an absent key or of one that is replayed already usually does.
+    pub fn start(
+        &mut self,
+        (slot, name): (Slot, &[u8]),
+        sources: &impl Sources,
+        log: &mut Log,
+        budget: &mut Budget,
+        now: Time,
+    ) -> Fetch {
+        let (key, mut cursor) = ((slot, Bytes::copy_from_slice(name)), Cursor::start_of(0));
+        if let Some(&id) = self.pending.keys.get(&key) {
+            return Fetch::UnderWay(id);
+        }
+        if self.pending.is_full() {
+            return Fetch::Later;
+        }
+        if budget.probes > 0 {
+            budget.spend_lookup();
+            let best = log.seq_of(slot, name).unwrap_or_default();
+            if sources.search((slot, name), best, &mut cursor, budget) == Search::Done {
+                log.settle(slot, name, None);
+                self.ended += 1;
+                return Fetch::Ended;
+            }
+        }
+        self.last_ticket += 1;
+        let id = FetchId(self.last_ticket);
+        self.pending.insert(key.clone(), id);
+        self.pending_ids.insert(id);
+        self.runnable.push_back(Lookup {
             key,
-            cursor: Cursor::start_of(0),
+            cursor,
             best: None,
             expires: now + self.timing.lookup_kept(),
-        }));
-        starts
+        });
+        Fetch::Begun(id)
+    }
+
+    pub fn is_pending(&self, id: FetchId) -> bool {
+        self.pending_ids.contains(&id)
     }
 
     /// Whether no client is waiting for a key.
@@ -194,7 +228,7 @@ impl Lookups {
 
     /// A lost segment may have been found, or given up.
     pub fn forget_unavailable(&mut self) {
-        self.unavailable = KeySet::default();
+        self.unavailable = Keys::new();
         self.wake();
     }
 
@@ -254,7 +288,6 @@ impl Lookups {
         out: &mut Outbox,
     ) -> (u64, Time) {
         self.repeat_overdue(sources, now, out);
-        let mut ended = 0;
         while budget.probes > 0
             && self.asking.len() < QUESTIONS_MAX
             && let Some(mut lookup) = self.runnable.pop_front()
@@ -276,13 +309,18 @@ impl Lookups {
                     continue;
                 }
             }
-            self.pending.remove(&lookup.key);
-            ended += 1;
+            let id = self.pending.remove(&lookup.key);
+            self.pending_ids
+                .remove(&id.expect("each look-up is pending"));
+            self.ended += 1;
         }
         let is_unfinished = !self.runnable.is_empty() && self.asking.len() < QUESTIONS_MAX;
         let repeats = self.asking.values().map(|asking| asking.retry.due());
         let deadline = repeats.chain(is_unfinished.then_some(now)).min();
-        (ended, deadline.unwrap_or(Time::NEVER))
+        (
+            std::mem::take(&mut self.ended),
+            deadline.unwrap_or(Time::NEVER),
+        )
     }
 
     fn ask(&mut self, lookup: Lookup, sources: &impl Sources, now: Time, out: &mut Outbox) {
@@ -330,9 +368,9 @@ impl Lookups {
     fn note_unavailable(&mut self, key: Key) {
         Mark::KeyMayBeLost.hit();
         if self.unavailable.is_full() {
-            self.unavailable = KeySet::default();
+            self.unavailable = Keys::new();
         }
-        self.unavailable.insert(key);
+        self.unavailable.insert(key, ());
     }
 
     fn asking_mut(&mut self, ticket: Ticket) -> Option<&mut Asking> {
@@ -366,22 +404,26 @@ impl Lookup {
     }
 }
 
-impl KeySet {
+impl<T> Keys<T> {
+    fn new() -> Self {
+        let keys = BTreeMap::new();
+        Keys { keys, bytes: 0 }
+    }
+
     fn is_full(&self) -> bool {
         self.bytes >= KEY_BYTES_MAX
     }
 
-    fn insert(&mut self, key: Key) -> bool {
+    fn insert(&mut self, key: Key, value: T) {
         let bytes = key.1.len() + OVERHEAD_BYTES;
-        let is_new = self.keys.insert(key);
+        let is_new = self.keys.insert(key, value).is_none();
         self.bytes += if is_new { bytes } else { 0 };
-        is_new
     }
 
-    fn remove(&mut self, key: &Key) {
-        if self.keys.remove(key) {
-            self.bytes -= key.1.len() + OVERHEAD_BYTES;
-        }
+    fn remove(&mut self, key: &Key) -> Option<T> {
+        let value = self.keys.remove(key)?;
+        self.bytes -= key.1.len() + OVERHEAD_BYTES;
+        Some(value)
     }
 }
 
@@ -459,8 +501,13 @@ mod tests {
             };
             rig.log
                 .adopt(SlotRange::ALL, AssignmentId(2), SlotState::Replaying);
-            assert!(rig.lookups.start(Slot::at(0), KEY, rig.now));
+            assert!(matches!(rig.start(KEY), Fetch::Begun(_)));
             rig
+        }
+
+        fn start(&mut self, key: &[u8]) -> Fetch {
+            let (key, budget) = ((Slot::at(0), key), &mut Budget::new());
+            (self.lookups).start(key, &self.segments, &mut self.log, budget, self.now)
         }
 
         /// Returns each question's ticket and holder.
@@ -520,10 +567,15 @@ mod tests {
     fn a_key_is_absent_only_when_every_directory_has_come() {
         let mut rig = Rig::new(&[(90, Search::Done), (80, Search::Wait)]);
         assert_eq!((rig.poll(), rig.verdict()), (vec![], Err(Unsettled)));
-        assert!(!rig.lookups.start(Slot::at(0), KEY, rig.now));
+        let Fetch::UnderWay(id) = rig.start(KEY) else {
+            panic!("a key has one look-up at a time")
+        };
         rig.segments.0[1].1 = Search::Done;
         rig.lookups.wake();
+        assert!(rig.lookups.is_pending(id));
         assert_eq!((rig.poll(), rig.verdict()), (vec![], Ok(None)));
+        assert!(!rig.lookups.is_pending(id));
+        assert_eq!(rig.start(b"other"), Fetch::Ended);
     }
 
     #[test]
@@ -563,7 +615,7 @@ mod tests {
         let mut rig = Rig::new(&[(90, Search::Block(0))]);
         let (old, _) = rig.poll()[0];
         rig.lookups.clear();
-        rig.lookups.start(Slot::at(0), KEY, rig.now);
+        rig.start(KEY);
         let (new, _) = rig.poll()[0];
         for ticket in [
             old,
@@ -595,7 +647,7 @@ mod tests {
     #[test]
     fn keys_and_questions_are_bounded_and_a_look_up_that_gets_no_answer_is_given_up() {
         let mut rig = Rig::new(&[(90, Search::Block(0))]);
-        let start = |key: &u32| rig.lookups.start(Slot::at(0), &key.to_le_bytes(), Time(0));
+        let start = |key: &u32| rig.start(&key.to_le_bytes()) != Fetch::Later;
         assert!((0..100_000).filter(start).count() <= KEY_BYTES_MAX / OVERHEAD_BYTES);
         assert_eq!(
             (0..100).map(|_| rig.poll().len()).sum::<usize>(),

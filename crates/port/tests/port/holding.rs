@@ -3,6 +3,7 @@
 use crate::rig::{Rig, addr, catching};
 use scatterback_commands::{Access, Writes};
 use scatterback_probes::Mutant;
+use scatterback_protocol::Slot;
 use scatterback_protocol::late::{Sighting, Socket};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 
@@ -235,4 +236,22 @@ fn a_held_write_dies_with_its_connection() {
     rig.clients.open(ClientId(1));
     rig.host.access = Access::Open;
     assert_eq!([rig.ask("GET a"), rig.read(1)], ["$-1", ""]);
+}
+
+#[test]
+fn a_held_request_does_not_run_again_when_other_keys_come() {
+    let mut rig = Rig::new();
+    restore(&mut rig, None);
+    rig.host.are_fetches_stuck = true;
+    assert_eq!(rig.ask("GET a"), "");
+    rig.host.fetches.clear();
+    if let Access::Restoring { progress, .. } = &mut rig.host.access {
+        *progress += 1;
+    }
+    rig.serve();
+    assert!(rig.host.fetches.is_empty());
+    rig.host.log.settle(Slot::of(b"a"), b"a", None);
+    rig.host.are_fetches_stuck = false;
+    rig.serve();
+    assert_eq!(rig.read(0), "$-1");
 }

@@ -7,6 +7,7 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::late::{Sighting, Socket};
 use scatterback_protocol::machine::{ClientId, ClientPort, Outbox};
 use scatterback_protocol::map::{Assignment, ClusterMap, Duty, MapChange, Member, Profile};
+use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{
     Addr, AssignmentId, Clock, ClusterId, FeatureLevels, LogId, NodeId, Seq, Slot, SlotRange, Time,
     Timing,
@@ -32,6 +33,7 @@ pub struct Scripted {
     pub log: Lendable<Log>,
     pub map: Option<ClusterMap>,
     pub access: Access<'static>,
+    pub are_fetches_stuck: bool,
     /// The keys that requests have waited for.
     pub fetches: std::collections::BTreeSet<Vec<u8>>,
     pub writes: Writes,
@@ -98,6 +100,7 @@ impl Rig {
             map,
             myself,
             access: Access::Open,
+            are_fetches_stuck: false,
             fetches: Default::default(),
             writes: Writes::Open,
             backlogged_after: None,
@@ -342,6 +345,16 @@ fn new_log(assignment: AssignmentId, segment_bytes: usize) -> Lendable<Log> {
     Lendable::new(log)
 }
 
+impl Scripted {
+    /// All look-ups end together, with the next progress, unless they are stuck.
+    fn fetch_id(&self) -> FetchId {
+        match self.access {
+            Access::Restoring { progress, .. } if !self.are_fetches_stuck => FetchId(progress),
+            _ => FetchId(0),
+        }
+    }
+}
+
 impl Host for Scripted {
     fn log(&mut self) -> &mut Log {
         &mut self.log
@@ -368,13 +381,18 @@ impl Host for Scripted {
         self.access
     }
 
-    fn fetch(&mut self, _slot: Slot, key: &[u8]) -> Result<bool, &str> {
+    fn fetch(&mut self, _slot: Slot, key: &[u8]) -> Result<Fetch, &str> {
         match self.access {
             Access::Restoring {
                 blocked: Some(why), ..
             } => Err(why),
-            _ => Ok(self.fetches.insert(key.to_vec())),
+            _ if self.fetches.insert(key.to_vec()) => Ok(Fetch::Begun(self.fetch_id())),
+            _ => Ok(Fetch::UnderWay(self.fetch_id())),
         }
+    }
+
+    fn is_fetching(&self, id: FetchId) -> bool {
+        id == self.fetch_id()
     }
 
     fn writes(&self) -> Writes {

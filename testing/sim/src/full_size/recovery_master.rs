@@ -9,7 +9,7 @@ use super::{Scenario, time_for};
 use scatterback_log::{Config, Log, SlotState};
 use scatterback_master::{Service, Takeovers, Turn};
 use scatterback_protocol::message::ToMaster;
-use scatterback_protocol::takeover::Chunk;
+use scatterback_protocol::takeover::{Chunk, Fetch, FetchId};
 use scatterback_protocol::{Addr, LogId, Time, Timing};
 use std::collections::VecDeque;
 
@@ -22,8 +22,8 @@ pub struct RecoveryMaster {
     log: Log,
     replay_rate: f64,
     chunks: VecDeque<(Addr, Chunk)>,
-    /// The requests that are held, with when each was made and the progress that it last saw.
-    held: Vec<(Key, Time, Option<u64>)>,
+    /// The requests that are held, with when each was made and the look-up that it waits for.
+    held: Vec<(Key, Time, Option<FetchId>)>,
 }
 
 impl RecoveryMaster {
@@ -120,26 +120,21 @@ impl RecoveryMaster {
             held,
             ..
         } = self;
-        let is_answered = |(key, _, seen): &mut (Key, Time, Option<u64>)| {
-            let Some(Service::Restoring {
-                final_above,
-                progress,
-                ..
-            }) = takeovers.service(key.slot, now)
+        let is_answered = |(key, _, awaited): &mut (Key, Time, Option<FetchId>)| {
+            let Some(Service::Restoring { final_above, .. }) = takeovers.service(key.slot, now)
             else {
                 return false;
             };
-            if seen.replace(progress) == Some(progress) {
+            if awaited.is_some_and(|it| takeovers.is_fetching(it)) {
                 return false;
             }
-            let (slot, name) = (key.slot, &key.name[..]);
-            let is_settled = log
-                .settled((slot, name), log.get(slot, name), final_above)
-                .is_ok();
-            if !is_settled {
-                (takeovers.fetch(slot, name, now)).expect("no segment is lost");
+            let key = (key.slot, &key.name[..]);
+            if log.settled(key, log.get(key.0, key.1), final_above).is_ok() {
+                return true;
             }
-            is_settled
+            let fetch = (takeovers.fetch(key, log, now)).expect("no segment is lost");
+            *awaited = fetch.id();
+            fetch == Fetch::Ended
         };
         let answered = held.extract_if(.., is_answered);
         answered.map(|(_, since, _)| since).collect()
