@@ -601,7 +601,8 @@ impl Backup {
     fn poll_reads(&mut self, now: Time, out: &mut Outbox) -> Time {
         if !self.is_loaded() && self.reads.is_idle() && self.is_synced() {
             let are_marked = self.checkpoints.has_marked_all();
-            let step = (self.startup).disk_is_idle(&self.catalog, are_marked, &self.journal);
+            let files = (&self.journal, &self.identity);
+            let step = (self.startup).disk_is_idle(&self.catalog, are_marked, files);
             self.take_step(now, step, out);
         }
         let listing_at = self.startup.listing_due();

@@ -1,7 +1,7 @@
 //! What a backup believes of its heads when it starts on a disk with a harmed journal.
 
 use scatterback_backup::{Backup, Config, SMALL_WRITE_BYTES};
-use scatterback_format::replica::{Block, Watermark};
+use scatterback_format::replica::{Block, IDENTITY_FILE, Identity, Watermark};
 use scatterback_protocol::disk::{self, DiskDone, DiskOp, DiskResult, DiskValue};
 use scatterback_protocol::disk::{Durability, FileName};
 use scatterback_protocol::machine::Outbox;
@@ -35,6 +35,10 @@ struct Rig {
 
 impl Rig {
     fn start(files: Files, fault: Fault) -> Rig {
+        Rig::start_with(Durability::Disk, files, fault)
+    }
+
+    fn start_with(durability: Durability, files: Files, fault: Fault) -> Rig {
         let backup = Backup::new(Config {
             segment_bytes: 4096,
             memory_bytes: 1 << 20,
@@ -43,7 +47,7 @@ impl Rig {
             seed: 1 + files.len() as u64,
             disk_rate: 0,
             disk_seek: Duration::ZERO,
-            durability: Durability::Disk,
+            durability,
             timing: Timing::default(),
             boot_id: 1,
             notes: Default::default(),
@@ -205,6 +209,26 @@ fn a_damaged_journal_is_kept_if_the_doubt_cannot_be_recorded() {
         files.remove("journal");
         let files = Rig::start(files, fault).files;
         assert_eq!(Rig::start(files, SOUND).custody(), Custody::Rebooted);
+    }
+}
+
+/// A spare's disk counts for the incarnations since the one that its identity names.
+#[test]
+fn no_journal_is_made_while_the_identity_would_hide_the_loss_of_one() {
+    let cannot_save: Fault = |op| match op {
+        DiskOp::Write { file, .. } | DiskOp::Create(file) if **file == *IDENTITY_FILE => {
+            Some(ErrorKind::Other)
+        }
+        _ => None,
+    };
+    for earlier in [Durability::Disk, Durability::Memory] {
+        let mut files = Rig::start_with(earlier, Files::new(), SOUND).files;
+        files.remove("journal");
+        let files = Rig::start(files, cannot_save).files;
+        assert!(!files.contains_key("journal"), "after {earlier:?}");
+        let files = Rig::start(files, SOUND).files;
+        let identity = Identity::read_from(&files[IDENTITY_FILE]).ok().unwrap();
+        assert!(files.contains_key("journal") && !identity.is_unjournaled);
     }
 }
 

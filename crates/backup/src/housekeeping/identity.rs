@@ -92,9 +92,19 @@ impl IdentityFile {
         if is_missing && !self.is_unjournaled && !self.current.is_unjournaled {
             self.current.since = None;
         }
-        if self.current.is_unjournaled && !self.is_unjournaled {
-            self.current.is_unjournaled = false;
-            self.hurry();
+        self.current.is_unjournaled &= self.is_unjournaled;
+    }
+
+    /// What must be on the disk before a new journal is. That would hide that the old one was lost, and its
+    /// own loss would go unnoticed while the file says that there is none.
+    pub fn before_journal(&self) -> Vec<DiskOp> {
+        let about_journal = |it: Identity| (it.since, it.is_unjournaled);
+        let file = FileName::from(IDENTITY_FILE);
+        match self.saved {
+            Some(saved) if about_journal(saved) != about_journal(self.current) => {
+                vec![self.current.write_to(&file), DiskOp::Sync(file)]
+            }
+            _ => Vec::new(),
         }
     }
 

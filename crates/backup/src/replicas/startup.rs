@@ -10,6 +10,7 @@
 
 use super::reads::ReadResult;
 use crate::catalog::Catalog;
+use crate::housekeeping::IdentityFile;
 use crate::journal::{self, JOURNAL_BYTES_MAX, Journal};
 use scatterback_format::replica::{Block, Closing, Header, Key, Kind, Unread, Watermark};
 use scatterback_protocol::Time;
@@ -218,7 +219,12 @@ impl Startup {
 
     /// No file is waiting to be read or synced. Unless the heads `are_marked` as complete, the next
     /// process would doubt them if the journal were replaced only in part.
-    pub fn disk_is_idle(&mut self, catalog: &Catalog, are_marked: bool, journal: &Journal) -> Step {
+    pub fn disk_is_idle(
+        &mut self,
+        catalog: &Catalog,
+        are_marked: bool,
+        (journal, identity): (&Journal, &IdentityFile),
+    ) -> Step {
         if !matches!(self.stage, Stage::ReadingFiles) {
             return Step::Wait;
         }
@@ -240,6 +246,7 @@ impl Startup {
             };
             ops.extend([blank, DiskOp::Sync(file)]);
         }
+        ops.extend(identity.before_journal());
         ops.push(DiskOp::StopOnFailure);
         ops.extend(journal.create());
         self.stage = Stage::CreatingJournal;
@@ -305,7 +312,7 @@ mod tests {
         let step = startup.listed(at(0), files());
         assert!(matches!(step, Step::ReadJournal(64, false)));
         startup.journal_read(at(0), Err(ReadFailed), journal);
-        startup.disk_is_idle(&catalog, true, journal);
+        startup.disk_is_idle(&catalog, true, (journal, &IdentityFile::default()));
         assert_eq!(startup.listing_due(), at(10));
 
         let step = startup.listed(at(10), files());
@@ -313,7 +320,7 @@ mod tests {
         startup.journal_read(at(10), Ok(vec![0; 64]), journal);
         let step = startup.listed(at(10), files());
         assert!(matches!(step, Step::ReadFiles(_)));
-        let step = startup.disk_is_idle(&catalog, true, journal);
+        let step = startup.disk_is_idle(&catalog, true, (journal, &IdentityFile::default()));
         assert!(matches!(step, Step::Write(_)) && startup.is_writing() && !startup.is_loaded());
         startup.written(at(11), &[], journal);
         assert!(startup.is_loaded() && journal.is_in_use());
