@@ -269,7 +269,7 @@ impl Backup {
                 }
             }
             DiskLane::Read => {
-                if let Some(finished) = self.reads.done(done.results, &self.catalog, out) {
+                for finished in self.reads.done(done.results, &self.catalog, out) {
                     self.read_finished(now, finished, out);
                 }
             }

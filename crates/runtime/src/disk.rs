@@ -202,6 +202,7 @@ impl DataDir {
     fn run(&self, ops: &[DiskOp]) -> Vec<DiskResult> {
         let (mut rest, mut is_syncing) = (ops, false);
         let mut is_written_through = false;
+        self.start_reads(ops);
         disk::run(ops, |op| {
             rest = &rest[1..];
             let was_syncing = std::mem::replace(&mut is_syncing, matches!(op, DiskOp::Sync(_)));
@@ -228,6 +229,22 @@ impl DataDir {
             };
             result.map_err(|error| error.kind())
         })
+    }
+
+    /// The disk works on a job's reads side by side.
+    fn start_reads(&self, ops: &[DiskOp]) {
+        for op in ops.iter().take(OPEN_FILES_MAX).filter(|_| ops.len() > 1) {
+            if let DiskOp::Read {
+                file,
+                offset,
+                length,
+            } = op
+                && let (Ok(file), length @ Some(_)) =
+                    (self.open(file), NonZeroU64::new(*length as u64))
+            {
+                let _ = rustix::fs::fadvise(&*file, *offset, length, Advice::WillNeed);
+            }
+        }
     }
 
     /// The disk works on the syncs that come next while we wait for the one before them.

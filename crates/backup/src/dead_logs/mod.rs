@@ -28,8 +28,11 @@ use segment::{Scan, Segment};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-/// The most that the caches take together.
+/// The most that the caches take together, but for a large node's block tables.
 const CACHE_BYTES_MAX: usize = 160 << 20;
+/// After a restart of everything, a backup answers for as much data as its node's memory holds. Block tables
+/// are 1/512 of that, and each that is not kept costs a look-up the read of a whole directory.
+const MEMORY_PER_TABLE_BYTE: usize = 256;
 /// So much of segments is cut up in one turn.
 const TURN_BYTES: usize = 512 << 10;
 /// A segment is read whole if its waiting blocks would cost the disk one part in this many of that.
@@ -89,7 +92,10 @@ impl DeadLogs {
             for_segment: BTreeMap::new(),
             to_cut: VecDeque::new(),
             runs: Cache::new(tenth, timing.read_kept()),
-            block_tables: Cache::new(tenth * 2, timing.block_table_kept()),
+            block_tables: Cache::new(
+                (tenth * 2).max(memory_bytes / MEMORY_PER_TABLE_BYTE),
+                timing.block_table_kept(),
+            ),
             blocks: Cache::new(tenth, timing.read_kept()),
             segments: Cache::new(tenth * 6, timing.read_kept()),
             seek_bytes: 0,

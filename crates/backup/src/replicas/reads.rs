@@ -19,6 +19,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 const PAGE_BYTES: usize = 4096;
+/// A full node has tens of thousands of files, and cannot join before it has read the start of each.
+const IDENTIFIED_TOGETHER: usize = 48;
 
 #[derive(Default)]
 pub struct Reads {
@@ -32,7 +34,7 @@ enum Lane {
     #[default]
     Idle,
     Listing,
-    Reading(Box<Task>),
+    Reading(Vec<Task>),
 }
 
 struct Task {
@@ -214,9 +216,12 @@ impl Reads {
             Ok(class) => class,
             Err(later) => return later,
         };
-        let task = self.waiting[class as usize].pop_front();
-        let task = task.expect("the class has tasks");
-        let read = DiskOp::Read {
+        let waiting = &mut self.waiting[class as usize];
+        let room = scheduler.chunk_bytes() / (BLOCKS_BYTES + scheduler.seek_bytes());
+        let first = waiting.iter().take(room.min(IDENTIFIED_TOGETHER));
+        let count = first.take_while(|it| it.goal.is_for_blocks()).count();
+        let tasks = Vec::from_iter(waiting.drain(..count.max(1)));
+        let read = |task: &Task| DiskOp::Read {
             file: task.file.clone(),
             offset: task.unread.start as u64,
             length: task.unread.len().min(match task.goal.skips_errors() {
@@ -225,30 +230,44 @@ impl Reads {
                 false => scheduler.chunk_bytes(),
             }),
         };
-        self.lane = Lane::Reading(Box::new(task));
-        scheduler.start(now, class, DiskLane::Read, vec![read], out);
+        let reads = tasks.iter().map(read).collect();
+        self.lane = Lane::Reading(tasks);
+        scheduler.start(now, class, DiskLane::Read, reads, out);
         Time::NEVER
     }
 
-    /// Takes the result of the lane's job.
+    /// Takes the results of the lane's job.
     pub fn done(
         &mut self,
         mut results: Vec<DiskResult>,
         catalog: &Catalog,
         out: &mut Outbox,
-    ) -> Option<Finished> {
-        if let (Lane::Reading(task), Some(result @ Err(_))) = (&self.lane, results.last_mut())
-            && task.goal.skips_errors()
-        {
-            let zeros = vec![0; task.unread.len().min(PAGE_BYTES)];
-            *result = Ok(DiskValue::Bytes(zeros.into()));
+    ) -> Vec<Finished> {
+        match std::mem::take(&mut self.lane) {
+            Lane::Listing => vec![Finished::Listing(match results.pop() {
+                Some(Ok(DiskValue::Files(files))) => Some(files),
+                _ => None,
+            })],
+            Lane::Reading(tasks) => (tasks.into_iter().zip(results))
+                .filter_map(|(task, result)| self.advance(task, result, catalog, out))
+                .collect(),
+            Lane::Idle => Vec::new(),
         }
-        match (std::mem::take(&mut self.lane), results.pop()) {
-            (Lane::Listing, Some(Ok(DiskValue::Files(files)))) => {
-                Some(Finished::Listing(Some(files)))
-            }
-            (Lane::Listing, _) => Some(Finished::Listing(None)),
-            (Lane::Reading(mut task), Some(Ok(DiskValue::Bytes(chunk)))) => {
+    }
+
+    fn advance(
+        &mut self,
+        mut task: Task,
+        mut result: DiskResult,
+        catalog: &Catalog,
+        out: &mut Outbox,
+    ) -> Option<Finished> {
+        if result.is_err() && task.goal.skips_errors() {
+            let zeros = vec![0; task.unread.len().min(PAGE_BYTES)];
+            result = Ok(DiskValue::Bytes(zeros.into()));
+        }
+        match result {
+            Ok(DiskValue::Bytes(chunk)) => {
                 task.unread.start += chunk.len();
                 match &mut task.goal {
                     Goal::Scrub(_, scrub) => scrub.add(&chunk),
@@ -257,11 +276,10 @@ impl Reads {
                 if task.unread.is_empty() || chunk.is_empty() {
                     return self.finish(task.goal, Ok(task.bytes), catalog, out);
                 }
-                self.waiting[task.class as usize].push_front(*task);
+                self.waiting[task.class as usize].push_front(task);
                 None
             }
-            (Lane::Reading(task), _) => self.finish(task.goal, Err(ReadFailed), catalog, out),
-            (Lane::Idle, _) => None,
+            _ => self.finish(task.goal, Err(ReadFailed), catalog, out),
         }
     }
 
@@ -330,8 +348,8 @@ impl Reads {
     /// Requests are repeated until they are answered, so the same one is often under way already.
     fn add_unless_repeat(&mut self, key: Key, range: Range<usize>, class: DiskClass, goal: Goal) {
         let running = match &self.lane {
-            Lane::Reading(task) => Some(&**task),
-            Lane::Idle | Lane::Listing => None,
+            Lane::Reading(tasks) => &tasks[..],
+            Lane::Idle | Lane::Listing => &[],
         };
         let mut tasks = self.waiting.iter().flatten().chain(running);
         if !tasks.any(|task| task.goal.repeats(&goal)) {
@@ -341,6 +359,10 @@ impl Reads {
 }
 
 impl Goal {
+    fn is_for_blocks(&self) -> bool {
+        matches!(self, Goal::Own(Subject::Identify { whole: false, .. }))
+    }
+
     fn skips_errors(&self) -> bool {
         matches!(self, Goal::Own(Subject::Journal { skips_errors: true }))
     }
