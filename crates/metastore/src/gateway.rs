@@ -12,6 +12,8 @@ use std::time::Duration;
 use ureq::Agent;
 
 const REPLY_BYTES_MAX: u64 = 1 << 30;
+/// A machine that is switched off refuses no connection, and each look at it would take whole timeouts.
+const CONNECT_TIMEOUT_MIN: Duration = Duration::from_millis(300);
 
 /// Clones share their connections.
 #[derive(Clone)]
@@ -64,6 +66,7 @@ impl Gateway {
 fn agent(timeout: Duration, tls: Option<&StoreTls>) -> Agent {
     let config = Agent::config_builder()
         .timeout_global(Some(timeout))
+        .timeout_connect(Some((timeout / 3).max(CONNECT_TIMEOUT_MIN)))
         .http_status_as_error(false);
     let config = config.tls_config(tls.map(|tls| tls.caller.clone()).unwrap_or_default());
     // Over TLS, etcd logs a warning for each request that has an `Accept` header.
