@@ -677,6 +677,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 - [leases.md](changed-fault-tests/leases.md)
 - [audit.md](changed-fault-tests/audit.md)
 - [clocks.md](changed-fault-tests/clocks.md) and [time-in-doubt.md](changed-fault-tests/time-in-doubt.md)
+- [cold-keys.md](changed-fault-tests/cold-keys.md)
 - [losses-and-disks.md](changed-fault-tests/losses-and-disks.md)
 - [scans-renames-messages.md](changed-fault-tests/scans-renames-messages.md)
 - [old-releases.md](changed-fault-tests/old-releases.md) and [older-etcd.md](changed-fault-tests/older-etcd.md)
