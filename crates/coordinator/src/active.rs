@@ -452,7 +452,7 @@ impl Active {
             return;
         }
         // Without a reserve, a master's own clients may take the room that its replay needs.
-        let incoming = if turn.config.absorb > 0 || turn.config.absorb_rack {
+        let incoming = if turn.config.absorb > 0 || turn.config.absorbed().next().is_some() {
             let (assigner, store, inputs) = self.assigning();
             assigner.incoming_bytes(store.draft(), inputs)
         } else {

@@ -38,6 +38,7 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status, StoreMember, StoreStatus};
 use scatterback_protocol::fence::InquiryId;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
+use scatterback_protocol::map::site::Domain;
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_protocol::pulse::PulseOrder;
 use scatterback_protocol::store::RESTART_MIN;
@@ -59,6 +60,9 @@ pub struct Config {
     pub absorb: usize,
     /// And only while the other racks have room for any one rack's.
     pub absorb_rack: bool,
+    /// The same for zones. With three, that leaves a third of the memory unused, so it is off unless
+    /// the cluster must go on serving without one (`journal/zones.md`).
+    pub absorb_zone: bool,
     /// The racks of the hosts of coordinators and of the store's members. Only `status` uses them.
     pub host_racks: BTreeMap<IpAddr, String>,
     /// Even out memory and requests. Otherwise slots move only off nodes that die or leave.
@@ -134,6 +138,14 @@ impl Turn<'_> {
 }
 
 impl Config {
+    /// Room is kept for the loss of any one of each of these.
+    fn absorbed(&self) -> impl Iterator<Item = Domain> {
+        let switches = Domain::ALL
+            .into_iter()
+            .zip([self.absorb_rack, self.absorb_zone]);
+        switches.filter_map(|(domain, is_on)| is_on.then_some(domain))
+    }
+
     fn tick(&self) -> Duration {
         self.timing.renewal() / 2
     }

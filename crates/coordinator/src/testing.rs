@@ -30,6 +30,7 @@ impl Driver {
             initial_nodes: 4,
             absorb: 0,
             absorb_rack: false,
+            absorb_zone: false,
             host_racks: Default::default(),
             rebalance: true,
             confirm_disks: crate::ConfirmDisks::Never,

@@ -165,6 +165,9 @@ pub struct RackStatus {
     /// The same for each of the store's members.
     #[n(2)]
     pub store_members: Vec<Option<String>>,
+    /// The same as `is_absorbed`, for zones.
+    #[cbor(n(3), default)]
+    pub is_zone_absorbed: bool,
 }
 
 /// The store, as one coordinator saw it a moment ago.
@@ -317,12 +320,21 @@ pub struct Figures {
     /// Those of them that have two copies, and are waiting for their third backup to return.
     #[n(20)]
     pub segments_delayed: u64,
+    /// Those of them that are down to one copy, or none.
+    #[cbor(n(62), default)]
+    pub segments_lone: u64,
     /// Segments of its log whose backups are all in one rack.
     #[cbor(n(30), default)]
     pub segments_exposed: u64,
     /// Segments of its log that could be spread over more racks, and soon will be.
     #[cbor(n(31), default)]
     pub segments_crowded: u64,
+    /// Segments of its log whose backups are all in one zone. Release 0.3.0 knows no zones.
+    #[n(60)]
+    pub segments_in_one_zone: Option<u64>,
+    /// Segments of its log that are on no copyset. None if it uses no copysets.
+    #[n(61)]
+    pub segments_astray: Option<u64>,
     /// New side segments, which join its log once they have their copies. Nothing depends on them
     /// yet.
     #[n(9)]

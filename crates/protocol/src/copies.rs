@@ -5,7 +5,7 @@
 //! backup answers each repeat, so silence means that the backup is gone.
 
 use crate::machine::Outbox;
-use crate::map::{ClusterMap, Duty, Member};
+use crate::map::{ClusterMap, Member};
 use crate::message::{CopyOrder, CopyOutcome, CopyReport, ToBackup};
 use crate::{Addr, LogId, NodeId, Retry, SegmentId, Time, Timing};
 
@@ -42,11 +42,9 @@ impl BackupId {
         map.alive(self.node, self.incarnation).is_some()
     }
 
-    /// A draining backup's replicas are made again as if they were lost, and freed when that is
-    /// done. So are those on a disk that has failed.
     pub fn keeps_replicas(self, map: &ClusterMap) -> bool {
         map.alive(self.node, self.incarnation)
-            .is_some_and(|member| member.duty != Duty::Draining && !member.is_disk_failed)
+            .is_some_and(Member::keeps_replicas)
     }
 
     pub fn is_disk_failed(self, map: &ClusterMap) -> bool {

@@ -51,6 +51,15 @@ id! {
     Seq(u64)
 }
 
+impl NodeId {
+    /// A pseudo-random number that differs for each node and salt. The mixing is that of SplitMix64.
+    pub fn mixed_with(self, salt: u32) -> u64 {
+        let pair = u64::from(self.0) << 32 | u64::from(salt);
+        let mixed = (pair ^ pair >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb)
+    }
+}
+
 impl Seq {
     const ERA_BITS: u32 = 46;
 

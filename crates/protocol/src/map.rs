@@ -1,5 +1,7 @@
 //! The cluster map: who is a member, and who owns which slots. Every node has a recent copy.
 
+pub mod copysets;
+pub mod site;
 pub mod spelling;
 
 use crate::{Addr, AssignmentId, FeatureLevel, FeatureLevels, LogId, NodeId, Slot, SlotRange};
@@ -56,7 +58,7 @@ pub struct Profile {
     #[n(6)]
     pub feature_levels: FeatureLevels,
     /// Machines that name the same rack may fail together too. A machine that names none is taken
-    /// to share its rack with no other.
+    /// to share its rack with no other. The name may also give [a zone](site).
     #[n(7)]
     pub rack: Option<String>,
 }
@@ -130,6 +132,12 @@ impl Member {
     /// Whether it should have its share of the slots and the replicas.
     pub fn is_in_service(&self) -> bool {
         self.duty == Duty::Full && self.is_trusted()
+    }
+
+    /// A draining backup's replicas are made again as if they were lost, and freed when that is
+    /// done. So are those on a disk that has failed.
+    pub fn keeps_replicas(&self) -> bool {
+        self.duty != Duty::Draining && !self.is_disk_failed
     }
 
     /// Whether this is the nonce of the member's process, in this incarnation or a later one.
@@ -226,6 +234,10 @@ pub enum MapChange {
 }
 
 impl Profile {
+    pub fn site(&self) -> site::Site<&str> {
+        site::Site::of(self.rack.as_deref())
+    }
+
     pub fn shares_rack_with(&self, other: &Profile) -> bool {
         self.rack.is_some() && self.rack == other.rack
     }

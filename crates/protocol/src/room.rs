@@ -7,6 +7,7 @@
 
 use crate::health::Health;
 use crate::map::Profile;
+use crate::map::site::Domain;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
@@ -60,17 +61,18 @@ pub fn failures_absorbed(nodes: &[Health]) -> usize {
     counts.partition_point(|&count| worst_failures(nodes, count).iter().all(Failure::fits))
 }
 
-/// The places in this list of each rack's nodes.
-pub fn places_by_rack<'a>(
+/// The places in this list of the nodes of each rack, or of each zone.
+pub fn places_by<'a>(
+    domain: Domain,
     nodes: impl Iterator<Item = &'a Profile>,
 ) -> BTreeMap<&'a str, Vec<usize>> {
-    let mut racks = BTreeMap::<&str, Vec<usize>>::new();
+    let mut places = BTreeMap::<&str, Vec<usize>>::new();
     for (place, node) in nodes.enumerate() {
-        if let Some(rack) = &node.rack {
-            racks.entry(rack).or_default().push(place);
+        if let Some(name) = node.site().name(domain) {
+            places.entry(name).or_default().push(place);
         }
     }
-    racks
+    places
 }
 
 impl Failure {

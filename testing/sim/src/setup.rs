@@ -15,6 +15,8 @@ pub struct Setup {
     pub machines: usize,
     /// Machine `j` is in rack `j % racks`, whether it has nodes or a coordinator.
     pub racks: Option<usize>,
+    /// Rack `k` is in zone `k % zones`.
+    pub zones: Option<usize>,
     /// The other nodes start without slots.
     pub masters: usize,
     pub coordinators: usize,
@@ -24,6 +26,7 @@ pub struct Setup {
     pub memory_bytes: u64,
     pub absorb: usize,
     pub absorb_rack: bool,
+    pub absorb_zone: bool,
     pub rebalance: bool,
     pub confirm_disks: ConfirmDisks,
     /// Backups have a place for notes that outlive their processes.
@@ -192,7 +195,9 @@ impl Setup {
             memory_bytes: segment_bytes as u64 * rng.pick(&[32, 40, 64]),
             absorb: rng.usize(0..=2),
             racks: None,
+            zones: None,
             absorb_rack: false,
+            absorb_zone: false,
             rebalance: rng.bool(),
             confirm_disks: [ConfirmDisks::Never, ConfirmDisks::InDoubt][(seed / 13 % 2) as usize],
             notes: seed / 17 % 2 == 1,
@@ -241,7 +246,9 @@ impl Setup {
             memory_bytes: 256 << 10,
             absorb: 2,
             racks: None,
+            zones: None,
             absorb_rack: false,
+            absorb_zone: false,
             rebalance: false,
             confirm_disks: ConfirmDisks::Never,
             notes: false,

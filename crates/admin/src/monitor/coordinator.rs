@@ -41,6 +41,9 @@ impl Snapshot for (Option<Status>, StoreStatus) {
 
         metrics.gauge("segments", summary.segments, "Segments of live masters");
         metrics.gauge("segments_short", summary.segments_short, "Those of them that lack a copy");
+        metrics.gauge("segments_lone", summary.segments_lone, "Those of them that are down to one copy");
+        metrics.gauge("segments_astray", summary.loss_odds.segments_astray, "Segments that are on no copyset");
+        metrics.gauge("loss_odds", summary.loss_odds.chance, "The chance that a hundredth of the disks, or else three, hold all copies of a segment");
         metrics.gauge("live_bytes", summary.live_bytes, "Memory that live entries and indexes need");
         metrics.gauge("capacity_bytes", summary.capacity_bytes, "The most memory that may be live");
         metrics.gauge("failures_absorbed", summary.failures_absorbed, "Fullest nodes that the others have room for");
@@ -49,6 +52,11 @@ impl Snapshot for (Option<Status>, StoreStatus) {
             metrics.gauge("rack_loss_has_copies", racks.can_lose_by_copies, "Whether every segment has a backup outside any one rack");
             metrics.gauge("rack_loss_has_memory", racks.can_lose_by_memory, "Whether the other racks have room for any one rack's data");
             metrics.gauge("rack_warnings", racks.warnings.len(), "What else the loss of a rack would break: see status");
+        }
+        if let Some(zones) = &summary.zones {
+            metrics.gauge("zone_loss_has_copies", zones.can_lose_by_copies, "Whether every segment has a backup outside any one zone");
+            metrics.gauge("zone_loss_has_memory", zones.can_lose_by_memory, "Whether the other zones have room for any one zone's data");
+            metrics.gauge("zone_warnings", zones.warnings.len(), "What else the loss of a zone would break: see status");
         }
 
         let store_members_down = status.store.members.len() - status.store.members_in_quorum();

@@ -1,5 +1,6 @@
 //! What `scatterback status` shows: one screen, whatever the cluster's size.
 
+mod odds;
 mod racks;
 mod refusals;
 mod render;
@@ -7,6 +8,7 @@ mod store;
 mod summary;
 mod versions;
 
+pub use odds::LossOdds;
 pub use racks::{Rack, Racks};
 pub use refusals::Refusals;
 pub use render::{describe_incomplete, render};

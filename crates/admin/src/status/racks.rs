@@ -1,16 +1,20 @@
-//! Whether the cluster could lose a whole rack, and what stands in the way.
+//! Whether the cluster could lose a whole rack, and what stands in the way. The same is worked out for
+//! zones, each of which is then taken for a large rack.
 
 use super::summary::{Heard, room_of};
 use bytesize::ByteSize;
 use scatterback_protocol::COPIES;
 use scatterback_protocol::admin::{Figures, NodeStatus, Status};
 use scatterback_protocol::health::Health;
+use scatterback_protocol::map::site::{Domain, Site};
 use scatterback_protocol::room::{self, Failure};
 use serde::Serialize;
 use std::collections::BTreeSet;
 
 #[derive(Serialize)]
 pub struct Racks<'a> {
+    #[serde(skip)]
+    domain: Domain,
     /// Every node that is up names its rack, and no segment has all its backups in one.
     pub can_lose_by_copies: bool,
     /// The other racks have room for each slot of any one rack.
@@ -44,14 +48,15 @@ pub struct Rack<'a> {
 
 impl<'a> Racks<'a> {
     /// None if no node names a rack.
-    pub(super) fn of(status: &'a Status, heard: &[Heard<'a>]) -> Option<Racks<'a>> {
+    pub(super) fn of(domain: Domain, status: &'a Status, heard: &[Heard<'a>]) -> Option<Racks<'a>> {
         let expected = || {
             status
                 .nodes
                 .iter()
                 .filter(|it| it.member.up || it.is_missing())
         };
-        let places = room::places_by_rack(heard.iter().map(|(node, _)| &node.member.profile));
+        let rack_of = |node: &'a NodeStatus| node.member.profile.site().name(domain);
+        let places = room::places_by(domain, heard.iter().map(|(node, _)| &node.member.profile));
         let healths: Vec<Health> = heard.iter().map(room_of).collect();
         let rack = |name: &'a str| {
             let nodes = || expected().filter(|node| rack_of(node) == Some(name));
@@ -67,35 +72,46 @@ impl<'a> Racks<'a> {
                 live_bytes: figures().map(|it| it.live_bytes).sum(),
                 capacity_bytes: figures().map(|it| it.capacity_bytes).sum(),
                 fits_elsewhere: Failure::of(&healths, places.iter()).fits(),
-                store_members: count_in(&status.racks.store_members, name),
-                coordinators: count_in(&status.racks.coordinators, name),
+                store_members: count_in(&status.racks.store_members, domain, name),
+                coordinators: count_in(&status.racks.coordinators, domain, name),
             }
         };
         let names: BTreeSet<&str> = expected().filter_map(rack_of).collect();
         let mut all: Vec<Rack> = names.into_iter().map(rack).collect();
         all.sort_by_key(|rack| rack.name.len());
         let sum = |figure: fn(&Figures) -> u64| heard.iter().map(|(_, it)| figure(it)).sum();
-        let segments_exposed = sum(|it| it.segments_exposed);
+        let segments_exposed = sum(match domain {
+            Domain::Rack => |it| it.segments_exposed,
+            Domain::Zone => |it| it.segments_in_one_zone.unwrap_or(it.segments),
+        });
         let unplaced = expected().filter(|node| node.member.up && rack_of(node).is_none());
         let nodes_without_rack = unplaced.count();
         (!all.is_empty()).then(|| Racks {
+            domain,
             can_lose_by_copies: segments_exposed == 0 && nodes_without_rack == 0,
             can_lose_by_memory: all.iter().all(|rack| rack.fits_elsewhere),
             can_write_without_any: all.iter().all(|rack| rack.machines_elsewhere > COPIES),
             segments_exposed,
             segments_crowded: sum(|it| it.segments_crowded),
             nodes_without_rack,
-            warnings: warnings(status, &all),
+            warnings: warnings(domain, status, &all),
             all,
         })
     }
 
     /// The lines that `status` prints.
     pub(super) fn describe(&self, status: &Status) -> Vec<String> {
+        let (noun, is_absorbed) = (
+            self.domain.noun(),
+            match self.domain {
+                Domain::Rack => status.racks.is_absorbed,
+                Domain::Zone => status.racks.is_zone_absorbed,
+            },
+        );
         let by_copies = match (self.nodes_without_rack, self.segments_exposed) {
             (0, 0) => "yes".into(),
             (0, count) => format!("NO, {count} segments have all their backups in one"),
-            (count, _) => format!("UNKNOWN, {count} nodes name no rack"),
+            (count, _) => format!("UNKNOWN, {count} nodes name no {noun}"),
         };
         let too_large = self.all.iter().filter(|rack| !rack.fits_elsewhere);
         let by_memory = match too_large.max_by_key(|rack| rack.live_bytes) {
@@ -104,7 +120,7 @@ impl<'a> Racks<'a> {
             }) => {
                 format!("NO, {name} holds {}", ByteSize(*live_bytes))
             }
-            None if status.racks.is_absorbed => "yes, and growth is limited to keep it so".into(),
+            None if is_absorbed => "yes, and growth is limited to keep it so".into(),
             None => "yes".into(),
         };
         let count = self.all.len();
@@ -113,7 +129,7 @@ impl<'a> Racks<'a> {
         )];
         let down = self.all.iter().filter(|rack| rack.nodes_up == 0);
         lines.extend(down.map(|rack| format!("All of {} is DOWN.", rack.name)));
-        if self.segments_crowded > 0 {
+        if self.segments_crowded > 0 && self.domain == Domain::Rack {
             let count = self.segments_crowded;
             lines.push(format!(
                 "{count} segments are being spread over more racks."
@@ -124,24 +140,32 @@ impl<'a> Racks<'a> {
     }
 }
 
-fn warnings(status: &Status, racks: &[Rack]) -> Vec<String> {
+fn warnings(domain: Domain, status: &Status, racks: &[Rack]) -> Vec<String> {
     let (members, coordinators) = (&status.racks.store_members, &status.racks.coordinators);
-    let mut warnings = Vec::new();
+    let (noun, mut warnings) = (domain.noun(), Vec::new());
     // These may be in racks that have no nodes.
-    let named: BTreeSet<&String> = members.iter().chain(coordinators).flatten().collect();
+    let sites = members
+        .iter()
+        .chain(coordinators)
+        .map(|it| Site::of(it.as_deref()));
+    let named = BTreeSet::from_iter(sites.filter_map(|it| it.name(domain)));
     for name in named {
-        let (held, all) = (count_in(members, name), members.len());
+        let (held, all) = (count_in(members, domain, name), members.len());
         if held > 0 && all - held <= all / 2 {
             warnings.push(format!(
-                "Rack {name} holds {held} of the store's {all} members, so the rest are no quorum."
+                "{domain:?} {name} holds {held} of the store's {all} members, so the rest are no quorum."
             ));
         }
-        if count_in(coordinators, name) == coordinators.len() {
-            warnings.push(format!("Rack {name} holds every coordinator that is up."));
+        if count_in(coordinators, domain, name) == coordinators.len() {
+            warnings.push(format!(
+                "{domain:?} {name} holds every coordinator that is up."
+            ));
         }
     }
     let unknown = members.iter().chain(coordinators).filter(|it| it.is_none());
-    if let count @ 1.. = unknown.count() {
+    if let count @ 1.. = unknown.count()
+        && domain == Domain::Rack
+    {
         warnings.push(format!(
             "The racks of {count} coordinators or store members are not known: see --host-racks."
         ));
@@ -149,7 +173,7 @@ fn warnings(status: &Status, racks: &[Rack]) -> Vec<String> {
     for rack in racks.iter().filter(|rack| rack.nodes_up > 0) {
         if rack.machines_elsewhere <= COPIES {
             warnings.push(format!(
-                "Without rack {}, {} machines are left, and a write needs {}.",
+                "Without {noun} {}, {} machines are left, and a write needs {}.",
                 rack.name,
                 rack.machines_elsewhere,
                 COPIES + 1
@@ -159,12 +183,9 @@ fn warnings(status: &Status, racks: &[Rack]) -> Vec<String> {
     warnings
 }
 
-fn rack_of(node: &NodeStatus) -> Option<&str> {
-    node.member.profile.rack.as_deref()
-}
-
-fn count_in(racks: &[Option<String>], name: &str) -> usize {
-    racks.iter().flatten().filter(|rack| *rack == name).count()
+fn count_in(racks: &[Option<String>], domain: Domain, name: &str) -> usize {
+    let sites = racks.iter().map(|rack| Site::of(rack.as_deref()));
+    sites.filter(|it| it.name(domain) == Some(name)).count()
 }
 
 #[cfg(test)]
@@ -220,6 +241,34 @@ mod tests {
         assert_says(
             &in_racks(1, "", "12"),
             "Without rack r0, 0 machines are left",
+        );
+    }
+
+    #[test]
+    fn a_zone_is_judged_like_a_rack() {
+        let mut status = in_racks(6, "01303", "012");
+        let racks = status
+            .nodes
+            .iter_mut()
+            .map(|it| &mut it.member.profile.rack);
+        for rack in racks.chain(&mut status.racks.store_members).flatten() {
+            *rack = format!("z{}/{rack}", rack[1..].parse::<u8>().unwrap() % 3);
+        }
+        (0..12).for_each(|node| health(&mut status, node).segments_in_one_zone = Some(0));
+        assert_says(
+            &status,
+            "Zones        3. Can one be lost? By copies: yes. By memory: yes.",
+        );
+        assert_says(&status, "Zone z0 holds 4 of the store's 5");
+        (0..12).for_each(|node| health(&mut status, node).live_bytes = 7_000_000_000);
+        health(&mut status, 0).segments_in_one_zone = Some(2);
+        assert_says(
+            &status,
+            "6. Can one be lost? By copies: yes. By memory: yes.",
+        );
+        assert_says(
+            &status,
+            "NO, 2 segments have all their backups in one. By memory: NO, z2",
         );
     }
 }

@@ -1,5 +1,6 @@
 //! A status as text.
 
+use super::Racks;
 use super::store::render_store;
 use super::summary::{Forecast, Outlier, Summary};
 use super::versions::Versions;
@@ -155,6 +156,10 @@ fn balance_line(status: &Status) -> Option<String> {
 fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
     let copies = match summary.segments_short {
         0 => format!("all {} segments have three copies", summary.segments),
+        short if summary.segments_lone > 0 => format!(
+            "{short} of {} segments lack a copy; {} HAVE ONLY ONE, and are repaired first",
+            summary.segments, summary.segments_lone
+        ),
         short if summary.segments_delayed > 0 => format!(
             "{short} of {} segments lack a copy; {} of those wait for their backup to return",
             summary.segments, summary.segments_delayed
@@ -190,7 +195,7 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
     let traffic = format!(
         "{requests} requests/s; disks sync in {sync}; {abandoned} stalled backups were replaced"
     );
-    let racks = summary.racks.as_ref().map(|racks| racks.describe(status));
+    let racks = |it: &Racks| it.describe(status).join(&format!("\n{:13}", ""));
     let causes = &summary.refusals.causes;
     let refusals = !causes.is_empty();
     let lines = [
@@ -203,6 +208,10 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         ("Nodes", Some(nodes_line(status))),
         ("Copies", Some(copies)),
         (
+            "Odds",
+            (summary.segments > 0).then(|| summary.loss_odds.describe()),
+        ),
+        (
             "Failed disks",
             ranking(&summary.failed_disks, |it| it.to_string()),
         ),
@@ -213,10 +222,8 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
             }),
         ),
         ("Memory", Some(memory)),
-        (
-            "Racks",
-            racks.map(|lines| lines.join(&format!("\n{:13}", ""))),
-        ),
+        ("Racks", summary.racks.as_ref().map(racks)),
+        ("Zones", summary.zones.as_ref().map(racks)),
         ("Clocks", clocks_line(status)),
         ("Recovery", forecast),
         ("Traffic", Some(traffic)),

@@ -1,11 +1,12 @@
 //! What a status comes to: the answers that `status` prints, and that coordinators export as
 //! metrics.
 
-use super::{Racks, Refusals};
+use super::{LossOdds, Racks, Refusals};
 use scatterback_protocol::Slot;
 use scatterback_protocol::admin::{Figures, NodeStatus, Status};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::latency::Histogram;
+use scatterback_protocol::map::site::Domain;
 use scatterback_protocol::map::{Duty, Fault};
 use scatterback_protocol::room;
 use scatterback_protocol::slot::SLOT_COUNT;
@@ -31,12 +32,16 @@ pub struct Summary<'a> {
     pub segments: u64,
     pub segments_short: u64,
     pub segments_delayed: u64,
+    pub segments_lone: u64,
+    pub loss_odds: LossOdds,
     pub live_bytes: u64,
     pub capacity_bytes: u64,
     /// How many nodes may fail at once with room on the others for each of their slots.
     pub failures_absorbed: usize,
     /// None if no node names a rack.
     pub racks: Option<Racks<'a>>,
+    /// None if no rack is in a zone.
+    pub zones: Option<Racks<'a>>,
     pub next_recovery: Option<Forecast<'a>>,
     pub requests_per_second: u64,
     pub reads: Histogram,
@@ -116,10 +121,13 @@ impl Summary<'_> {
             segments: sum(|it| it.segments),
             segments_short: sum(|it| it.segments_short),
             segments_delayed: sum(|it| it.segments_delayed),
+            segments_lone: sum(|it| it.segments_lone),
+            loss_odds: LossOdds::of(&heard),
             live_bytes: sum(|it| it.live_bytes),
             capacity_bytes: sum(|it| it.capacity_bytes),
             failures_absorbed: room::failures_absorbed(&Vec::from_iter(heard.iter().map(room_of))),
-            racks: Racks::of(status, &heard),
+            racks: Racks::of(Domain::Rack, status, &heard),
+            zones: Racks::of(Domain::Zone, status, &heard),
             next_recovery: forecast(&heard, status),
             requests_per_second,
             reads: merged(|it| it.reads),

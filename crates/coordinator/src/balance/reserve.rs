@@ -59,14 +59,12 @@ impl Reserve {
             Some((&member.profile, (member.log, health)))
         });
         let (profiles, heard): (Vec<_>, Vec<_>) = heard.unzip();
-        let racks = match config.absorb_rack {
-            true => Vec::from_iter(room::places_by_rack(profiles.into_iter()).into_values()),
-            false => Vec::new(),
-        };
+        let places = |domain| room::places_by(domain, profiles.iter().copied()).into_values();
+        let racks = Vec::from_iter(config.absorbed().flat_map(places));
         Reserve::new(heard, config.absorb, &racks)
     }
 
-    /// The reserve for any `absorb` of these nodes, or else for any one of these racks, each of
+    /// The reserve for any `absorb` of these nodes, or else for any one of these racks or zones, each of
     /// which lists places in `nodes`.
     fn new(nodes: Vec<(LogId, Health)>, absorb: usize, racks: &[Vec<usize>]) -> Reserve {
         let (ids, mut healths): (Vec<LogId>, Vec<Health>) = nodes.iter().copied().unzip();

@@ -1,4 +1,4 @@
-//! Gives each machine and each rack one spelling in the map, so that all else can compare names as
+//! Gives each machine, rack and zone one spelling in the map, so that all else can compare names as
 //! they are.
 //!
 //! A node that joins takes the spelling that the map has already. No running node's entry changes,
@@ -6,32 +6,40 @@
 
 use crate::store::State;
 use scatterback_protocol::map::Profile;
+use scatterback_protocol::map::site::{Domain, Site};
 use scatterback_protocol::map::spelling::{key, visible};
 
-/// Respells the machine and the rack of a node that asks to join.
+/// Respells the machine, the zone and the rack of a node that asks to join.
 pub fn unify(profile: &mut Profile, state: &State) {
     let members = || state.map.members.values().map(|it| &it.profile);
-    let witnesses = state.witnesses.iter().map(|(name, it)| (name, &it.machine));
-    let machines = members().map(|it| (&it.name, &it.machine)).chain(witnesses);
+    let witnesses = state
+        .witnesses
+        .iter()
+        .map(|(name, it)| (name, &*it.machine));
+    let machines = members()
+        .map(|it| (&it.name, &*it.machine))
+        .chain(witnesses);
     respell(&mut profile.machine, &profile.name, machines);
     if let Some(rack) = &mut profile.rack {
-        let racks = members().filter_map(|it| Some((&it.name, it.rack.as_ref()?)));
+        if let Some(mut zone) = Site::of(Some(rack)).name(Domain::Zone).map(String::from) {
+            let zones = members().filter_map(|it| Some((&it.name, it.site().name(Domain::Zone)?)));
+            let place = ..zone.len();
+            respell(&mut zone, &profile.name, zones);
+            rack.replace_range(place, &zone);
+        }
+        let racks = members().filter_map(|it| Some((&it.name, it.rack.as_deref()?)));
         respell(rack, &profile.name, racks);
     }
 }
 
 /// A store of release 0.1.0 may have several spellings. All then move to the least, whose own node
 /// keeps it, so one is left once each node has restarted.
-fn respell<'a>(
-    name: &mut String,
-    node: &str,
-    known: impl Iterator<Item = (&'a String, &'a String)>,
-) {
+fn respell<'a>(name: &mut String, node: &str, known: impl Iterator<Item = (&'a String, &'a str)>) {
     let wanted = key(name);
     let alike = Vec::from_iter(known.filter(|(_, spelling)| key(spelling) == wanted));
     let least = alike.iter().map(|(_, spelling)| *spelling).min();
     let is_shared = alike.iter().any(|(other, _)| *other != node);
-    *name = (least.filter(|_| is_shared).cloned()).unwrap_or_else(|| visible(name));
+    *name = (least.filter(|_| is_shared).map(String::from)).unwrap_or_else(|| visible(name));
 }
 
 #[cfg(test)]
@@ -40,7 +48,11 @@ mod tests {
 
     fn join(known: &[(String, String)], node: &str, spelling: &str) -> String {
         let mut name = spelling.into();
-        respell(&mut name, node, known.iter().map(|(node, it)| (node, it)));
+        respell(
+            &mut name,
+            node,
+            known.iter().map(|(node, it)| (node, &**it)),
+        );
         name
     }
 

@@ -136,6 +136,7 @@ fn racks(map: &ClusterMap, standbys: &Standbys, turn: &Turn) -> RackStatus {
         .chain(standbys.heard_lately(turn).map(|it| it.addr));
     RackStatus {
         is_absorbed: turn.config.absorb_rack,
+        is_zone_absorbed: turn.config.absorb_zone,
         coordinators: coordinators.map(rack_at).collect(),
         store_members: turn
             .store_members

@@ -8,6 +8,7 @@ use crate::view::View;
 use bytes::Bytes;
 use scatterback_probes::Mark;
 use scatterback_protocol::copies::{BackupId, Transfer, Transfers};
+use scatterback_protocol::map::site::Site;
 use scatterback_protocol::map::{Duty, Member};
 use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Origin, Purpose};
 use scatterback_protocol::segment::{Replica, ReplicaState, SegmentInfo};
@@ -273,7 +274,7 @@ impl Wanted {
     }
 }
 
-/// Those of these backups whose racks have the fewest of the `taken` machines.
+/// Those of these backups whose zones and racks have the fewest of the `taken` machines.
 fn in_emptiest_racks<'a>(
     mut backups: Vec<&'a Answer>,
     taken: &BTreeSet<&str>,
@@ -284,8 +285,9 @@ fn in_emptiest_racks<'a>(
     let in_racks = profiles.filter(|it| it.rack.is_some() && taken.contains(it.machine.as_str()));
     let holders: BTreeSet<_> = in_racks.map(|it| (&it.machine, &it.rack)).collect();
     let crowding = |backup: &&Answer| {
-        let rack = &map.members[&backup.node].profile.rack;
-        holders.iter().filter(|holder| holder.1 == rack).count()
+        let site = map.members[&backup.node].profile.site();
+        let sites = holders.iter().map(|(_, rack)| Site::of(rack.as_deref()));
+        sites.map(|other| other.crowding(site)).sum::<usize>()
     };
     let least = backups.iter().map(crowding).min();
     backups.retain(|backup| Some(crowding(backup)) == least);

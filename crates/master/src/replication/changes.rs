@@ -11,7 +11,7 @@ use super::hedging::Hedging;
 use super::lateness::Trouble;
 use super::lease::Lease;
 use super::placement::Placement;
-use super::racks::rack_of;
+use super::racks::site_of;
 use crate::Turn;
 use scatterback_log::Appended;
 use scatterback_probes::Mark;
@@ -441,14 +441,15 @@ fn to_keep(
         let mut ended = chain.earlier.ended_heads();
         ended.any(|head| head.jury.wanted_spares().any(|spare| spare == it))
     };
-    // What has silenced one node may have silenced its whole rack.
+    // What has silenced one node may have silenced its whole rack, or its zone.
     let failed = heads().flat_map(Head::backups).filter(has_failed);
-    let failed_racks = Vec::from_iter(failed.filter_map(|it| rack_of(it.node, turn.map)));
+    let failed = Vec::from_iter(failed.map(|it| site_of(it.node, turn.map)));
     let mut jurors = Vec::from_iter(head.jury.all().filter(|it| !has_failed(it)));
     jurors.sort_by_key(|&it| {
-        let is_suspect = rack_of(it.node, turn.map).is_some_and(|it| failed_racks.contains(&it));
+        let site = site_of(it.node, turn.map);
+        let suspicion = failed.iter().map(|failed| failed.crowding(site)).max();
         let is_kept = head.backup_at(it.addr).is_some() && *trouble != Trouble::Uncounted;
-        (!is_kept, chain.is_silent(it), is_suspect, !is_wanted(it))
+        (!is_kept, chain.is_silent(it), suspicion, !is_wanted(it))
     });
     [prompt, jurors].concat()
 }

@@ -192,7 +192,6 @@ impl Copying {
             let purpose = segment.purpose();
             let start_at = match news {
                 _ if purpose != Purpose::Repair => now,
-                _ if segment.holders().len() < COPIES - 1 => Time(0),
                 News::BackupDied => now + self.repair_delay,
                 News::BackupReturned => now + self.timing.returned_inventory(),
                 News::LacksCopies | News::LeftTheLog => now,
@@ -205,7 +204,7 @@ impl Copying {
             {
                 queue.remove(id);
             }
-            self.queue(purpose).add(id, start_at);
+            self.queue(purpose).add(id, due(segment, start_at));
         }
     }
 
@@ -288,7 +287,7 @@ impl Copying {
         if self.transfers.of(id).next().is_none() {
             let queue = self.queue(purpose);
             queue.remove(id);
-            queue.add(id, turn.now);
+            queue.add(id, due(segment, turn.now));
         }
     }
 
@@ -314,6 +313,14 @@ impl Copying {
 
     fn queue(&mut self, purpose: Purpose) -> &mut Queue {
         self.queues.entry(purpose).or_default()
+    }
+}
+
+/// A segment of the log that is down to one copy goes before all others.
+fn due(segment: &Segment, otherwise: Time) -> Time {
+    match segment.is_in_log() && segment.holders().len() < COPIES - 1 {
+        true => Time(0),
+        false => otherwise,
     }
 }
 

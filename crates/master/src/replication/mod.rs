@@ -13,7 +13,7 @@
 //! | `confirmation` | showing that it still could when a read arrived, whatever its clock says |
 //! | `isolation` | finding out whether three backups can be reached at all |
 //! | `placement` | choosing backups |
-//! | `racks`, `spreading` | keeping a segment's copies in different racks |
+//! | `racks`, `homes`, `spreading` | keeping a segment's copies in different racks, and on one of a few triples |
 //! | `segments` | the rest of the log on disk, and how it is revised |
 //! | `copying`, `inventory` | keeping three copies of each segment, and checking that they are there |
 
@@ -24,6 +24,7 @@ mod copying;
 mod earlier_heads;
 mod head;
 mod hedging;
+mod homes;
 mod inventory;
 mod isolation;
 mod jury;
@@ -48,6 +49,7 @@ use placement::Placement;
 use scatterback_log::{Log, RevisionId};
 use scatterback_protocol::admin::Figures;
 use scatterback_protocol::lease::Grant;
+use scatterback_protocol::map::site::Domain;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{CopyOutcome, Purpose, ToMaster};
 use scatterback_protocol::segment::DurableMark;
@@ -181,16 +183,22 @@ impl Replication {
             .into_iter()
             .flat_map(Head::backups)
             .collect();
+        let going_home = self.spreading.going_home(&self.segments, map) as u64;
+        let astray = self.spreading.astray() as u64 + u64::from(self.placement.is_astray(&head));
         let head = self.placement.racks(&head, map);
+        let exposed = |it| self.spreading.exposed(it) as u64 + u64::from(head.is_exposed(it));
         let is_head_crowded = head.crowding() > self.placement.least_crowding();
         let crowded = self.spreading.improvable(&self.placement);
         let crowded: usize = crowded.map(|ids| ids.len()).sum();
         Figures {
-            segments_exposed: self.spreading.exposed() as u64 + u64::from(head.is_exposed()),
+            segments_exposed: exposed(Domain::Rack),
+            segments_in_one_zone: Some(exposed(Domain::Zone)),
+            segments_astray: (self.placement.has_homes()).then_some(astray + going_home),
             segments_crowded: crowded as u64 + u64::from(is_head_crowded),
             segments: (self.segments.count() + self.chain.head().iter().len()) as u64,
             heads_abandoned: self.chain.heads_abandoned(),
-            segments_short: self.copying.count(Purpose::Repair),
+            segments_short: (self.copying.count(Purpose::Repair)).saturating_sub(going_home),
+            segments_lone: self.spreading.lone() as u64,
             segments_delayed: self.copying.delayed(),
             segments_staged: self.copying.count(Purpose::Replayed)
                 + self.copying.count(Purpose::Merged),
@@ -226,7 +234,7 @@ impl Replication {
     }
 
     pub fn follow_map(&mut self, turn: &Turn) {
-        self.placement.follow_map(turn.map);
+        self.placement.follow_map(turn);
         self.chain.follow_map(turn.map);
         self.segments.follow_map(turn.map);
         self.copying.follow_map(turn.map);

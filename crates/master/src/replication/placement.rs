@@ -1,18 +1,23 @@
-//! Choosing backups: at random, on different machines and in as many racks as can be, and avoiding
-//! those that have just let us down.
+//! Choosing backups: at random among the master's [homes](super::homes), on different machines and in
+//! as many racks as can be, and avoiding those that have just let us down.
 
+use super::homes::Homes;
 use super::racks::{self, Racks, Unreached};
 use crate::Turn;
 use scatterback_probes::Mutant;
 use scatterback_protocol::copies::BackupId;
-use scatterback_protocol::map::{ClusterMap, Duty, Member, Profile};
+use scatterback_protocol::map::site::{Domain, Site};
+use scatterback_protocol::map::{ClusterMap, Duty, Member, copysets};
 use scatterback_protocol::probes::Probes;
 use scatterback_protocol::segment::SPARES_MAX;
 use scatterback_protocol::{COPIES, FeatureLevel, LogId, NodeId, Penalties, Retry, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Where there are few racks or zones, every spare shares one. The best of so many is then taken.
+const SPARES_DRAWN_MAX: usize = 48;
+
 pub struct Placement {
-    me: Profile,
+    me: Member,
     timing: Timing,
     rng: fastrand::Rng,
     /// The nodes that are up on other machines, and meet the standard.
@@ -28,6 +33,11 @@ pub struct Placement {
     /// What the best three of them would give.
     least_crowding: usize,
     standard: Standard,
+    homes: Homes,
+    /// The incarnations that keep replicas, and whether each takes new ones. The homes follow from this.
+    storers: Vec<(LogId, bool)>,
+    /// When to work the homes out anew, if that has changed since.
+    homes_due: Option<Time>,
     /// Backups that have told this master of a nearly full disk. The map says so too, but later,
     /// and not at all without a coordinator.
     disk_low: Penalties<LogId>,
@@ -64,6 +74,8 @@ enum Use<'a> {
     Spare { preferred: &'a [BackupId] },
     /// A disk that is too full for deletes still takes its share of copies.
     Other,
+    /// The same, but only one that shares a home with some of the others will do.
+    Homing,
 }
 
 /// What speaks against a backup that could be chosen, the weightiest first.
@@ -74,12 +86,14 @@ struct Drawbacks {
     crowding: usize,
     is_too_full: bool,
     is_slow: bool,
+    /// See [`Homes::strangers`].
+    strangers: usize,
 }
 
 impl Placement {
     pub fn new(me: &Member, timing: Timing, rng: fastrand::Rng) -> Placement {
         Placement {
-            me: me.profile.clone(),
+            me: me.clone(),
             timing,
             rng,
             candidates: Vec::new(),
@@ -89,6 +103,9 @@ impl Placement {
             have_all_disks_failed: false,
             least_crowding: 0,
             standard: Standard::Staying,
+            homes: Homes::default(),
+            storers: Vec::new(),
+            homes_due: None,
             disk_low: Penalties::default(),
             too_full_since: BTreeMap::new(),
             too_full: Penalties::default(),
@@ -100,11 +117,12 @@ impl Placement {
         }
     }
 
-    pub fn follow_map(&mut self, map: &ClusterMap) {
+    pub fn follow_map(&mut self, turn: &Turn) {
+        let map = turn.map;
         self.revision += 1;
         let others = || {
             map.up()
-                .filter(|member| member.profile.machine != self.me.machine)
+                .filter(|member| member.profile.machine != self.me.profile.machine)
         };
         let leaves_enough = |standard: &Standard| {
             let mut machines = BTreeSet::new();
@@ -132,7 +150,61 @@ impl Placement {
             .next()
             .is_some_and(|first| machines.any(|other| other != first));
         let profiles = self.candidates.iter().map(|it| &map.members[it].profile);
-        self.least_crowding = racks::least_crowding(&self.me, profiles);
+        self.least_crowding = racks::least_crowding(&self.me.profile, profiles);
+        let storers = storers(map).map(|it| (it.log, !self.ineligible.contains(&it.id)));
+        let storers = Vec::from_iter(storers);
+        if storers != self.storers {
+            self.storers = storers;
+            // That takes milliseconds in a large cluster, and just after a death clients are waiting. Nor
+            // do all masters do it at once, since they may share processors.
+            let stagger = self.timing.hedge() * self.rng.u32(..=self.storers.len() as u32);
+            let wait = (self.timing.crowded_head() + stagger) * u32::from(self.has_homes());
+            self.homes_due.get_or_insert(turn.now + wait);
+        }
+    }
+
+    /// Returns whether the homes may have changed.
+    pub fn renew_homes(&mut self, turn: &Turn) -> bool {
+        let is_due = self.homes_due.take_if(|due| turn.now >= *due).is_some();
+        if is_due {
+            let (me, members) = (&self.me, Vec::from_iter(storers(turn.map)));
+            let takes_replicas = |node| !self.ineligible.contains(&node);
+            self.homes = Homes::new((me, self.least_crowding), &members, takes_replicas);
+        }
+        is_due
+    }
+
+    pub fn has_homes(&self) -> bool {
+        self.homes.are_limited()
+    }
+
+    /// Whether the homes are those of the present map.
+    pub fn is_settled(&self) -> bool {
+        self.homes_due.is_none()
+    }
+
+    pub fn is_astray(&self, backups: &[BackupId]) -> bool {
+        self.homes.is_astray(&nodes_of(backups))
+    }
+
+    pub fn note_segment(&mut self, holders: &[BackupId]) {
+        (holders.iter()).for_each(|it| self.homes.note_segment(it.node));
+    }
+
+    /// One of these three, if a sound one in its place would bring them nearer to a home.
+    pub fn stranger_among(&mut self, backups: &[BackupId], turn: &Turn) -> Option<BackupId> {
+        let distance = self.homes.distance(&nodes_of(backups));
+        let crowding = self.racks(backups, turn.map).crowding();
+        backups.iter().copied().find(|&stranger| {
+            let mut then = Vec::from_iter(backups.iter().copied().filter(|&it| it != stranger));
+            let Some((successor, mut drawbacks)) = self.choose(&then, Use::Homing, turn) else {
+                return false;
+            };
+            then.push(successor);
+            drawbacks.crowding = (self.racks(&then, turn.map).crowding()).saturating_sub(crowding);
+            drawbacks.strangers = (drawbacks.strangers + 1).saturating_sub(distance);
+            drawbacks == Drawbacks::default()
+        })
     }
 
     pub fn revision(&self) -> u64 {
@@ -144,7 +216,7 @@ impl Placement {
     }
 
     pub fn racks<'a>(&'a self, backups: &[BackupId], map: &'a ClusterMap) -> Racks<'a> {
-        Racks::of(&self.me, backups, map)
+        Racks::of(&self.me.profile, backups, map)
     }
 
     /// One of these backups, if a sound one in a less crowded rack could take its place.
@@ -161,13 +233,11 @@ impl Placement {
 
     /// Whether a sound backup could join these others with less crowding than this one would add.
     pub fn can_do_better(&mut self, member: &Member, others: &[BackupId], turn: &Turn) -> bool {
-        let racks = self.racks(others, turn.map);
-        let crowding = racks.added_by(member.profile.rack.as_deref());
-        let is_better = |it: Drawbacks| !it.is_rack_unreached && it.crowding < crowding;
-        crowding > 0
-            && self
-                .choose(others, Use::Other, turn)
-                .is_some_and(|(_, it)| is_better(it))
+        let with = |this: &Self, one| this.racks(&[others, &[one]].concat(), turn.map).crowding();
+        let crowding = with(self, BackupId::of(member));
+        crowding > self.least_crowding
+            && (self.choose(others, Use::Other, turn))
+                .is_some_and(|(rival, it)| !it.is_rack_unreached && with(self, rival) < crowding)
     }
 
     pub fn note_disk_low(&mut self, backup: BackupId, turn: &Turn) {
@@ -176,7 +246,7 @@ impl Placement {
         self.disk_low
             .penalize(backup.incarnation, turn.now, self.timing.avoid_full_disk());
         if is_news || have_ended {
-            self.follow_map(turn.map);
+            self.follow_map(turn);
         }
     }
 
@@ -208,7 +278,7 @@ impl Placement {
 
     pub fn forget_disk_low(&mut self, turn: &Turn) {
         if self.disk_low.expire(turn.now) {
-            self.follow_map(turn.map);
+            self.follow_map(turn);
         }
     }
 
@@ -379,7 +449,7 @@ impl Placement {
             Standard::Staying => member.is_in_service(),
             _ => member.duty != Duty::Draining,
         };
-        *machine != self.me.machine
+        *machine != self.me.profile.machine
             && is_wanted
             && !member.is_disk_failed
             && !others.iter().any(shares_machine)
@@ -414,6 +484,9 @@ impl Placement {
     }
 
     /// A backup with the fewest drawbacks, drawn at random among those.
+    ///
+    /// Some nodes are in more homes than others. So where homes are used, two are drawn, and the one
+    /// that has fewer of this log's segments is taken.
     fn choose(
         &mut self,
         others: &[BackupId],
@@ -426,47 +499,180 @@ impl Placement {
                 preferred,
             } => (strikes_max, preferred),
             Use::Spare { preferred } => (u32::MAX, preferred),
-            Use::Other => (0, &[][..]),
+            Use::Other | Use::Homing => (0, &[][..]),
         };
         let is_spare = matches!(purpose, Use::Spare { .. });
-        let is_fit = |it: &&BackupId| it.is_alive(turn.map) && self.is_still_eligible(**it);
-        let preferred = Vec::from_iter(preferred.iter().filter(is_fit).map(|it| it.node));
-        let racks = Racks::of(&self.me, others, turn.map);
-        let unreached = self.unreached.racks(turn.map, turn.now);
-        let mut best: Option<(BackupId, Drawbacks)> = None;
+        let is_copy = matches!(purpose, Use::Other | Use::Homing);
+        let is_fit = |it: &BackupId| it.is_alive(turn.map) && self.is_still_eligible(*it);
+        let mut first = nodes_of(&Vec::from_iter(preferred.iter().copied().filter(is_fit)));
+        let preferred = first.len();
+        // The spares are to be the next head's backups, so they need a home only with each other.
+        let mates = nodes_of(&others[if is_spare { COPIES } else { 0 }..]);
+        let partners = self.homes.partners(&mates).into_iter();
+        first.extend(partners.filter(|it| {
+            (turn.map.members.get(it)).is_some_and(|member| is_fit(&BackupId::of(member)))
+        }));
+        self.rng.shuffle(&mut first[preferred..]);
+        let rest = match purpose {
+            Use::Homing => 0,
+            _ => self.candidates.len(),
+        };
+        let racks = Racks::of(&self.me.profile, others, turn.map);
+        let unreached = self.unreached.names(turn.map, turn.now);
+        let (mut best, mut wants_rival) = (None::<(BackupId, Drawbacks)>, false);
         // A shuffle that stops at the first that has no drawback.
-        for place in 0..preferred.len() + self.candidates.len() {
-            let node = preferred.get(place).copied().unwrap_or_else(|| {
-                let dealt = place - preferred.len();
+        for place in 0..first.len() + rest {
+            let is_perfect = best.is_some_and(|(_, it)| it == Drawbacks::default());
+            let will_do = is_spare
+                && self.has_homes()
+                && place >= SPARES_DRAWN_MAX
+                && best
+                    .is_some_and(|(_, it)| Drawbacks { crowding: 0, ..it } == Drawbacks::default());
+            if is_perfect && (!wants_rival || place == first.len()) || will_do {
+                break;
+            }
+            let node = first.get(place).copied().unwrap_or_else(|| {
+                let dealt = place - first.len();
                 let pick = self.rng.usize(dealt..self.candidates.len());
                 self.candidates.swap(dealt, pick);
                 self.candidates[dealt]
             });
             let member = &turn.map.members[&node];
-            let (backup, rack) = (BackupId::of(member), member.profile.rack.as_deref());
-            let counted = rack.filter(|_| !Mutant::IgnoreRacks.is_on());
+            let (backup, site) = (BackupId::of(member), member.profile.site());
+            let counted = match Mutant::IgnoreRacks.is_on() {
+                true => Site::default(),
+                false => site,
+            };
+            let strangers = self.homes.strangers(node, &mates);
             let crowding = match is_spare {
                 true => racks.added_by_spare(counted),
+                // A home is spread as widely as can be, in whatever order its members are chosen.
+                false if strangers == 0 && self.has_homes() => Some(0),
                 false => Some(racks.added_by(counted)),
             };
             let Some(crowding) = crowding else { continue };
+            let is_there = |&(domain, name): &(Domain, &str)| site.name(domain) == Some(name);
             let drawbacks = Drawbacks {
                 is_failed_spare: is_spare && self.failed.is_avoided(&backup, turn.now),
-                is_rack_unreached: rack.is_some_and(|rack| unreached.contains(&rack)),
+                is_rack_unreached: unreached.iter().any(is_there),
                 crowding,
-                is_too_full: !matches!(purpose, Use::Other) && self.is_too_full(backup, turn.now),
+                is_too_full: !is_copy && self.is_too_full(backup, turn.now),
                 is_slow: self.slow.is_avoided(&member.profile.machine, turn.now),
+                strangers: if place < preferred { 0 } else { strangers },
             };
-            if best.is_none_or(|(_, best)| drawbacks < best)
+            let is_better = best.is_none_or(|(_, best)| drawbacks < best);
+            let rival = best.filter(|&(_, best)| wants_rival && drawbacks == best);
+            if (is_better || rival.is_some())
                 && self.failed.strikes(&backup, turn.now) <= strikes_max
                 && self.may_join(turn.map, member, others)
             {
-                best = Some((backup, drawbacks));
-                if drawbacks == Drawbacks::default() {
-                    break;
+                let segments = |node| self.homes.load(node, &mates);
+                if rival.is_none_or(|(rival, _)| segments(node) < segments(rival.node)) {
+                    best = Some((backup, drawbacks));
                 }
+                wants_rival = is_better && place >= preferred && self.has_homes();
             }
         }
         best
+    }
+}
+
+/// The members among which there are copysets.
+fn storers(map: &ClusterMap) -> impl Iterator<Item = &Member> {
+    let are_used = copysets::are_used(map.members.values());
+    map.up().filter(move |it| are_used && it.keeps_replicas())
+}
+
+fn nodes_of(backups: &[BackupId]) -> Vec<NodeId> {
+    backups.iter().map(|it| it.node).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use scatterback_protocol::FeatureLevels;
+    use scatterback_protocol::machine::Outbox;
+    use scatterback_protocol::map::Profile;
+
+    type Layout = fn(u32) -> Option<String>;
+
+    fn cluster(nodes: u32, rack_of: Layout) -> ClusterMap {
+        let mut map = ClusterMap::default();
+        map.feature_level = FeatureLevels::OF_THIS_BUILD.highest;
+        for id in 1..=nodes {
+            let addr = ([127, 0, 0, 1], id as u16).into();
+            let member = Member {
+                id: NodeId(id),
+                profile: Profile {
+                    name: id.to_string(),
+                    machine: format!("m{id}"),
+                    peer_addr: addr,
+                    client_addr: addr,
+                    memory_bytes: 0,
+                    starts_empty: false,
+                    feature_levels: FeatureLevels::OF_THIS_BUILD,
+                    rack: rack_of(id),
+                },
+                nonce: 0,
+                log: LogId(id.into()),
+                up: true,
+                duty: Duty::Full,
+                is_disk_low: false,
+                is_disk_failed: false,
+                trust: Default::default(),
+                is_drained: false,
+            };
+            map.members.insert(member.id, member);
+        }
+        map
+    }
+
+    /// The backups of so many heads in a row, of each of six masters.
+    fn heads(map: &ClusterMap, count: usize) -> Vec<BTreeSet<NodeId>> {
+        let (out, mut all) = (&mut Outbox::default(), Vec::new());
+        let turn = &Turn {
+            now: Time(1),
+            map,
+            out,
+        };
+        for me in map.up().take(6) {
+            let rng = fastrand::Rng::with_seed(me.log.0);
+            let mut placement = Placement::new(me, Timing::default(), rng);
+            placement.follow_map(turn);
+            placement.renew_homes(turn);
+            let mut spares = Vec::new();
+            for _ in 0..count {
+                let backups = placement.for_head((&[], &spares), false, turn);
+                spares = placement.spares(&backups, &spares, turn);
+                assert_eq!(
+                    placement.racks(&backups, map).crowding(),
+                    placement.least_crowding()
+                );
+                placement.note_segment(&backups);
+                all.push(nodes_of(&backups).into_iter().collect());
+            }
+        }
+        all
+    }
+
+    /// Four lost disks of 400 then lose data less than once in 500 times.
+    #[test]
+    fn all_masters_use_the_same_few_triples_and_fill_all_disks_alike() {
+        let layouts: [Layout; 6] = [
+            |_| None,
+            |id| Some(format!("r{}", id % 2)),
+            |id| Some(format!("r{}", id % 3)),
+            |id| Some(format!("r{}", id % 6)),
+            |id| Some(format!("r{}", id % 20)),
+            |id| Some(format!("z{}/r{}", id % 3, id % 6)),
+        ];
+        for layout in layouts {
+            let heads = heads(&cluster(400, layout), 2000);
+            let mut replicas = BTreeMap::<NodeId, usize>::new();
+            (heads.iter().flatten()).for_each(|&it| *replicas.entry(it).or_default() += 1);
+            assert!(BTreeSet::from_iter(&heads).len() <= 400 * copysets::RINGS);
+            let (mean, counts) = (heads.len() * COPIES / 400, replicas.values());
+            assert!(counts.len() == 400 && counts.max().is_some_and(|&most| most < mean * 3 / 2));
+        }
     }
 }

@@ -119,6 +119,10 @@ impl Segments {
         self.all.get(&id)
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = SegmentId> {
+        self.all.keys().copied()
+    }
+
     pub fn new_id(&mut self) -> SegmentId {
         self.last_id = self.last_id.next();
         self.last_id

@@ -51,8 +51,8 @@ impl PulseOrder {
     }
 }
 
-/// Each is on a machine of its own. As far as possible they are outside the chooser's rack, and in
-/// different ones.
+/// Each is on a machine of its own. As far as possible they are outside the chooser's rack and zone,
+/// and in different ones.
 fn choose<'a>(up: &[&'a Member], chooser: Option<&Member>, count: usize) -> Vec<&'a Member> {
     let origin = chooser.map_or(NodeId(u32::MAX), |it| it.id);
     let mut nearest = Vec::from_iter(up.iter().map(|&it| (distance(origin, it.id), it)));
@@ -66,9 +66,10 @@ fn choose<'a>(up: &[&'a Member], chooser: Option<&Member>, count: usize) -> Vec<
             nearest.retain(|(_, it)| it.profile.machine != last.profile.machine);
         }
         let best = nearest.iter().min_by_key(|(distance, it)| {
-            let shares_rack = |other: &&Member| other.profile.shares_rack_with(&it.profile);
-            let in_its_rack = chosen.iter().copied().filter(shares_rack).count();
-            (chooser.iter().any(shares_rack), in_its_rack, *distance)
+            let site = it.profile.site();
+            let crowding = |other: &Member| other.profile.site().crowding(site);
+            let among_chosen: usize = chosen.iter().copied().map(crowding).sum();
+            (chooser.map(crowding), among_chosen, *distance)
         });
         let Some(&(_, best)) = best else { break };
         chosen.push(best);
@@ -76,11 +77,9 @@ fn choose<'a>(up: &[&'a Member], chooser: Option<&Member>, count: usize) -> Vec<
     chosen
 }
 
-/// The same in both directions, and different for each pair. The mixing is that of SplitMix64.
+/// The same in both directions, and different for each pair.
 fn distance(one: NodeId, other: NodeId) -> u64 {
-    let pair = u64::from(one.0.min(other.0)) << 32 | u64::from(one.0.max(other.0));
-    let mixed = (pair ^ pair >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb)
+    one.min(other).mixed_with(one.max(other).0)
 }
 
 #[cfg(test)]

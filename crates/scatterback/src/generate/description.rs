@@ -154,7 +154,7 @@ impl Description {
             }
         }
         for (rack, patterns) in &self.racks {
-            check_name(rack)?;
+            rack.splitn(2, '/').try_for_each(check_name)?;
             for name in expand_all(patterns)? {
                 let other = find(&mut hosts, &name, "[racks]")?
                     .rack

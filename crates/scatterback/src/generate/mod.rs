@@ -163,7 +163,7 @@ impl Generator<'_> {
         let nodes = self.settings.hosts.iter().filter(|it| it.has(Role::Node));
         for rack in BTreeSet::from_iter(nodes.filter_map(|host| host.rack.as_ref())) {
             let is_in = |host: &Host| host.has(Role::Node) && host.rack.as_ref() == Some(rack);
-            write(&format!("rack-{rack}"), &is_in)?;
+            write(&format!("rack-{}", rack.replace('/', "+")), &is_in)?;
         }
         Ok(())
     }

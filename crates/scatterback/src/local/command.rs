@@ -52,6 +52,9 @@ pub struct Up {
     /// Put machine j in rack "r<j mod RACKS>" [default: no racks]
     #[arg(long)]
     racks: Option<NonZeroUsize>,
+    /// Put rack k in zone "z<k mod ZONES>". Without --racks, each zone is one rack [default: no zones]
+    #[arg(long)]
+    zones: Option<NonZeroUsize>,
     /// Give slots at first only to so many nodes; the others start as backups only [default: all]
     #[arg(long)]
     masters: Option<usize>,
@@ -98,6 +101,9 @@ pub struct Up {
     /// With on, also keep room for any one rack to fail [default: off]
     #[arg(long, value_parser = flags::on_or_off())]
     absorb_rack: Option<bool>,
+    /// With on, also keep room for any one zone to fail [default: off]
+    #[arg(long, value_parser = flags::on_or_off())]
+    absorb_zone: Option<bool>,
     /// How long a node may be silent before it is declared dead [default: 350ms]
     #[arg(long, value_name = "TIME", value_parser = flags::failure_timeout)]
     failure_timeout: Option<Duration>,
@@ -204,6 +210,7 @@ impl Up {
             nodes: self.nodes.unwrap_or(base.nodes),
             machines: self.machines.or(base.machines),
             racks: self.racks.or(base.racks),
+            zones: self.zones.or(base.zones),
             masters: self.masters.or(base.masters),
             coordinators: self.coordinators.unwrap_or(base.coordinators),
             base_port: self.base_port.unwrap_or(base.base_port),
@@ -220,6 +227,7 @@ impl Up {
                 .map_or(base.believe_disks, |it| it == flags::Choice::Off),
             absorb: self.absorb.unwrap_or(base.absorb),
             absorb_rack: self.absorb_rack.unwrap_or(base.absorb_rack),
+            absorb_zone: self.absorb_zone.unwrap_or(base.absorb_zone),
             feature_level_max: self.feature_level_max.map(|level| level.0),
             allow_flush: self.allow_flush,
             tls: self.tls || base.tls,

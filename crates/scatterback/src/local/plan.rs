@@ -118,6 +118,9 @@ impl Plan<'_> {
         if settings.absorb_rack {
             coordinator.flag("absorb-rack", "on");
         }
+        if settings.absorb_zone {
+            coordinator.flag("absorb-zone", "on");
+        }
         let coordinators = (0..settings.coordinators).map(|index| (COORDINATOR_NET, index));
         let members = (0..STORE_MEMBERS).map(|index| (STORE_CLIENT_NET, index));
         for (net, index) in coordinators.chain(members) {

@@ -18,6 +18,8 @@ pub struct Settings {
     pub machines: Option<usize>,
     /// Machine `j` is in rack `j % racks`, and so are coordinator `j` and the store's member `j`.
     pub racks: Option<NonZeroUsize>,
+    /// Rack `k` is in zone `k % zones`.
+    pub zones: Option<NonZeroUsize>,
     /// Only the first so many nodes get slots at the start. None is all of them.
     pub masters: Option<usize>,
     pub coordinators: usize,
@@ -37,6 +39,7 @@ pub struct Settings {
     pub believe_disks: bool,
     pub absorb: usize,
     pub absorb_rack: bool,
+    pub absorb_zone: bool,
     pub allow_flush: bool,
     /// On every port.
     pub tls: bool,
@@ -62,6 +65,7 @@ impl Default for Settings {
             nodes: 6,
             machines: None,
             racks: None,
+            zones: None,
             masters: None,
             coordinators: 3,
             base_port: 7000,
@@ -76,6 +80,7 @@ impl Default for Settings {
             believe_disks: false,
             absorb: 2,
             absorb_rack: false,
+            absorb_zone: false,
             allow_flush: false,
             tls: false,
             auth: false,
@@ -92,7 +97,9 @@ impl Settings {
     }
 
     pub fn rack_of(&self, index: usize) -> Option<String> {
-        self.racks.map(|racks| format!("r{}", index % racks))
+        let rack = index % self.racks.or(self.zones)?;
+        let zone = self.zones.map(|zones| format!("z{}/", rack % zones));
+        Some(format!("{}r{rack}", zone.unwrap_or_default()))
     }
 
     pub fn master_count(&self) -> usize {
@@ -116,6 +123,10 @@ impl Settings {
         ensure!(
             (1..=COORDINATORS_MAX).contains(&self.coordinators),
             "--coordinators must be from 1 to {COORDINATORS_MAX}"
+        );
+        ensure!(
+            self.racks.is_none() || self.zones <= self.racks,
+            "--zones must be at most --racks"
         );
         let port_max = usize::from(u16::MAX) + 1 - self.nodes;
         ensure!(

@@ -40,6 +40,9 @@ pub struct Flags {
     /// With on, also keep room for any one rack to fail
     #[arg(long, default_value = "off", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
     absorb_rack: bool,
+    /// With on, also keep room for any one zone to fail. With three zones, that is a third of the memory
+    #[arg(long, default_value = "off", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
+    absorb_zone: bool,
     /// The racks of coordinators and store members whose hosts run no node, for `status`
     #[arg(long, value_delimiter = ',', value_name = "HOST=RACK,...", value_parser = host_rack)]
     host_racks: Vec<(IpAddr, String)>,
@@ -85,6 +88,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         initial_nodes: flags.initial_nodes.get(),
         absorb: flags.absorb,
         absorb_rack: flags.absorb_rack,
+        absorb_zone: flags.absorb_zone,
         host_racks: flags.host_racks.into_iter().collect(),
         feature_levels: common.feature_levels(),
         rebalance: flags.rebalance,

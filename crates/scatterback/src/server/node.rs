@@ -46,8 +46,8 @@ pub struct Flags {
     /// each other up [default: the hostname]
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     machine: Option<String>,
-    /// The name of this machine's rack. A master and its three backups are put in as many different
-    /// racks as possible
+    /// The name of this machine's rack, or ZONE/RACK if the racks are in zones. A master and its three
+    /// backups are put in as many different zones and racks as possible
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     rack: Option<String>,
     /// Where to listen for clients

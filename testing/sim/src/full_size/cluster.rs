@@ -16,6 +16,7 @@ use scatterback_protocol::clocks::Certainty;
 use scatterback_protocol::exit::{ExitSecret, Watch};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
+use scatterback_protocol::map::copysets::{self, Spot};
 use scatterback_protocol::map::{ClusterMap, MapChange, Profile};
 use scatterback_protocol::message::{Message, ToCoordinator, ToMaster, ToNode, decode};
 use scatterback_protocol::pulse::{MISSES, Missed, PulseMessage, first_report};
@@ -30,6 +31,7 @@ const LATER_REQUESTS: Duration = Duration::from_millis(500);
 pub struct Cluster<'a> {
     scenario: &'a Scenario,
     rng: fastrand::Rng,
+    copysets: Vec<[Place; COPIES]>,
     network: Network,
     coordinator: (Coordinator, Thread<'a>),
     store: Store,
@@ -75,8 +77,14 @@ impl<'a> Cluster<'a> {
             master: None,
             slots_done: (0, 0),
         };
+        let spots = Vec::from_iter((0..scenario.nodes).map(|place| Spot {
+            node: NodeId(place as u32),
+            machine: place,
+            site: Default::default(),
+        }));
         Cluster {
             scenario,
+            copysets: copysets::triples(&spots, scenario.rings),
             rng: fastrand::Rng::with_seed(!seed),
             network: Network::new(scenario),
             coordinator: (
@@ -229,6 +237,11 @@ impl<'a> Cluster<'a> {
         let mut places = Vec::new();
         for (index, &segment) in dead_log.segments.iter().enumerate() {
             places.clear();
+            while places.is_empty()
+                && let Some(copyset) = self.rng.choice(&self.copysets)
+            {
+                places.extend(copyset.iter().filter(|_| !copyset.contains(&master)));
+            }
             while places.len() < COPIES {
                 let place = self.rng.usize(..self.nodes.len());
                 places.extend((place != master && !places.contains(&place)).then_some(place));
@@ -565,6 +578,7 @@ fn coordinator(scenario: &Scenario, seed: u64) -> Coordinator {
         initial_nodes: scenario.nodes,
         absorb: 2,
         absorb_rack: false,
+        absorb_zone: false,
         host_racks: Default::default(),
         rebalance: false,
         confirm_disks: scatterback_coordinator::ConfirmDisks::Never,

@@ -2,6 +2,7 @@
 
 use super::{Disk, Fault, Scenario};
 use scatterback_protocol::Timing;
+use scatterback_protocol::map::copysets::RINGS;
 use std::time::Duration;
 
 pub const MB: f64 = 1e6;
@@ -99,6 +100,7 @@ pub fn customer(nodes: usize, entry_bytes: u32) -> Scenario {
         live_bytes: LIVE_BYTES,
         log_bytes: LIVE_BYTES,
         segment_bytes: 8 << 20,
+        rings: RINGS,
         entry_bytes,
         fault: Fault::Crash,
         keys_per_second: REQUESTS_PER_SECOND,

@@ -33,6 +33,8 @@ pub struct Scenario {
     /// The log of each master that fails, garbage included.
     pub log_bytes: u64,
     pub segment_bytes: u32,
+    /// The copysets for each node. With none, a segment may be on any three.
+    pub rings: usize,
     pub entry_bytes: u32,
     pub fault: Fault,
     /// Clients ask for so many of the dead master's keys a second, and for none twice.

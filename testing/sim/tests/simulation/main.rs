@@ -6,6 +6,7 @@ mod calm;
 mod clocks;
 mod commits;
 mod coordinators_away;
+mod copysets;
 mod drains;
 mod ends;
 mod events;

@@ -4,14 +4,24 @@
 use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use scatterback_protocol::Slot;
 use scatterback_protocol::admin::Figures;
+use scatterback_protocol::message::{Message, Purpose, ToBackup};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Promise, Setup, World};
+use std::collections::BTreeMap;
 
 fn in_racks(seed: u64, nodes: usize, racks: usize) -> Setup {
     Setup {
         racks: Some(racks),
         ..Setup::plain(seed, nodes)
+    }
+}
+
+/// Each of three zones has two racks.
+fn in_zones(seed: u64, nodes: usize) -> Setup {
+    Setup {
+        zones: Some(3),
+        ..in_racks(seed, nodes, 6)
     }
 }
 
@@ -37,7 +47,7 @@ pub fn larger_rack_is_killed(world: &mut World) {
     world.read_keys(|_| true);
 }
 
-fn total(world: &mut World, figure: fn(Figures) -> u64) -> u64 {
+pub fn total(world: &mut World, figure: fn(Figures) -> u64) -> u64 {
     let status = world.operator().status().expect("a coordinator is up");
     status
         .nodes
@@ -163,14 +173,28 @@ fn a_master_that_cannot_reach_one_of_four_racks_goes_on_saving_writes() {
 /// A full cluster still has room for the keys of a whole rack (rule: room-for-failures).
 #[test]
 fn a_cluster_that_is_filled_to_its_limit_has_room_for_a_rack() {
+    fill_and_lose(&[0], |seed| Setup {
+        absorb_rack: true,
+        ..in_racks(seed, 6, 3)
+    });
+}
+
+#[test]
+fn a_cluster_that_is_filled_to_its_limit_has_room_for_a_zone() {
+    fill_and_lose(&[0, 3], |seed| Setup {
+        absorb_zone: true,
+        ..in_zones(seed, 6)
+    });
+}
+
+fn fill_and_lose(racks: &[usize], shape: fn(u64) -> Setup) {
     let setup = |seed| Setup {
         memory_bytes: 128 << 10,
         cold_keys: 1200,
         slots_used: 1000,
         value_bytes_max: 8,
         absorb: 0,
-        absorb_rack: true,
-        ..in_racks(seed, 6, 3)
+        ..shape(seed)
     };
     play_with(setup, |world| {
         let (cold, mut refused) = (world.keys(|key| key.kind == KeyKind::Cold), 0);
@@ -182,7 +206,7 @@ fn a_cluster_that_is_filled_to_its_limit_has_room_for_a_rack() {
             world.run_for(SECOND / 50);
         }
         assert!(refused > 0);
-        let lost = world.in_rack(0);
+        let lost = Vec::from_iter(racks.iter().flat_map(|&rack| world.in_rack(rack)));
         lost.iter().for_each(|&id| world.kill(id));
         world.read_keys(|_| true);
         let is_recovered = |world: &World| {
@@ -207,5 +231,54 @@ fn a_running_cluster_is_given_racks_by_restarting_its_nodes() {
             world.start(node);
             world.run_for(SECOND);
         }
+    });
+}
+
+#[test]
+fn a_whole_zone_is_lost_and_no_key_with_it() {
+    play_with(
+        |seed| in_zones(seed, [12, 24][seed as usize % 2]),
+        |world| {
+            world.add_traffic();
+            world.run_for(SECOND);
+            for machine in [1, 4].map(|rack| world.machines_in(rack)).concat() {
+                world.destroy(machine);
+            }
+            world.read_keys(|_| true);
+        },
+    );
+}
+
+#[test]
+fn segments_that_are_down_to_one_copy_are_repaired_first() {
+    let setup = |seed| Setup {
+        masters: 1,
+        cold_keys: 1500,
+        memory_bytes: 2 << 20,
+        ..Setup::plain(seed, 7)
+    };
+    play_with(setup, |world| {
+        let order = |packet: &Packet| match &packet.message {
+            Message::Backup(ToBackup::Copy(it))
+                if it.purpose == Purpose::Repair && packet.from == 0 =>
+            {
+                Some((it.segment.id, it.skips_rests))
+            }
+            _ => None,
+        };
+        // The few repairs that begin between the two verdicts get nowhere meanwhile.
+        world.obstruct(Fate::Lost, SECOND / 2, move |it| order(it).is_some());
+        [1, 2].into_iter().for_each(|node| world.wipe(node));
+        let mut first_orders = BTreeMap::new();
+        world.run_until_sent(SECOND * 5, |packet| {
+            if let Some((id, is_lone)) = order(packet) {
+                let place = first_orders.len();
+                first_orders.entry(id).or_insert((place, is_lone));
+            }
+            false
+        });
+        let lone = Vec::from_iter(first_orders.values().filter(|it| it.1).map(|it| it.0));
+        assert!(lone.len() > 4 && first_orders.len() > lone.len() * 2);
+        assert!(lone.iter().all(|&place| place < lone.len() + 4), "{lone:?}");
     });
 }

@@ -24,7 +24,8 @@ pub struct Options {
 
 const CASES_HELP: &str = "Each case is one or more of these words, joined by `+`: crash, dark, \
     restart, tls, connected (all nodes have connections to each other), seeks (of 8 ms), garbage \
-    (1.3 times the live data on disk), slow (two disks in a hundred do 10 MB/s)";
+    (1.3 times the live data on disk), slow (two disks in a hundred do 10 MB/s), rings=N (of copysets, or \
+    0 for any three nodes)";
 
 /// Returns whether every recovery ended.
 pub fn run(options: &Options) -> bool {
@@ -69,7 +70,7 @@ fn scenario(mut scenario: Scenario, case: &str) -> Option<Scenario> {
             }
             "garbage" => scenario.log_bytes = scenario.live_bytes / 10 * 13,
             "slow" => scenario.slow_disks = (scenario.nodes / 50, 10.0 * MB),
-            _ => return None,
+            _ => scenario.rings = word.strip_prefix("rings=")?.parse().ok()?,
         }
     }
     if scenario.fault == Fault::Restart {
