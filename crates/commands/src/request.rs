@@ -287,6 +287,7 @@ impl<'a> Request<'a> {
             self.host.log().note_expiry_seen(at_ms);
         }
         self.shared.stats.expired += u64::from(effects.expired);
+        self.shared.stats.expired_fields += effects.expired_fields;
         if self.tally.command.is_some_and(|command| !command.writes) {
             self.shared.stats.hits += u64::from(effects.hits);
             self.shared.stats.misses += u64::from(effects.misses);
@@ -306,6 +307,7 @@ impl<'a> Request<'a> {
         // No cluster runs below that level. Tests do, to make the entries that old disks still hold.
         keys.may_tie = self.shared.feature_level >= Some(FeatureLevel::SAFEGUARDS);
         keys.may_chunk = self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
+        keys.level = self.shared.feature_level.unwrap_or_default();
         keys.deadline = self.shared.timer.deadline();
         if !self.shared.hints.is_empty() {
             keys.hints = self.arena.alloc_slice_copy(&self.shared.hints);

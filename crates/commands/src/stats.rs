@@ -19,6 +19,7 @@ pub struct Stats {
     pub misses: u64,
     /// Keys that a request has found expired.
     pub expired: u64,
+    pub expired_fields: u64,
     /// The log counts those that its sweeper finds, and is never reset. This is its count at the reset.
     pub swept_before: Option<(LogId, u64)>,
     pub errors: u64,

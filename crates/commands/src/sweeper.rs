@@ -1,4 +1,4 @@
-//! Deletes the hidden entries that nobody needs any more: the pages of collections that are gone,
+//! Deletes what nobody needs any more: the pages of collections that are gone, fields that have expired,
 //! and the receipts of quiet clients. Its deletions are requests like any.
 
 use crate::host::{Access, Host, Writes};
@@ -10,6 +10,7 @@ use crate::session::Session;
 use crate::shared::Shared;
 use crate::view::LOOKUP_WORK;
 use bumpalo::Bump;
+use scatterback_keyspace::collection::Hash;
 use scatterback_log::{Kind, Log, OrphanCandidate, ReceiptCursor};
 use scatterback_probes::Mutant;
 use scatterback_protocol::{Clock, Slot, Time};
@@ -25,6 +26,8 @@ const CREDIT_PER_PAGE: usize = 3 * LOOKUP_WORK;
 /// What each new client's receipts earn. A round also looks at those that must stay, so it is several
 /// times the cost of deleting them.
 const CREDIT_PER_RECEIPTS: usize = 8 * LOOKUP_WORK;
+/// What each hash earns when it gets its first deadline.
+const CREDIT_PER_HASH: usize = 16 * LOOKUP_WORK;
 /// A turn spends no more credit than this, which takes a few milliseconds.
 const CREDIT_PER_TURN_MAX: usize = 16 << 20;
 
@@ -39,6 +42,7 @@ pub struct Context<'a> {
 #[derive(Default)]
 pub struct Sweeper {
     pages: PageSweeper,
+    fields: FieldSweeper,
     receipts: ReceiptSweeper,
 }
 
@@ -50,6 +54,17 @@ struct PageSweeper {
     credit: usize,
     /// Some attempt failed in its last turn, so credit does not bring the next one sooner.
     is_hindered: bool,
+}
+
+/// Works through the hashes that have fields to delete.
+#[derive(Default)]
+struct FieldSweeper {
+    /// It takes no turn before this.
+    rests_until: Time,
+    /// None while no field has a deadline.
+    next_turn: Option<Time>,
+    /// Work that it may do beyond what time allows.
+    credit: usize,
 }
 
 /// Goes round the log's index of receipts.
@@ -67,6 +82,7 @@ struct ReceiptSweeper {
 impl Sweeper {
     /// Takes a turn, if one is due.
     pub fn sweep(&mut self, context: &mut Context) {
+        self.fields.sweep(context);
         self.pages.sweep(context);
         self.receipts.sweep(context);
     }
@@ -76,6 +92,7 @@ impl Sweeper {
         let receipts = log.has_receipts().then_some(self.receipts.next_turn);
         pages
             .into_iter()
+            .chain(self.fields.next_turn)
             .chain(receipts)
             .min()
             .unwrap_or(Time::NEVER)
@@ -140,6 +157,65 @@ fn first_to_check(context: &mut Context, from: OrphanCandidate) -> Option<Orphan
         Access::Open => Some(from),
         Access::Restoring { .. } => context.host.log().orphan_candidates().first_made_here(from),
         _ => None,
+    }
+}
+
+impl FieldSweeper {
+    fn sweep(&mut self, context: &mut Context) {
+        let Clock { now, wall_ms } = context.clock;
+        let due = context.host.log().due_hashes();
+        let (earned, first) = (due.take_added() * CREDIT_PER_HASH, due.next_slot(None));
+        self.credit = (self.credit + earned).min(CREDIT_PER_TURN_MAX / 4);
+        if first.is_some_and(|it| it.0 <= wall_ms) && now >= self.rests_until {
+            let has_more = context.host.knows_time() && self.take_turn(context);
+            let is_eager = has_more && context.host.log().has_few_unsaved();
+            self.rests_until = now + BETWEEN_TURNS / if is_eager { 10 } else { 1 };
+        }
+        // The wall clock may jump ahead meanwhile.
+        let wait =
+            |at_ms: u64| Duration::from_millis(at_ms.saturating_sub(wall_ms)).min(BETWEEN_ROUNDS);
+        self.next_turn = first.map(|it| self.rests_until.max(now + wait(it.0)));
+    }
+
+    /// Returns whether it has done all the work that it may.
+    fn take_turn(&mut self, context: &mut Context) -> bool {
+        let (wall_ms, allowed) = (context.clock.wall_ms, self.credit.max(TURN_WORK));
+        let (mut work, mut wasted, mut passed) = (0, 0, None);
+        while let Some((at_ms, slot)) = context.host.log().due_hashes().next_slot(passed)
+            && at_ms <= wall_ms
+            && work < allowed
+            && wasted < TURN_WORK
+        {
+            (passed, wasted) = (Some((at_ms, slot)), wasted + 1);
+            let mut done = None;
+            // During a replay, a field expires only when its hash is touched.
+            while work < allowed
+                && wasted < TURN_WORK
+                && context.host.access(slot) == Access::Open
+                && let Some((cursor, keys)) = context.host.log().next_due((slot, done), wall_ms)
+            {
+                (done, wasted) = (
+                    Some(cursor),
+                    wasted + usize::from(keys.is_empty()) * LOOKUP_WORK,
+                );
+                for key in keys {
+                    let mut cost = 0;
+                    // Several long fields may be too much for one request.
+                    let has_swept = [false, true].into_iter().any(|is_wary| {
+                        let sweep =
+                            |call: &mut Call| Hash::sweep(&mut call.keys, call.args[0], is_wary);
+                        run(context, slot, &key, &mut cost, sweep).is_some()
+                    });
+                    // One hash that always fails must not keep the sweeper from the others.
+                    match has_swept {
+                        true => work += cost,
+                        false => wasted += cost.min(TURN_WORK / 8),
+                    }
+                }
+            }
+        }
+        self.credit = self.credit.saturating_sub(work);
+        work >= allowed
     }
 }
 

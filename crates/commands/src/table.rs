@@ -2,9 +2,9 @@
 
 use crate::arguments::{Args, Keyword, excerpt};
 use crate::families::{
-    algebra, auth, bits, capture, channels, client, cluster, dump, expiry, hashes, info, keys, lcs,
-    listing, lists, once, ranges, scans, scripts, server, session, sets, slowlog, sort,
-    sorted_sets, streams, strings, transactions,
+    algebra, auth, bits, capture, channels, client, cluster, dump, expiry, field_expiry, hashes,
+    info, keys, lcs, listing, lists, once, ranges, scans, scripts, server, session, sets, slowlog,
+    sort, sorted_sets, streams, strings, transactions,
 };
 use crate::outcome::{CROSS_SLOT, Outcome, Stop, error_from, wrong_arity};
 use crate::request::{Call, Request};
@@ -112,20 +112,33 @@ static FAMILIES: &[(&str, &[Command])] = &[
     ("Hashes", &[
         write(-3, First, hashes::hdel, "HDEL key field [field ...]"),
         read(3, First, hashes::hexists, "HEXISTS key field"),
+        write(-6, First, field_expiry::hexpire, "HEXPIRE key seconds [NX | XX | GT | LT] FIELDS count field [field ...]"),
+        write(-6, First, field_expiry::hexpireat, "HEXPIREAT key unix-s [NX | XX | GT | LT] FIELDS count field [field ...]"),
+        read(-5, First, field_expiry::hexpiretime, "HEXPIRETIME key FIELDS count field [field ...]"),
         read(3, First, hashes::hget, "HGET key field"),
         read(2, First, hashes::hgetall, "HGETALL key"),
         write(-5, First, hashes::hgetdel, "HGETDEL key FIELDS count field [field ...]"),
+        write(-5, First, field_expiry::hgetex,
+            "HGETEX key [EX s | PX ms | EXAT unix-s | PXAT unix-ms | PERSIST] FIELDS count field [field ...]"),
         write(4, First, hashes::hincrby, "HINCRBY key field increment"),
         write(4, First, hashes::hincrbyfloat, "HINCRBYFLOAT key field increment"),
         read(2, First, hashes::hkeys, "HKEYS key"),
         read(2, First, hashes::hlen, "HLEN key"),
         read(-3, First, hashes::hmget, "HMGET key field [field ...]"),
         write(-4, First, hashes::hmset, "HMSET key field value [field value ...]"),
+        write(-5, First, field_expiry::hpersist, "HPERSIST key FIELDS count field [field ...]"),
+        write(-6, First, field_expiry::hpexpire, "HPEXPIRE key ms [NX | XX | GT | LT] FIELDS count field [field ...]"),
+        write(-6, First, field_expiry::hpexpireat, "HPEXPIREAT key unix-ms [NX | XX | GT | LT] FIELDS count field [field ...]"),
+        read(-5, First, field_expiry::hpexpiretime, "HPEXPIRETIME key FIELDS count field [field ...]"),
+        read(-5, First, field_expiry::hpttl, "HPTTL key FIELDS count field [field ...]"),
         read(-2, First, hashes::hrandfield, "HRANDFIELD key [count [WITHVALUES]]"),
         read(-3, First, hashes::hscan, "HSCAN key cursor [MATCH pattern] [COUNT count] [NOVALUES]"),
         write(-4, First, hashes::hset, "HSET key field value [field value ...]"),
+        write(-6, First, field_expiry::hsetex,
+            "HSETEX key [NX | XX] [FNX | FXX] [EX s | PX ms | EXAT unix-s | PXAT unix-ms | KEEPTTL] FIELDS count field value [field value ...]"),
         write(4, First, hashes::hsetnx, "HSETNX key field value"),
         read(3, First, hashes::hstrlen, "HSTRLEN key field"),
+        read(-5, First, field_expiry::httl, "HTTL key FIELDS count field [field ...]"),
         read(2, First, hashes::hvals, "HVALS key"),
     ]),
     ("Lists", &[

@@ -3,11 +3,13 @@
 //! | module | what it describes |
 //! |---|---|
 //! | [`entry`] | one entry of a log, which is the same in memory, on the wire and on disk |
+//! | [`fields`] | when the fields of a hash expire |
 //! | [`intent`] | an entry that holds a key's versions from before and after a commit |
 //! | [`replica`] | the file in which a backup keeps one segment |
 //! | [`directory`] | which keys may be in a segment, and where |
 
 pub mod directory;
 pub mod entry;
+pub mod fields;
 pub mod intent;
 pub mod replica;

@@ -1,6 +1,7 @@
 //! Turning the entries of a captured slot back into values, away from the log.
 
-use crate::collection::{Collection, Type};
+use crate::collection::deadlines::{self, Deadlines};
+use crate::collection::{Collection, Hash, Type};
 use crate::contents::Contents;
 use crate::item::Item;
 use crate::outcome::{CORRUPT, Outcome};
@@ -39,7 +40,7 @@ impl CapturedPages {
         let collection = Collection::decode(entry.key, of, value).ok_or(CORRUPT)?;
         let leaves = match collection.items_or_id() {
             Ok(items) => vec![items],
-            Err(id) => self.leaves(id)?,
+            Err(id) => self.leaves(id, 0)?,
         };
         let mut items = leaves.into_iter().flat_map(Item::decode_all).peekable();
         Ok(Some(match of {
@@ -54,7 +55,15 @@ impl CapturedPages {
                 Contents::String(Layout::decode(collection.metadata())?.join(items).into())
             }
             _ if items.peek().is_none() => return Ok(None),
-            Type::Hash => Contents::Hash(items.collect()),
+            Type::Hash => {
+                let leaves = match collection.items_or_id() {
+                    Ok(_) => vec![collection.inline_deadlines()],
+                    Err(id) => self.leaves(id, deadlines::TREE.root)?,
+                };
+                let deadlines = leaves.into_iter().flat_map(Item::decode_all);
+                let deadlines = deadlines.filter_map(Deadlines::decode).collect();
+                Contents::of_hash(Hash { items: collection }.join(entry.seq.0, items, deadlines))
+            }
             Type::Set => Contents::Set(items.map(|item| item.name).collect()),
             Type::List => Contents::List(items.map(|item| item.name).collect()),
             Type::SortedSet => {
@@ -63,10 +72,10 @@ impl CapturedPages {
         }))
     }
 
-    /// The leaves of a collection's first tree, in order. A page that is absent counts as empty, as
+    /// The leaves of one of a collection's trees, in order. A page that is absent counts as empty, as
     /// it does for a request.
-    fn leaves(&self, id: u64) -> Outcome<Vec<&[u8]>> {
-        let (mut leaves, mut unvisited) = (Vec::new(), vec![0]);
+    fn leaves(&self, id: u64, root: u64) -> Outcome<Vec<&[u8]>> {
+        let (mut leaves, mut unvisited) = (Vec::new(), vec![root]);
         // No page is visited twice in a tree, so this bounds the walk of one that is corrupt.
         let mut pages_left = self.0.len();
         while let Some(number) = unvisited.pop() {

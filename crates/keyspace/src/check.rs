@@ -10,6 +10,7 @@
 //! cannot show to be whole, or that is older than a tombstone which names it (rule: no-torn-transactions). That comes second, because a collection
 //! that is removed takes its part of a transaction with it. Before either, it replaces all intents.
 
+use crate::collection::deadlines;
 use crate::collection::header::{Header, Paged, Shape};
 use crate::item::Item;
 use crate::order::{Order, SortKey};
@@ -93,6 +94,8 @@ struct Walk {
     sums: Sums,
     /// Those of the first tree, which the second must have too.
     first_sums: Option<Sums>,
+    /// So many of a hash's fields have deadlines, whose tree is walked last.
+    deadlines: u64,
     /// Of a stream: no entry's id may be above it.
     last_id: Option<StreamId>,
     is_torn: bool,
@@ -359,6 +362,7 @@ impl Walk {
             passed: None,
             sums: Sums::default(),
             first_sums: None,
+            deadlines: header.deadlines.count,
             last_id: (of == Type::Stream).then(|| History::decode(header.metadata).last_id),
             is_torn: false,
         };
@@ -382,12 +386,33 @@ impl Walk {
         is_in_doubt.then_some(found)
     }
 
+    fn is_at_deadlines(&self) -> bool {
+        self.deadlines > 0 && self.first_sums.is_some()
+    }
+
+    fn end_tree(&mut self) {
+        self.trees = &self.trees[1..];
+        if let (true, Some(sums)) = (self.is_at_deadlines(), &mut self.first_sums) {
+            sums.hashes = sums.hashes.wrapping_add(self.sums.hashes);
+            return;
+        }
+        self.is_torn = self.sums.item_bytes != self.paged.item_bytes
+            || *self.first_sums.get_or_insert(self.sums) != self.sums;
+        if self.is_at_deadlines() {
+            self.trees = &[deadlines::TREE];
+        }
+    }
+
     fn begin_tree(&mut self) {
         (self.passed, self.sums) = (None, Sums::default());
+        let items = match self.is_at_deadlines() {
+            true => 2 * self.deadlines,
+            false => self.paged.items,
+        };
         self.unvisited.extend(self.trees.first().map(|it| Expected {
             page: it.root,
             level: None,
-            items: self.paged.items,
+            items,
             begins_at: None,
         }));
     }
@@ -395,9 +420,7 @@ impl Walk {
     /// Visits one page, and returns the work that this took.
     fn step(&mut self, log: &Log, slot: Slot) -> usize {
         let Some(expected) = self.unvisited.pop() else {
-            self.is_torn = self.sums.item_bytes != self.paged.item_bytes
-                || *self.first_sums.get_or_insert(self.sums) != self.sums;
-            self.trees = &self.trees[1..];
+            self.end_tree();
             self.begin_tree();
             return 0;
         };

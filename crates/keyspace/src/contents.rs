@@ -1,6 +1,6 @@
 //! Reading and writing a whole value of any type, as `DUMP` and `RESTORE` do.
 
-use crate::collection::{Collection, Type};
+use crate::collection::{Collection, Hash, Type};
 use crate::item::Item;
 use crate::outcome::{Outcome, error};
 use crate::sorted_set::{Score, SortedSet};
@@ -16,6 +16,8 @@ pub enum Contents<'v> {
     String(Cow<'v, [u8]>),
     /// The fields with their values, in no particular order.
     Hash(Vec<Item<'v>>),
+    /// The same, each with its deadline. At least one has any.
+    ExpiringHash(Vec<(Item<'v>, Option<u64>)>),
     /// The members, in no particular order.
     Set(Vec<&'v [u8]>),
     /// The elements, from left to right.
@@ -26,13 +28,21 @@ pub enum Contents<'v> {
     Stream(Vec<StreamEntry<'v>>, History),
 }
 
-impl Contents<'_> {
+impl<'v> Contents<'v> {
+    pub(crate) fn of_hash(fields: Vec<(Item<'v>, Option<u64>)>) -> Self {
+        match fields.iter().any(|it| it.1.is_some()) {
+            true => Contents::ExpiringHash(fields),
+            false => Contents::Hash(fields.into_iter().map(|it| it.0).collect()),
+        }
+    }
+
     /// The length of all its names and values together.
     pub fn bytes(&self) -> usize {
         let of_items = |items: &[Item]| items.iter().map(|it| it.name.len() + it.value.len()).sum();
         match self {
             Contents::String(bytes) => bytes.len(),
             Contents::Hash(fields) => of_items(fields),
+            Contents::ExpiringHash(fields) => fields.iter().map(|it| of_items(&[it.0])).sum(),
             Contents::Set(names) | Contents::List(names) => names.iter().map(|it| it.len()).sum(),
             Contents::SortedSet(members) => members.iter().map(|it| it.0.len()).sum(),
             Contents::Stream(entries, _) => entries.iter().map(|it| of_items(&it.fields)).sum(),
@@ -55,7 +65,7 @@ pub fn read<'a, 'log>(keys: &mut View<'a, 'log>, key: &'a [u8]) -> Outcome<Optio
             keys.set_aside(layout.len)?;
             Contents::String(layout.join(items.all(keys)?).into())
         }
-        Type::Hash => Contents::Hash(items.all(keys)?),
+        Type::Hash => Contents::of_hash(Hash { items }.all_with_deadlines(keys)?),
         Type::Set => Contents::Set(names(items.all(keys)?)),
         Type::List => Contents::List(names(items.all(keys)?)),
         Type::SortedSet => {
@@ -85,6 +95,10 @@ pub fn write<'a>(
             string::put(keys, key, expires_at_ms, bytes)
         }
         Contents::Hash(fields) => blank(Type::Hash).replace_all(keys, fields.clone()),
+        Contents::ExpiringHash(fields) => {
+            let items = blank(Type::Hash);
+            Hash { items }.fill(keys, fields)
+        }
         Contents::Set(members) => blank(Type::Set).replace_all(keys, named(members)),
         Contents::List(elements) => blank(Type::List).replace_all(keys, named(elements)),
         Contents::SortedSet(members) => {

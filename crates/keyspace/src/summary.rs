@@ -20,4 +20,5 @@ pub struct Summary {
     pub awaited: Vec<Vec<u8>>,
     /// Hits, misses and expired keys.
     pub(crate) counts: [u32; 3],
+    pub(crate) expired_fields: u64,
 }

@@ -3,7 +3,7 @@
 use crate::order::Order;
 use crate::tree::Tree;
 use crate::{stream, string};
-use scatterback_log::Kind;
+use scatterback_log::{FieldTimes, Kind};
 
 /// What an entry takes beyond its key and value, with its place in the index.
 pub const ENTRY_OVERHEAD_BYTES: u64 = 32;
@@ -43,7 +43,9 @@ impl Type {
             Kind::Root => size_of::<u64>(),
             _ => return None,
         };
-        Type::ALL.get(usize::from(*bytes.get(at)?)).copied()
+        Type::ALL
+            .get(usize::from(*bytes.get(at)? & FieldTimes::TYPE_BITS))
+            .copied()
     }
 
     /// What `TYPE` says of an entry.

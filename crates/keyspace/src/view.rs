@@ -6,6 +6,7 @@
 pub use crate::summary::Summary;
 
 use crate::borrowed::{self, Borrowed};
+use crate::collection::Hash;
 use crate::loan::{self, Copies, Loan};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
 use crate::plan::{Plan, Sizes};
@@ -16,9 +17,9 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
 use scatterback_cost::Deadline;
-use scatterback_log::{Entry, Gap, Kind, Log, Ties, Write, hidden_tag};
+use scatterback_log::{Entry, FieldTimes, Gap, Kind, Log, Ties, Write, hidden_tag};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::{AssignmentId, Seq, Slot};
+use scatterback_protocol::{AssignmentId, FeatureLevel, Seq, Slot};
 use scatterback_workers as workers;
 use siphasher::sip::SipHasher13;
 use std::cell::Cell;
@@ -81,6 +82,8 @@ pub struct View<'a: 'log, 'log> {
     pub may_tie: bool,
     /// It allows strings to be cut into chunks.
     pub may_chunk: bool,
+    /// It says which formats may be written.
+    pub level: FeatureLevel,
     /// Guesses from [`crate::read_ahead`], which may spare the request a descent through a tree.
     pub hints: &'a [Hint],
     /// The request is stopped once it has been charged more.
@@ -143,6 +146,8 @@ pub struct Effects<'a> {
     pub misses: u32,
     /// How many of those were not there because they had just expired.
     pub expired: u32,
+    /// How many fields of hashes it has found expired.
+    pub expired_fields: u64,
 }
 
 /// What a key holds, as it is stored.
@@ -226,6 +231,7 @@ impl<'a, 'log> View<'a, 'log> {
             hits: 0,
             misses: 0,
             expired: 0,
+            expired_fields: 0,
         };
         View {
             slot,
@@ -239,6 +245,7 @@ impl<'a, 'log> View<'a, 'log> {
             is_of_saved: false,
             may_tie: false,
             may_chunk: false,
+            level: FeatureLevel::default(),
             hints: &[],
             deadline: Deadline::default(),
             unchecked_work: 0,
@@ -258,8 +265,34 @@ impl<'a, 'log> View<'a, 'log> {
     pub fn get(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
         match self.get_even_if_torn(key)? {
             Some(_) if self.has_met_torn => Err(TORN),
+            Some(value) if FieldTimes::of(value.kind, value.bytes).is_some() => {
+                self.expire_fields(key, value).map(Some)
+            }
             value => Ok(value),
         }
+    }
+
+    fn expire_fields(&mut self, key: &'a [u8], value: Value<'log>) -> Outcome<Value<'log>> {
+        let earlier = self.only_expiries();
+        let Some((value, at_ms)) = Hash::expire(self, key, value)? else {
+            return Ok(value);
+        };
+        self.effects.only_expiries = earlier.map(|it| it.max(at_ms));
+        Ok(value)
+    }
+
+    /// See [`Effects::only_expiries`].
+    fn only_expiries(&self) -> Option<u64> {
+        (self.effects.only_expiries).or(self.effects.writes.is_empty().then_some(0))
+    }
+
+    pub(crate) fn count_expired_fields(&mut self, count: u64) {
+        self.effects.expired_fields += count;
+    }
+
+    /// How many fields of hashes the request has found expired.
+    pub fn expired_fields(&self) -> u64 {
+        self.effects.expired_fields
     }
 
     /// Whether the key exists, for a command that only deletes or replaces it. It may be torn.
@@ -315,25 +348,24 @@ impl<'a, 'log> View<'a, 'log> {
             }
         };
         let value = value.filter(|value| value.kind != Kind::Tombstone);
-        if let Some(Value { expires_at_ms, .. }) = value
-            && self.is_past(expires_at_ms)
-        {
+        let expires_at_ms =
+            value.and_then(|it| FieldTimes::end_of_key(it.kind, it.bytes, it.expires_at_ms));
+        if let Some(value) = value.filter(|_| self.is_past(expires_at_ms)) {
             // The next owner's clock may be slower, so the key is gone only once the log says so.
             if !Mutant::ExpiryWithoutWrite.is_on() {
                 Mark::ExpiredOnAccess.hit();
-                self.effects.expired += 1;
-                let earlier = if self.effects.writes.is_empty() {
-                    Some(0)
-                } else {
-                    self.effects.only_expiries
-                };
+                match self.is_past(value.expires_at_ms) {
+                    true => self.effects.expired += 1,
+                    false => self.count_expired_fields(Hash::unexpired_deadlines(value)),
+                }
+                let earlier = self.only_expiries();
                 self.delete(key);
                 self.effects.only_expiries = earlier.and(earlier.max(expires_at_ms));
             }
             self.effects.misses += 1;
             return Ok(None);
         }
-        self.rely_on(value.and_then(|value| value.expires_at_ms));
+        self.rely_on(expires_at_ms);
         self.effects.hits += u32::from(value.is_some_and(|value| value.kind.is_key()));
         self.effects.misses += u32::from(value.is_none());
         Ok(value)
@@ -753,6 +785,7 @@ impl<'a, 'log> View<'a, 'log> {
         effects.hits += job.counts[0];
         effects.misses += job.counts[1];
         effects.expired += job.counts[2];
+        effects.expired_fields += job.expired_fields;
         self.has_used_time.update(|it| it || job.has_used_time);
         self.rely_on(job.first_expiry_ms);
         self.may_tie = false;
@@ -771,6 +804,7 @@ impl<'a, 'log> View<'a, 'log> {
             first_expiry_ms: effects.first_expiry_ms,
             awaited: awaited.map(|it| it.to_vec()).collect(),
             counts: [effects.hits, effects.misses, effects.expired],
+            expired_fields: effects.expired_fields,
         }
     }
 
@@ -816,7 +850,7 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     /// The request has read or written a value with this expiry, and has taken it to be alive.
-    fn rely_on(&mut self, expires_at_ms: Option<u64>) {
+    pub(crate) fn rely_on(&mut self, expires_at_ms: Option<u64>) {
         let both = self
             .effects
             .first_expiry_ms
@@ -841,7 +875,7 @@ impl<'a, 'log> View<'a, 'log> {
             Ties::None => {}
             Ties::Broken => self.has_met_torn = true,
             _ if Mutant::ChangeDropsTies.is_on() => {}
-            _ if entry.is_some_and(|it| self.is_past(it.expires_at_ms)) => {}
+            _ if entry.is_some_and(|it| self.is_past(it.ends_at_ms())) => {}
             ties => self.inherited.push(Inherited {
                 by: key,
                 from: key,

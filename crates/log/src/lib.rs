@@ -51,13 +51,17 @@ pub use disk_log::{Revision, RevisionId, SideBuffer};
 pub use locks::Locks;
 pub use log::{Config, Gap, Log, Prefix, RunningCommit};
 pub use memory::{AppendError, Usage};
-pub use observers::{CaptureStep, OrphanCandidate, OrphanCandidates, ReceiptCursor, decision_key};
+pub use observers::{
+    CaptureStep, DueCursor, DueHashes, OrphanCandidate, OrphanCandidates, ReceiptCursor,
+    decision_key,
+};
 pub use remains::Remains;
 pub use replay::{ReplayError, ReplayNeeds, Unsettled};
 pub use reservations::{Denial, Rank, Reservations};
 pub use scatterback_format::entry::{
     Entry, KEY_BYTES_MAX, Kind, Ties, Write, entries, whole_records,
 };
+pub use scatterback_format::fields::FieldTimes;
 pub use scatterback_format::intent::{Intent, WriteList};
 pub use store::{BufferId, PLACE_STEP, SlotState, hidden_tag};
 pub use tail::{Appended, Superseded};

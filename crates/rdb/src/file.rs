@@ -4,11 +4,13 @@
 //! "REDIS" and 4 digits, or "VALKEY" and 3 | keys and opcodes | 0xff | CRC-64 (8 bytes)
 //! ```
 
-use crate::{Blob, Error, Reader, Value, Writer, checksum, is_known_version, tag};
+use crate::{Blob, Error, Reader, VALKEY_VERSION, Value, Writer, checksum, is_known_version, tag};
 use crc_fast::{CrcAlgorithm, Digest};
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 
 const HEADER_BYTES: usize = 9;
+const REDIS_HEADER: &[u8; HEADER_BYTES] = b"REDIS0010";
+const VALKEY_HEADER: &[u8; HEADER_BYTES] = b"VALKEY080";
 /// The most memory that one value may take once it is unpacked.
 const VALUE_BUDGET: usize = 64 << 30;
 
@@ -67,10 +69,13 @@ pub struct FileReader<'v> {
     checksum: Option<u64>,
 }
 
-/// Writes a file that Redis 7 and Valkey can load. It takes the output of [`write_key`].
+/// Writes a file that Redis 7 and Valkey can load, unless its values need Valkey 9. It takes the output of [`write_key`].
 pub struct FileWriter<W> {
     out: W,
-    digest: Digest,
+    /// Of the file with either header.
+    digests: [Digest; 2],
+    /// The highest [`Value::version`] among its values.
+    pub version: u16,
 }
 
 impl<'v> FileReader<'v> {
@@ -117,6 +122,7 @@ impl<'v> FileReader<'v> {
     pub fn next_record(&mut self) -> Result<Option<Record<'v>>, FileError> {
         let (mut budget, mut key) = (VALUE_BUDGET, None);
         let mut reader = Reader::new(&self.body[self.offset..], &mut budget);
+        reader.is_of_valkey = self.body.starts_with(b"VALKEY");
         let record = self.read(&mut reader, &mut key).map_err(|why| match key {
             Some(key) => FileError::UnreadableKey {
                 key: key.escape_ascii().to_string(),
@@ -165,7 +171,10 @@ impl<'v> FileReader<'v> {
         let value = match reader.value(tag) {
             Ok(value) => Ok(value),
             Err(Error::Unsupported(what)) => {
-                skip_unsupported(reader, tag, self.body.starts_with(b"VALKEY"))?;
+                // A stream is read to its end before it is refused.
+                if tag == tag::MODULE {
+                    skip_module(reader)?;
+                }
                 Err(what)
             }
             Err(why) => {
@@ -180,30 +189,6 @@ impl<'v> FileReader<'v> {
             value,
         })))
     }
-}
-
-/// Reads past what is left of a value that [`Reader::value`] has found unsupported.
-fn skip_unsupported(reader: &mut Reader, tag: u8, is_valkey: bool) -> Result<(), Error> {
-    if tag == tag::MODULE {
-        return skip_module(reader);
-    }
-    // A stream is read to its end before it is refused.
-    if !tag::HASHES_WITH_EXPIRY.contains(&tag) {
-        return Ok(());
-    }
-    let variant = tag - tag::HASHES_WITH_EXPIRY.start();
-    let _earliest_expiry = reader.bytes(if variant >= 2 { 8 } else { 0 })?;
-    if variant % 2 == 1 {
-        return reader.string().map(drop);
-    }
-    for _ in 0..reader.length()? {
-        if is_valkey {
-            let _name_value_and_expiry = (reader.string()?, reader.string()?, reader.bytes(8)?);
-        } else {
-            let _expiry_name_and_value = (reader.length()?, reader.string()?, reader.string()?);
-        }
-    }
-    Ok(())
 }
 
 /// A module's id, and then integers, floats, doubles and strings, each after a number for its type.
@@ -233,11 +218,19 @@ pub fn write_key(out: &mut Vec<u8>, key: &[u8], expires_at_ms: Option<u64>, valu
     writer.value(value);
 }
 
-impl<W: Write> FileWriter<W> {
-    pub fn new(out: W) -> io::Result<FileWriter<W>> {
-        let digest = Digest::new(CrcAlgorithm::Crc64Redis);
-        let mut writer = FileWriter { out, digest };
-        writer.write_all(b"REDIS0010")?;
+impl<W: Write + Seek> FileWriter<W> {
+    pub fn new(mut out: W) -> io::Result<FileWriter<W>> {
+        out.write_all(REDIS_HEADER)?;
+        let digests = [REDIS_HEADER, VALKEY_HEADER].map(|header| {
+            let mut digest = Digest::new(CrcAlgorithm::Crc64Redis);
+            digest.update(header);
+            digest
+        });
+        let mut writer = FileWriter {
+            out,
+            digests,
+            version: 0,
+        };
         writer.write_all(&[opcode::DATABASE, 0])?;
         Ok(writer)
     }
@@ -245,8 +238,13 @@ impl<W: Write> FileWriter<W> {
     /// Ends the file, and returns its checksum too.
     pub fn finish(mut self) -> io::Result<(W, u64)> {
         self.write_all(&[opcode::END])?;
-        let sum = self.digest.finalize();
+        let needs_valkey = self.version == VALKEY_VERSION;
+        let sum = self.digests[usize::from(needs_valkey)].finalize();
         self.out.write_all(&sum.to_le_bytes())?;
+        if needs_valkey {
+            self.out.rewind()?;
+            self.out.write_all(VALKEY_HEADER)?;
+        }
         self.out.flush()?;
         Ok((self.out, sum))
     }
@@ -255,7 +253,7 @@ impl<W: Write> FileWriter<W> {
 impl<W: Write> Write for FileWriter<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let written = self.out.write(bytes)?;
-        self.digest.update(&bytes[..written]);
+        (self.digests.iter_mut()).for_each(|it| it.update(&bytes[..written]));
         Ok(written)
     }
 
@@ -276,12 +274,7 @@ mod tests {
 
     #[test]
     fn a_file_is_read_past_what_is_not_supported() {
-        let records: [(&[u8], &[u8]); 7] = [
-            (b"VALKEY080", b"\x16\x01h\x01\x01f\x01vEXPIRES!"),
-            (b"REDIS0012", b"\x16\x01h\x01\x07\x01f\x01v"),
-            (b"REDIS0012", b"\x17\x01h\x04pack"),
-            (b"REDIS0012", b"\x18\x01hEARLIEST\x01\x07\x01f\x01v"),
-            (b"REDIS0012", b"\x19\x01hEARLIEST\x04pack"),
+        let records: [(&[u8], &[u8]); 2] = [
             (
                 b"REDIS0011",
                 b"\x07\x01m\x81MODULEID\x01\x09\x03FOUR\x04A DOUBLE\x05\x02{}\0",
@@ -303,13 +296,47 @@ mod tests {
     }
 
     #[test]
+    fn every_encoding_of_fields_that_expire_gives_the_same_hash() {
+        let at = &100u64.to_le_bytes()[..];
+        let pack = b"\x17\x17\0\0\0\x06\0\x81f\x02\x81v\x02\x64\x01\x81g\x02\x81w\x02\0\x01\xff";
+        let records: [(&[u8], &[&[u8]]); 5] = [
+            (
+                b"VALKEY080",
+                &[b"\x16\x01h\x02\x01f\x01v", at, b"\x01g\x01w", &[0xff; 8]],
+            ),
+            (
+                b"REDIS0012",
+                &[b"\x16\x01h\x02\x40\x64\x01f\x01v\0\x01g\x01w"],
+            ),
+            (b"REDIS0012", &[b"\x17\x01h", pack]),
+            (
+                b"REDIS0012",
+                &[b"\x18\x01h", at, b"\x02\x01\x01f\x01v\0\x01g\x01w"],
+            ),
+            (b"REDIS0012", &[b"\x19\x01h", at, pack]),
+        ];
+        let fields = [(b"f", b"v", Some(100)), (b"g", b"w", None)];
+        let hash = Value::ExpiringHash(fields.map(|it| (it.0.into(), it.1.into(), it.2)).into());
+        for (header, record) in records {
+            let file = [header, &record.concat(), b"\xff", &[0; 8]].concat();
+            match &read_all(&file).unwrap()[..] {
+                [Record::Key(key)] => assert_eq!(key.value.as_ref(), Ok(&hash)),
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+
+    #[test]
     fn a_file_is_read_back_unless_it_is_cut_or_has_a_flipped_bit() {
         // A cut after this value leaves what looks like the end of a file that has no checksum.
         let value = Value::String(b"\xff\0\0\0\0\0\0\0\0"[..].into());
-        let (mut keys, mut writer) = (Vec::new(), FileWriter::new(Vec::new()).unwrap());
+        let (mut keys, mut writer) = (
+            Vec::new(),
+            FileWriter::new(io::Cursor::new(Vec::new())).unwrap(),
+        );
         write_key(&mut keys, b"key", Some(77), &value);
         writer.write_all(&keys).unwrap();
-        let (file, _) = writer.finish().unwrap();
+        let file = writer.finish().unwrap().0.into_inner();
         let expected = KeyRecord {
             database: 0,
             key: b"key"[..].into(),

@@ -2,7 +2,8 @@
 //!
 //! [`Reader`] takes every encoding that Redis and Valkey have used for the six types that we store.
 //! It trusts nothing in its input, and allocates only within a budget. [`Writer`] uses the plainest
-//! encodings, which every version since Redis 5 reads, except that a stream needs Redis 7.
+//! encodings, which every version since Redis 5 reads, except that a stream needs Redis 7, and a hash
+//! whose fields expire needs Valkey 9.
 //!
 //! A file has each value's type, then its key, then the value. A payload of `DUMP` is:
 //!
@@ -11,11 +12,13 @@
 //! ```
 
 pub mod file;
+mod hash;
 mod packed;
 mod reader;
 mod stream;
 mod writer;
 
+pub use hash::ExpiringField;
 pub use reader::Reader;
 pub use stream::{Stream, StreamEntry, StreamId};
 pub use writer::Writer;
@@ -33,6 +36,7 @@ pub enum Value<'v> {
     /// No score is NaN.
     SortedSet(Vec<(Blob<'v>, f64)>),
     Hash(Vec<(Blob<'v>, Blob<'v>)>),
+    ExpiringHash(Vec<ExpiringField<'v>>),
     Stream(Stream<'v>),
 }
 
@@ -72,8 +76,9 @@ mod tag {
     pub const STREAM_2: u8 = 19;
     pub const SET_LISTPACK: u8 = 20;
     pub const STREAM_3: u8 = 21;
-    /// A table and a listpack, and the same two with the earliest expiry before them.
-    pub const HASHES_WITH_EXPIRY: std::ops::RangeInclusive<u8> = 22..=25;
+    /// Redis has four: a table and a listpack, and the same two with the earliest deadline before them.
+    pub const EXPIRING_HASH: u8 = 22;
+    pub const LAST_EXPIRING_HASH: u8 = 25;
 }
 
 impl Value<'_> {
@@ -85,16 +90,17 @@ impl Value<'_> {
             Value::Set(_) => tag::SET,
             Value::SortedSet(_) => tag::SORTED_SET,
             Value::Hash(_) => tag::HASH,
+            Value::ExpiringHash(_) => tag::EXPIRING_HASH,
             Value::Stream(_) => tag::STREAM_2,
         }
     }
 
     /// The lowest RDB version that has it as we write it.
     pub fn version(&self) -> u16 {
-        if matches!(self, Value::Stream(_)) {
-            10
-        } else {
-            9
+        match self {
+            Value::ExpiringHash(_) => VALKEY_VERSION,
+            Value::Stream(_) => 10,
+            _ => 9,
         }
     }
 }
@@ -102,9 +108,12 @@ impl Value<'_> {
 /// What it costs, in bytes copied, to decode as much as takes one byte of a [budget](Reader::new).
 pub const DECODING_WORK: usize = 6;
 
-/// Redis has come to 12. Valkey has jumped to 80, to keep out of its way.
+/// Valkey has jumped to this version, to keep out of Redis's way.
+const VALKEY_VERSION: u16 = 80;
+
+/// Redis 8.8 has come to 14.
 pub fn is_known_version(version: u16) -> bool {
-    matches!(version, 1..=12 | 80)
+    matches!(version, 1..=14 | VALKEY_VERSION)
 }
 
 /// The checksum that ends a payload or a file.
@@ -129,6 +138,7 @@ pub fn restore<'v>(payload: &'v [u8], budget: &mut usize) -> Result<Value<'v>, E
         return Err(Error::BadFooter);
     }
     let mut reader = Reader::new(body, budget);
+    reader.is_of_valkey = u16::from_le_bytes(*version) == VALKEY_VERSION;
     let value = reader.byte().and_then(|tag| reader.value(tag))?;
     reader
         .rest()

@@ -1,6 +1,6 @@
 //! Reads lengths, strings and values.
 
-use crate::{Blob, DECODING_WORK, Error, Value, packed, stream, tag};
+use crate::{Blob, DECODING_WORK, Error, Value, hash, packed, stream, tag};
 
 /// What an element takes from the budget, beyond its bytes.
 const ELEMENT_COST: usize = 64;
@@ -8,6 +8,7 @@ const ELEMENT_COST: usize = 64;
 pub struct Reader<'v, 'b> {
     rest: &'v [u8],
     budget: &'b mut usize,
+    pub(crate) is_of_valkey: bool,
 }
 
 /// A length's first byte may instead say that a string has a special encoding.
@@ -22,6 +23,7 @@ impl<'v, 'b> Reader<'v, 'b> {
         Reader {
             rest: input,
             budget,
+            is_of_valkey: false,
         }
     }
 
@@ -104,8 +106,8 @@ impl<'v, 'b> Reader<'v, 'b> {
                 Value::Stream(stream::read(self, tag)?)
             }
             tag::MODULE => return Err(Error::Unsupported("the types of modules")),
-            _ if tag::HASHES_WITH_EXPIRY.contains(&tag) => {
-                return Err(Error::Unsupported("fields that expire"));
+            tag::EXPIRING_HASH..=tag::LAST_EXPIRING_HASH => {
+                Value::ExpiringHash(hash::read(self, tag)?)
             }
             _ => return Err(Error::Malformed),
         };
@@ -113,6 +115,7 @@ impl<'v, 'b> Reader<'v, 'b> {
             Value::String(_) | Value::Stream(_) => true,
             Value::List(elements) | Value::Set(elements) => !elements.is_empty(),
             Value::Hash(fields) => !fields.is_empty(),
+            Value::ExpiringHash(fields) => !fields.is_empty(),
             Value::SortedSet(members) => {
                 !members.is_empty() && !members.iter().any(|it| it.1.is_nan())
             }

@@ -1,6 +1,6 @@
 //! Writes lengths, strings and values.
 
-use crate::{Value, stream};
+use crate::{Value, hash, stream};
 
 /// Appends to a buffer.
 pub struct Writer<'o>(pub &'o mut Vec<u8>);
@@ -49,6 +49,7 @@ impl Writer<'_> {
                     self.string(value);
                 }
             }
+            Value::ExpiringHash(fields) => hash::write(self, fields),
             Value::Stream(stream) => stream::write(self, stream),
         }
     }

@@ -1,4 +1,5 @@
-//! `payloads.txt` has what Valkey 9.1 dumps, in hexadecimal. That Valkey reads what we dump is
+//! `payloads.txt` has what Valkey 9.1 dumps, in hexadecimal, and two hashes of Redis 8.8 with deadlines.
+//! That Valkey reads what we dump is
 //! shown by the differential test.
 
 use scatterback_rdb::{Blob, Error, Stream, StreamEntry, Value, checksum, dump, restore};
@@ -92,7 +93,7 @@ fn a_flipped_bit_or_a_later_version_is_refused() {
     let mut payload = dump(&Value::String(b"abc".into()));
     payload[2] ^= 1;
     assert_eq!(restore(&payload, &mut 100), Err(Error::BadFooter));
-    let later = b"\0\x01a\x0d\0";
+    let later = b"\0\x01a\x0f\0";
     let payload = [&later[..], &checksum(later).to_le_bytes()].concat();
     assert_eq!(restore(&payload, &mut 100), Err(Error::BadFooter));
 }
@@ -145,6 +146,10 @@ fn describe(value: &Value) -> String {
         Value::String(bytes) => format!("string{}", text(bytes)),
         Value::List(elements) => format!("list{}", all(elements)),
         Value::Set(members) => format!("set{}", all(members)),
+        Value::ExpiringHash(fields) => fields.iter().fold("hash".into(), |text: String, it| {
+            let deadline = it.2.map(|at_ms| format!(" until {at_ms}"));
+            text + &pairs(&[(it.0.clone(), it.1.clone())]) + &deadline.unwrap_or_default()
+        }),
         Value::Hash(fields) => format!("hash{}", pairs(fields)),
         Value::SortedSet(members) => {
             let members = members

@@ -2,7 +2,7 @@
 
 use crate::clients::Key;
 use crate::world::{Id, World};
-use scatterback_log::{Entry, Kind, Log};
+use scatterback_log::{Entry, FieldTimes, Kind, Log};
 use scatterback_protocol::Slot;
 use std::collections::BTreeSet;
 
@@ -46,6 +46,12 @@ impl MemoryAudit {
                     _ if !self.owned.contains(&slot) => "in a slot that it does not own",
                     _ if entry.expires_at_ms.is_some_and(|at| at < self.now_ms) => {
                         "that has expired"
+                    }
+                    _ if FieldTimes::of(entry.kind, entry.value)
+                        .is_some_and(|it| it.due_ms < self.now_ms)
+                        && !self.torn.contains(&slot) =>
+                    {
+                        "with a field that has expired"
                     }
                     Kind::Page | Kind::Anchor if !has_collection => "of a collection that is gone",
                     Kind::Intent | Kind::Decision | Kind::Promise | Kind::Verdict => {

@@ -7,7 +7,7 @@ use crate::blocking;
 use crate::outcome::{Outcome, SYNTAX, Stop, error, error_from};
 use crate::request::Call;
 use scatterback_keyspace::Item;
-use scatterback_keyspace::collection::{Collection, Type};
+use scatterback_keyspace::collection::{Collection, Hash, Type};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -241,7 +241,13 @@ pub fn reply_with_random(
     if with_values && count.is_some_and(|count| count.abs() > i64::MAX / 2) {
         return Err(error("ERR value is out of range"));
     }
-    let collection = open(call, of)?;
+    let mut collection = open(call, of)?;
+    if of == Type::Hash {
+        // Ranks count the fields that have expired too.
+        let mut hash = Hash { items: collection };
+        hash.reclaim(&mut call.keys, u64::MAX)?;
+        collection = hash.items;
+    }
     let drawn = draw(call, &collection, count.unwrap_or(1))?;
     if with_values && of == Type::SortedSet {
         call.keys.charge(drawn.len() * SCORE_WORK)?;

@@ -144,6 +144,14 @@ pub fn to_rdb(contents: Contents) -> Value {
         Contents::List(elements) => Value::List(blobs(elements)),
         Contents::Set(members) => Value::Set(blobs(members)),
         Contents::Hash(fields) => Value::Hash(pairs(fields)),
+        Contents::ExpiringHash(fields) => {
+            let fields = fields.into_iter();
+            Value::ExpiringHash(
+                fields
+                    .map(|(it, at_ms)| (it.name.into(), it.value.into(), at_ms))
+                    .collect(),
+            )
+        }
         Contents::SortedSet(members) => Value::SortedSet(
             members
                 .into_iter()
@@ -179,6 +187,12 @@ fn from_rdb<'v>(value: &'v Value) -> Contents<'v> {
         Value::List(elements) => Contents::List(slices(elements)),
         Value::Set(members) => Contents::Set(slices(members)),
         Value::Hash(fields) => Contents::Hash(items(fields)),
+        Value::ExpiringHash(fields) => {
+            let fields = fields
+                .iter()
+                .map(|(name, value, at_ms)| (Item { name, value }, *at_ms));
+            Contents::ExpiringHash(fields.collect())
+        }
         Value::SortedSet(members) => Contents::SortedSet(
             members
                 .iter()

@@ -1,6 +1,6 @@
 //! Setting and reading when keys expire.
 
-use crate::arguments::{Keyword, excerpt, integer};
+use crate::arguments::{Args, Keyword, excerpt, integer};
 use crate::outcome::{Outcome, Stop, error, error_from};
 use crate::request::Call;
 
@@ -11,6 +11,14 @@ pub enum Unit {
     Milliseconds,
     UnixSeconds,
     UnixMilliseconds,
+}
+
+/// The options `NX`, `XX`, `GT` and `LT`.
+pub struct Conditions {
+    if_none: bool,
+    if_some: bool,
+    if_later: bool,
+    if_sooner: bool,
 }
 
 pub fn expire(call: &mut Call) -> Outcome {
@@ -76,6 +84,19 @@ impl Unit {
         }
     }
 
+    pub fn unsigned_deadline(self, call: &Call, amount: i64) -> Outcome<u64> {
+        match amount {
+            0 => self.deadline(call, 0),
+            _ => self.positive_deadline(call, amount),
+        }
+    }
+
+    /// A deadline that has not passed, in this unit.
+    pub fn show(self, call: &Call, at_ms: u64) -> u64 {
+        let (origin_ms, step_ms) = self.scale(call);
+        (at_ms.saturating_sub(origin_ms) + step_ms / 2) / step_ms
+    }
+
     /// In milliseconds since 1970.
     fn deadline(self, call: &Call, amount: i64) -> Outcome<u64> {
         let (origin_ms, step_ms) = self.scale(call);
@@ -97,40 +118,58 @@ impl Unit {
     }
 }
 
-fn set_expiry(call: &mut Call, unit: Unit) -> Outcome {
-    let [mut if_none, mut if_some, mut if_later, mut if_sooner] = [false; 4];
-    for option in &call.args[3..] {
-        match Keyword::new(option).as_str() {
-            "nx" => if_none = true,
-            "xx" => if_some = true,
-            "gt" => if_later = true,
-            "lt" => if_sooner = true,
-            _ => {
-                return Err(error_from(format!(
-                    "ERR Unsupported option {}",
-                    excerpt(option)
-                )));
+impl Conditions {
+    pub fn parse(options: Args) -> Outcome<Conditions> {
+        let [mut if_none, mut if_some, mut if_later, mut if_sooner] = [false; 4];
+        for option in options {
+            match Keyword::new(option).as_str() {
+                "nx" => if_none = true,
+                "xx" => if_some = true,
+                "gt" => if_later = true,
+                "lt" => if_sooner = true,
+                _ => {
+                    return Err(error_from(format!(
+                        "ERR Unsupported option {}",
+                        excerpt(option)
+                    )));
+                }
+            }
+        }
+        if if_none && (if_some || if_later || if_sooner) {
+            return Err(error(
+                "ERR NX and XX, GT or LT options at the same time are not compatible",
+            ));
+        }
+        if if_later && if_sooner {
+            return Err(error(
+                "ERR GT and LT options at the same time are not compatible",
+            ));
+        }
+        Ok(Conditions {
+            if_none,
+            if_some,
+            if_later,
+            if_sooner,
+        })
+    }
+
+    pub fn allow(&self, old: Option<u64>, new: u64) -> bool {
+        match old {
+            None => !self.if_some && !self.if_later,
+            Some(old) => {
+                !self.if_none && (!self.if_later || new > old) && (!self.if_sooner || new < old)
             }
         }
     }
-    if if_none && (if_some || if_later || if_sooner) {
-        return Err(error(
-            "ERR NX and XX, GT or LT options at the same time are not compatible",
-        ));
-    }
-    if if_later && if_sooner {
-        return Err(error(
-            "ERR GT and LT options at the same time are not compatible",
-        ));
-    }
+}
+
+fn set_expiry(call: &mut Call, unit: Unit) -> Outcome {
+    let conditions = Conditions::parse(&call.args[3..])?;
     let new = unit.deadline(call, integer(call.args[2])?)?;
     let value = call
         .keys
         .get(call.args[1])?
-        .filter(|value| match value.expires_at_ms {
-            None => !if_some && !if_later,
-            Some(old) => !if_none && (!if_later || new > old) && (!if_sooner || new < old),
-        });
+        .filter(|value| conditions.allow(value.expires_at_ms, new));
     if let Some(value) = value {
         call.keys.put_copy(call.args[1], value, Some(new));
     }
@@ -146,10 +185,7 @@ fn get_expiry(call: &mut Call, unit: Unit) -> Outcome {
     {
         None => call.reply.integer(-2),
         Some(None) => call.reply.integer(-1),
-        Some(Some(at_ms)) => {
-            let (origin_ms, step_ms) = unit.scale(call);
-            (call.reply).integer((at_ms - origin_ms + step_ms / 2) / step_ms)
-        }
+        Some(Some(at_ms)) => call.reply.integer(unit.show(call, at_ms)),
     }
     Ok(())
 }

@@ -1,13 +1,14 @@
 //! Hashes.
 
 use super::collections;
+use super::field_expiry::{WRONG_COUNT, only_fields};
 use super::strings::checked_sum;
-use crate::arguments::{Keyword, integer, pairs, parse_integer};
+use crate::arguments::{integer, pairs, parse_integer};
 use crate::decimal::Decimal;
-use crate::outcome::{NOT_A_FLOAT, Outcome, SYNTAX, error};
+use crate::outcome::{NOT_A_FLOAT, Outcome, error};
 use crate::request::Call;
 use scatterback_keyspace::Item;
-use scatterback_keyspace::collection::{Collection, Type};
+use scatterback_keyspace::collection::{Hash, Lifetime, NameIndex, Type};
 
 pub fn hget(call: &mut Call) -> Outcome {
     let value = named_field(call)?;
@@ -31,13 +32,15 @@ pub fn hmget(call: &mut Call) -> Outcome {
     let hash = open(call)?;
     call.reply.array(call.args.len() - 2);
     call.keys.gather(&call.args[2..], |keys, name| {
-        call.reply.optional(hash.get(keys, name)?);
+        call.reply.optional(hash.items.get(keys, name)?);
         Ok(())
     })
 }
 
 pub fn hlen(call: &mut Call) -> Outcome {
-    collections::reply_with_length(call, Type::Hash)
+    let length = open(call)?.len();
+    call.reply.integer(length);
+    Ok(())
 }
 
 pub fn hgetall(call: &mut Call) -> Outcome {
@@ -78,38 +81,36 @@ pub fn hmset(call: &mut Call) -> Outcome {
 
 pub fn hsetnx(call: &mut Call) -> Outcome {
     let (mut hash, name) = (open(call)?, call.args[2]);
-    let added = hash.get(&mut call.keys, name)?.is_none()
+    let added = hash.items.get(&mut call.keys, name)?.is_none()
         && set_named_field(call, &mut hash, call.args[3])?;
     call.reply.flag(added);
     Ok(())
 }
 
 pub fn hdel(call: &mut Call) -> Outcome {
-    collections::remove_named(call, Type::Hash)
+    let removed = open(call)?.remove_all(&mut call.keys, &call.args[2..])?;
+    call.reply.integer(removed);
+    Ok(())
 }
 
 pub fn hgetdel(call: &mut Call) -> Outcome {
-    let (count, names) = (integer(call.args[3])?, &call.args[4..]);
-    if Keyword::new(call.args[2]).as_str() != "fields" {
-        return Err(SYNTAX);
-    }
-    if count != names.len() as i64 {
-        return Err(error(
-            "ERR numfields should be greater than 0 and match the provided number of fields",
-        ));
-    }
-    let mut hash = open(call)?;
-    hash.prefetch(&mut call.keys, names.iter().copied())?;
+    let (names, mut hash) = (only_fields(call.args, WRONG_COUNT)?, open(call)?);
+    let mut taken = NameIndex::new(&call.keys, 0);
     call.reply.array(names.len());
-    for name in names {
-        call.reply.optional(hash.remove(&mut call.keys, name)?);
-    }
-    Ok(())
+    call.keys.gather(names, |keys, name| {
+        let value = hash.items.get(keys, name)?;
+        let value = value.filter(|_| taken.position(name).is_none());
+        value.inspect(|_| _ = taken.insert(name));
+        call.reply.optional(value);
+        Ok(())
+    })?;
+    hash.remove_all(&mut call.keys, names).map(drop)
 }
 
 pub fn hincrby(call: &mut Call) -> Outcome {
     let (increment, mut hash) = (integer(call.args[3])?, open(call)?);
     let old = hash
+        .items
         .get(&mut call.keys, call.args[2])?
         .map_or(Some(0), parse_integer);
     let sum = checked_sum(
@@ -127,7 +128,10 @@ pub fn hincrbyfloat(call: &mut Call) -> Outcome {
         return Err(error("ERR value is NaN or Infinity"));
     }
     let mut hash = open(call)?;
-    let old = hash.get(&mut call.keys, call.args[2])?.unwrap_or(b"0");
+    let old = hash
+        .items
+        .get(&mut call.keys, call.args[2])?
+        .unwrap_or(b"0");
     let old = Decimal::read(&mut call.keys, old)?;
     let sum = old
         .ok_or(error("ERR hash value is not a float"))?
@@ -145,29 +149,34 @@ pub fn hrandfield(call: &mut Call) -> Outcome {
     collections::reply_with_random(call, Type::Hash, "withvalues", reply_with_value)
 }
 
-fn open<'a, 'log>(call: &mut Call<'a, 'log>) -> Outcome<Collection<'a, 'log>> {
-    collections::open(call, Type::Hash)
+#[inline]
+pub fn open<'a, 'log>(call: &mut Call<'a, 'log>) -> Outcome<Hash<'a, 'log>> {
+    Hash::open(&mut call.keys, call.args[1])
 }
 
 fn named_field<'log>(call: &mut Call<'_, 'log>) -> Outcome<Option<&'log [u8]>> {
-    open(call)?.get(&mut call.keys, call.args[2])
+    open(call)?.items.get(&mut call.keys, call.args[2])
 }
 
 /// Sets the field that is the command's second argument.
 fn set_named_field<'a, 'log>(
     call: &mut Call<'a, 'log>,
-    hash: &mut Collection<'a, 'log>,
+    hash: &mut Hash<'a, 'log>,
     value: &[u8],
 ) -> Outcome<bool> {
     let name = call.args[2];
-    hash.put(&mut call.keys, Item { name, value })
+    Ok(hash.put_all(&mut call.keys, &[Item { name, value }], Lifetime::Kept)? > 0)
 }
 
 fn set_pairs(call: &mut Call) -> Outcome<u64> {
     let fields = pairs(call.args, 2)?
         .iter()
         .map(|&[name, value]| Item { name, value });
-    open(call)?.put_all(&mut call.keys, &fields.collect::<Vec<_>>())
+    open(call)?.put_all(
+        &mut call.keys,
+        &fields.collect::<Vec<_>>(),
+        Lifetime::Endless,
+    )
 }
 
 fn reply_with_value(call: &mut Call, field: Item) {

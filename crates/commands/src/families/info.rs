@@ -133,6 +133,7 @@ fn stats(request: &mut Request) -> Lines {
         ("total_net_input_bytes", &stats.input_bytes),
         ("total_net_output_bytes", &stats.output_bytes),
         ("expired_keys", &(stats.expired + expired_unread)),
+        ("expired_fields", &stats.expired_fields),
         ("evicted_keys", &0),
         ("keyspace_hits", &stats.hits),
         ("keyspace_misses", &stats.misses),
@@ -155,8 +156,10 @@ fn stats(request: &mut Request) -> Lines {
 fn keyspace(request: &mut Request) -> Lines {
     let usage = request.host.log().usage();
     let counts = format!(
-        "keys={},expires={},avg_ttl=0",
-        usage.keys, usage.keys_expiring
+        "keys={},expires={},avg_ttl=0,keys_with_volatile_items={}",
+        usage.keys,
+        usage.keys_expiring,
+        request.host.log().due_hashes().count()
     );
     if usage.keys > 0 {
         lines([("db0", &counts)])

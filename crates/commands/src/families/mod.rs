@@ -10,6 +10,7 @@ pub(crate) mod cluster;
 pub(crate) mod collections;
 pub(crate) mod dump;
 pub(crate) mod expiry;
+pub(crate) mod field_expiry;
 pub(crate) mod hashes;
 pub(crate) mod info;
 pub(crate) mod keys;

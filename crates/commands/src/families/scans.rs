@@ -340,7 +340,7 @@ impl<'a> Found<'a> {
             slot,
             key: arena.alloc_slice_copy(entry.key),
             type_name: Type::name_of(entry.kind, entry.value),
-            is_expired: entry.expires_at_ms.is_some_and(|at| at <= wall_ms),
+            is_expired: entry.ends_at_ms().is_some_and(|at| at <= wall_ms),
         }
     }
 }

@@ -281,7 +281,7 @@ fn are_as_before<'a>(
     for (key, &existed) in watched.iter().zip(existed) {
         are_same &= call.keys.get(key)?.is_some() == existed;
     }
-    Ok(are_same)
+    Ok(are_same && call.keys.expired_fields() == 0)
 }
 
 fn fail(call: &mut Call) {

@@ -15,7 +15,7 @@ use crate::written::{Named, Written};
 use bumpalo::Bump;
 use scatterback_keyspace::loan::{CALLED_IN, Loan};
 use scatterback_keyspace::plan::{Plan, Sizes};
-use scatterback_protocol::{Seq, Slot};
+use scatterback_protocol::{FeatureLevel, Seq, Slot};
 use scatterback_workers::{self as workers, Borrower, Halt};
 use std::time::Duration;
 
@@ -53,6 +53,7 @@ pub struct Setting {
     is_map_behind: bool,
     may_tie: bool,
     may_chunk: bool,
+    level: FeatureLevel,
     resp3: bool,
 }
 
@@ -97,6 +98,7 @@ impl Setting {
             is_map_behind: call.is_map_behind,
             may_tie: call.keys.may_tie,
             may_chunk: call.keys.may_chunk,
+            level: call.keys.level,
             resp3: call.reply.resp3,
         }
     }
@@ -109,7 +111,7 @@ impl Brief {
         let (wall_ms, seed) = (self.wall_ms, self.seed);
         let mut keys = View::on_loan(self.loan, slot, self.final_above, wall_ms, seed, &arena);
         (keys.may_tie, keys.bytes_max) = (setting.may_tie, self.bytes_max);
-        keys.may_chunk = setting.may_chunk;
+        (keys.may_chunk, keys.level) = (setting.may_chunk, setting.level);
         let mut reply = Reply::of_at_most(self.reply_bytes_max);
         reply.resp3 = setting.resp3;
         let (mut stats, mut written) = (Stats::default(), Written::default());

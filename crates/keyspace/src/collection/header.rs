@@ -6,16 +6,20 @@
 //!                    and perhaps the sum of the items' hashes (8 bytes)
 //! ```
 //!
-//! The metadata is what a type keeps besides its items, such as a stream's last id.
+//! The metadata is what a type keeps besides its items, such as a stream's last id. In its place, a
+//! hash whose fields have deadlines has its [`FieldTimes`], then the numbers of deadlines and of expired
+//! fields, the next deadline if any has expired, and the deadlines of a small hash after their length.
 
-use crate::item::Varint;
+use super::deadlines::Deadlines;
+use crate::item::{Item, Varint};
 use crate::pages::Pages;
 use crate::types::Type;
-use scatterback_log::Kind;
+use scatterback_log::{FieldTimes, Kind};
 
 pub struct Header<'log> {
     pub of: Type,
     pub metadata: &'log [u8],
+    pub deadlines: Deadlines<'log>,
     pub shape: Shape<'log>,
 }
 
@@ -44,6 +48,10 @@ impl<'log> Header<'log> {
             _ => (None, value),
         };
         let metadata = &rest.split_off(..1 + of.blank_metadata().len())?[1..];
+        let deadlines = match FieldTimes::of(kind, value) {
+            Some(times) => decode_deadlines(times, &mut rest)?,
+            None => Deadlines::NONE,
+        };
         let shape = match id.map(u64::from_le_bytes) {
             None => Shape::Whole(rest),
             Some(id) => Shape::Paged(Paged {
@@ -59,6 +67,7 @@ impl<'log> Header<'log> {
         Some(Header {
             of,
             metadata,
+            deadlines,
             shape,
         })
     }
@@ -66,16 +75,20 @@ impl<'log> Header<'log> {
     /// Returns the entry's kind, and what `join` makes of the parts of its value.
     #[inline]
     pub fn encode<T>(&self, join: impl FnOnce(&[&[u8]]) -> T) -> (Kind, T) {
+        let start = match self.deadlines.count {
+            0 => &[self.of as u8][..],
+            _ => &self.encode_deadlines(),
+        };
         match self.shape {
             Shape::Whole(items) => (
                 Kind::Collection,
-                join(&[&[self.of as u8], self.metadata, items]),
+                join(&[start, self.metadata, self.deadlines.inline, items]),
             ),
             Shape::Paged(paged) => {
                 let sum = paged.pages.sum.map(u64::to_le_bytes);
                 let value = join(&[
                     &paged.pages.id.to_le_bytes(),
-                    &[self.of as u8],
+                    start,
                     self.metadata,
                     &Varint::new(paged.items),
                     &Varint::new(paged.item_bytes),
@@ -86,6 +99,51 @@ impl<'log> Header<'log> {
             }
         }
     }
+
+    /// From the type on, up to the deadlines themselves.
+    fn encode_deadlines(&self) -> Vec<u8> {
+        let it = &self.deadlines;
+        let fields = match self.shape {
+            Shape::Whole(items) => Item::walk(items).count() as u64,
+            Shape::Paged(paged) => paged.items,
+        };
+        let (due_ms, next_ms) = match it.expired {
+            0 => (it.next_ms, 0),
+            _ => (it.expired_through_ms, it.next_ms),
+        };
+        let times = FieldTimes {
+            due_ms,
+            last_ms: it.last_ms,
+            is_of_all: fields == it.count,
+        };
+        let numbers = [it.count, it.expired, next_ms, it.inline.len() as u64].map(Varint::new);
+        let [count, expired, next, length] = &numbers;
+        [
+            &times.encode(self.of as u8)[..],
+            count,
+            expired,
+            next,
+            length,
+        ]
+        .concat()
+    }
+}
+
+fn decode_deadlines<'log>(times: FieldTimes, rest: &mut &'log [u8]) -> Option<Deadlines<'log>> {
+    rest.split_off(..FieldTimes::BYTES - 1)?;
+    let [count, expired, next_ms, length] = [(); 4].map(|()| Varint::read(rest));
+    let (expired_through_ms, next_ms) = match expired? {
+        0 => (0, times.due_ms),
+        _ => (times.due_ms, next_ms?),
+    };
+    Some(Deadlines {
+        count: count?,
+        expired: expired?,
+        expired_through_ms,
+        next_ms,
+        last_ms: times.last_ms,
+        inline: rest.split_off(..length? as usize)?,
+    })
 }
 
 #[cfg(test)]

@@ -5,6 +5,8 @@
 //! entry is written on every change, so watching the key is enough to notice any.
 
 mod cost;
+pub(crate) mod deadlines;
+mod hash;
 pub(crate) mod header;
 mod names;
 
@@ -17,6 +19,7 @@ use crate::view::{Value, View};
 use cost::{
     BATCH_MIN, BUILD_WORK, EDIT_IN_BYTES_BUILT, EDIT_WORK, HASH_BYTE_WORK, OPEN_WORK, Size,
 };
+use deadlines::Deadlines;
 use header::{Header, Paged, Shape};
 use names::find;
 use scatterback_log::Entry;
@@ -24,6 +27,7 @@ use scatterback_probes::{Mark, Mutant};
 use std::ops::Range;
 
 pub use crate::types::{ENTRY_OVERHEAD_BYTES, Type};
+pub use hash::{Hash, Lifetime};
 pub use names::NameIndex;
 
 const WHOLE_BYTES_MAX: usize = 2048;
@@ -36,6 +40,7 @@ pub struct Collection<'a, 'log> {
     exists: bool,
     expires_at_ms: Option<u64>,
     metadata: &'log [u8],
+    deadlines: Deadlines<'log>,
     shape: Shape<'log>,
 }
 
@@ -70,6 +75,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             exists: false,
             expires_at_ms,
             metadata: of.blank_metadata(),
+            deadlines: Deadlines::NONE,
             shape: Shape::Whole(&[]),
         }
     }
@@ -115,6 +121,9 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// The value of the item with this name.
     #[inline]
     pub fn get(&self, keys: &mut View<'a, 'log>, name: &[u8]) -> Outcome<Option<&'log [u8]>> {
+        if self.has_expired(keys, name)? {
+            return Ok(None);
+        }
         let items = match self.shape {
             Shape::Whole(items) => {
                 keys.count_items(items);
@@ -208,6 +217,43 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     pub fn scan(
         &self,
         keys: &mut View<'a, 'log>,
+        cursor: u64,
+        count: usize,
+    ) -> Outcome<(Vec<Item<'log>>, Option<u64>)> {
+        let (mut found, next) = self.scan_stored(keys, cursor, count)?;
+        if self.deadlines.expired > 0 {
+            keys.gather(std::mem::take(&mut found), |keys, item| {
+                found.extend((!self.has_expired(keys, item.name)?).then_some(item));
+                Ok(())
+            })?;
+        }
+        Ok((found, next))
+    }
+
+    /// Whether this is a hash's field that only waits to be reclaimed.
+    #[inline]
+    fn has_expired(&self, keys: &mut View, name: &[u8]) -> Outcome<bool> {
+        let deadlines = &self.deadlines;
+        Ok(
+            deadlines.expired > 0
+                && deadlines.has_passed(deadlines.of(keys, self.pages(), name)?),
+        )
+    }
+
+    fn pages(&self) -> Option<Pages> {
+        match self.shape {
+            Shape::Whole(_) => None,
+            Shape::Paged(paged) => Some(paged.pages),
+        }
+    }
+
+    pub(crate) fn inline_deadlines(&self) -> &'log [u8] {
+        self.deadlines.inline
+    }
+
+    fn scan_stored(
+        &self,
+        keys: &mut View<'a, 'log>,
         mut cursor: u64,
         count: usize,
     ) -> Outcome<(Vec<Item<'log>>, Option<u64>)> {
@@ -289,7 +335,10 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
 
     pub(crate) fn decode(key: &'a [u8], of: Type, value: Value<'log>) -> Option<Self> {
         let Header {
-            metadata, shape, ..
+            metadata,
+            deadlines,
+            shape,
+            ..
         } = Header::decode(of, value.kind, value.bytes)?;
         Some(Collection {
             key,
@@ -297,6 +346,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             exists: true,
             expires_at_ms: value.expires_at_ms,
             metadata,
+            deadlines,
             shape,
         })
     }
@@ -321,6 +371,9 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
 
     /// As [`Self::put`] for each in turn. Returns how many names were new.
     pub fn put_all(&mut self, keys: &mut View<'a, 'log>, items: &[Item]) -> Outcome<u64> {
+        if let (&[item], false) = (items, keys.is_recovering()) {
+            return self.put(keys, item).map(u64::from);
+        }
         let before = self.len();
         if self.size().is_cheaper_to_rebuild(items.len()) {
             let old: Vec<Item> = self.all(keys)?;
@@ -473,7 +526,8 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             keys.expect_writes(self.of.pages_for(paged.item_bytes, paged.items) as usize * 3 / 2)?;
             let source = paged.pages;
             paged.pages.id = Pages::create(keys, key).id;
-            keys.gather(self.of.trees(), |keys, tree| {
+            let of_deadlines = (self.deadlines.count > 0).then_some(&deadlines::TREE);
+            keys.gather(self.of.trees().iter().chain(of_deadlines), |keys, tree| {
                 source.copy_to(keys, paged.pages, tree.root, u8::MAX)
             })?;
         }
@@ -721,6 +775,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         if self.needs_pages(keys, items.len(), Item::walk(items).nth(1).is_some()) {
             return self.set_paged(keys, &Vec::from_iter(Item::decode_all(items)), items.len());
         }
+        self.deadlines.relocate(keys, self.pages(), None)?;
         self.shape = Shape::Whole(items);
         self.store(keys);
         Ok(())
@@ -728,8 +783,12 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
 
     /// Pages would gain nothing for a single item, unless it leaves no room for the metadata.
     fn needs_pages(&self, keys: &View, item_bytes: usize, are_several: bool) -> bool {
+        let header_bytes = match self.deadlines.count {
+            0 => self.metadata.len(),
+            _ => item_bytes + deadlines::EXTRA_BYTES_MAX,
+        };
         item_bytes > whole_bytes_max(keys.value_bytes_max())
-            && (are_several || item_bytes + self.metadata.len() >= keys.value_bytes_max())
+            && (are_several || item_bytes + header_bytes >= keys.value_bytes_max())
     }
 
     fn set_paged(
@@ -747,6 +806,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             tree.build(keys, &mut pages, items)?;
             keys.charge(0)?;
         }
+        (self.deadlines).relocate(keys, self.pages(), Some(&mut pages))?;
         self.shape = Shape::Paged(Paged {
             pages,
             items: items.len() as u64,
@@ -759,16 +819,27 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     fn store(&mut self, keys: &mut View<'a, 'log>) {
         self.exists = !self.is_empty() || !self.metadata.is_empty();
         if !self.exists {
-            self.expires_at_ms = None;
+            (self.expires_at_ms, self.deadlines) = (None, Deadlines::NONE);
             return keys.delete(self.key);
         }
+        let Value { kind, bytes, .. } = self.encode(keys);
+        keys.put(self.key, kind, self.expires_at_ms, bytes);
+    }
+
+    #[inline]
+    fn encode(&self, keys: &mut View<'a, 'log>) -> Value<'a> {
         let header = Header {
             of: self.of,
             metadata: self.metadata,
+            deadlines: self.deadlines,
             shape: self.shape,
         };
-        let (kind, value) = header.encode(|parts| keys.join(parts));
-        keys.put(self.key, kind, self.expires_at_ms, value);
+        let (kind, bytes) = header.encode(|parts| keys.join(parts));
+        Value {
+            kind,
+            expires_at_ms: self.expires_at_ms,
+            bytes,
+        }
     }
 
     fn size(&self) -> Size {

@@ -17,9 +17,13 @@ pub struct NameIndex<'n> {
 impl<'n> NameIndex<'n> {
     /// Clients cannot know its hashes, and so cannot choose names that collide.
     pub fn new(keys: &View, capacity: usize) -> Self {
+        NameIndex::with_seed(keys.fresh_number(), capacity)
+    }
+
+    pub(crate) fn with_seed(seed: u64, capacity: usize) -> Self {
         NameIndex {
             positions: HashTable::with_capacity(capacity),
-            hasher: SipHasher13::new_with_keys(keys.fresh_number(), 0),
+            hasher: SipHasher13::new_with_keys(seed, 0),
         }
     }
 

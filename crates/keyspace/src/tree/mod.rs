@@ -351,7 +351,8 @@ impl Tree {
     }
 
     fn sum_items(self, pages: &mut Pages, removed: &[u8], added: &[u8]) {
-        if self.root == 0 && self.order != Order::Position {
+        // A sorted set's tree of names has the same items as its first tree.
+        if self.order != Order::Position && (self.root == 0 || self.order != Order::Hash) {
             pages.add_to_sum(|| Item::sum(added).wrapping_sub(Item::sum(removed)));
         }
     }

@@ -11,7 +11,7 @@ pub use rollback::Prefix;
 use crate::cleaner::{Candidates, Compactor, Merger};
 use crate::disk_log::{DiskLog, Revision, RevisionId};
 use crate::memory::{AppendError, Backpressure, Budget, Memory, Purpose, Record, Usage};
-use crate::observers::{Observers, OrphanCandidates, ReceiptCursor};
+use crate::observers::{DueCursor, DueHashes, Observers, OrphanCandidates, ReceiptCursor};
 use crate::remains::Remains;
 use crate::replay::{Replay, ReplayError, ReplayNeeds, Shedder, Target, Unsettled};
 use crate::reservations::Reservations;
@@ -225,6 +225,20 @@ impl Log {
     /// The paged collections whose keys may be gone.
     pub fn orphan_candidates(&mut self) -> &mut OrphanCandidates {
         &mut self.observers.orphans
+    }
+
+    /// The hashes whose fields have deadlines.
+    pub fn due_hashes(&mut self) -> &mut DueHashes {
+        &mut self.observers.due
+    }
+
+    /// Takes one step in a walk through a slot's hashes that have fields to delete.
+    pub fn next_due(
+        &self,
+        after: (Slot, Option<DueCursor>),
+        wall_ms: u64,
+    ) -> Option<(DueCursor, Vec<Vec<u8>>)> {
+        self.observers.due.next(&self.store, after, wall_ms)
     }
 
     /// Whether [`Self::next_receipts`] may find anything.
@@ -755,10 +769,15 @@ impl Log {
         self.budget.memory(self.store.footprint())
     }
 
-    /// No key expires before this. After a key has gone, it takes a sweep for this to rise.
+    /// No key or field expires before this. After a key has gone, it takes a sweep for this to rise.
     pub fn first_expiry_ms(&self) -> u64 {
         let buffers = self.store.buffers().iter();
-        buffers.fold(u64::MAX, |first, (_, it)| first.min(it.first_expiry_ms()))
+        let of_fields = self
+            .observers
+            .due
+            .next_slot(None)
+            .map_or(u64::MAX, |it| it.0);
+        buffers.fold(of_fields, |first, (_, it)| first.min(it.first_expiry_ms()))
     }
 
     // Background work.
@@ -787,7 +806,8 @@ impl Log {
                 self.sweeper.check_tombstones_again();
                 return true;
             }
-            let is_forgetting = self.observers.orphans.free_forgotten();
+            let is_forgetting =
+                self.observers.orphans.free_forgotten() | self.observers.due.free_forgotten();
             let is_shedding = self.shedder.advance(&mut self.store);
             let write_waits = self.backpressure.take_write_waits();
             let compacted = self.compaction_turn(wall_ms, write_waits);

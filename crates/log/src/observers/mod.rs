@@ -2,12 +2,14 @@
 
 mod capture;
 mod commits;
+mod due;
 mod orphans;
 mod receipts;
 
 pub use capture::CaptureStep;
 pub(crate) use commits::CommitKey;
 pub use commits::decision_key;
+pub use due::{DueCursor, DueHashes};
 pub use orphans::{OrphanCandidate, OrphanCandidates};
 pub use receipts::ReceiptCursor;
 
@@ -23,6 +25,7 @@ use scatterback_protocol::Slot;
 pub(crate) struct Observers {
     pub captures: Captures,
     pub commits: Commits,
+    pub due: DueHashes,
     pub orphans: OrphanCandidates,
     pub receipts: ReceiptIndex,
 }
@@ -32,6 +35,7 @@ impl Observers {
         self.orphans.forget_slot(slot);
         self.captures.forget_slot(slot);
         self.commits.forget_slot(slot);
+        self.due.forget_slot(slot);
     }
 }
 
@@ -39,6 +43,7 @@ impl Observer for Observers {
     #[inline]
     fn observe(&mut self, hash: KeyHash, old: Option<Encoded>, new: Encoded) {
         self.receipts.observe(hash, old, new);
+        self.due.observe(hash, old, new);
         self.orphans.observe(hash, old, new);
         self.captures.observe(hash, old, new);
         self.commits.observe(hash, old, new);

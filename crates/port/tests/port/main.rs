@@ -8,6 +8,7 @@ mod departures;
 mod dumps;
 mod exactly_once;
 mod expensive;
+mod fields;
 mod hashes;
 mod holding;
 mod hostile;

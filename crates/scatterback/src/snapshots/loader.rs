@@ -8,12 +8,13 @@
 //! name depends only on the key, names the latest attempt. The next finds there what to delete.
 
 use super::quoted;
+use super::restore::cluster_time_ms;
 use anyhow::{Context, anyhow, bail, ensure};
 use scatterback_client::{Client, Command, Error, Reply, Slot};
 use scatterback_keyspace::collection::{ENTRY_OVERHEAD_BYTES, Type, whole_bytes_max};
 use scatterback_keyspace::sorted_set::Score;
 use scatterback_rdb::file::KeyRecord;
-use scatterback_rdb::{self as rdb, StreamEntry, StreamId, Value};
+use scatterback_rdb::{self as rdb, ExpiringField, StreamEntry, StreamId, Value};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -57,8 +58,7 @@ impl Loader {
         let value = record
             .value
             .map_err(|what| anyhow!("{what} are not supported"))?;
-        let now_ms = self.time.0 + self.time.1.elapsed().as_millis() as u64;
-        if expires_at_ms.is_some_and(|at_ms| at_ms <= now_ms) {
+        if self.has_expired(&value, expires_at_ms) {
             return Ok(Loaded::Expired);
         }
         let loaded = match self
@@ -73,6 +73,12 @@ impl Loader {
             Err(error) if is_about_one_key(&error) => Ok(Loaded::Failed(error)),
             loaded => loaded,
         }
+    }
+
+    /// A hash also ends with its last field.
+    fn has_expired(&self, value: &Value, expires_at_ms: Option<u64>) -> bool {
+        let now_ms = self.time.0 + self.time.1.elapsed().as_millis() as u64;
+        ends_by(value, now_ms) || expires_at_ms.is_some_and(|at_ms| at_ms <= now_ms)
     }
 
     /// Returns None if the value is too large for that.
@@ -148,6 +154,9 @@ impl Loader {
             [Reply::Integer(1), Reply::Error(_), _] if expires_at_ms.is_some() => {
                 Ok(Loaded::Expired)
             }
+            [_, Reply::Error(_), _] if ends_by(value, cluster_time_ms(&self.client).await?) => {
+                Ok(Loaded::Expired)
+            }
             [Reply::Integer(0), Reply::Error(_), _] => bail!("another restore has taken it over"),
             replies => bail!("renaming its staging key gave {replies:?}"),
         }
@@ -210,8 +219,44 @@ impl Loader {
                 || found == Reply::Integer(stored_length(value) as i64),
             "its staging key has the wrong length: another restore has taken it over"
         );
+        match value {
+            Value::ExpiringHash(fields) => self.set_deadlines(staging, fields).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// This comes last, since fields that expire would change the length.
+    async fn set_deadlines(
+        &self,
+        staging: &str,
+        fields: &[ExpiringField<'_>],
+    ) -> anyhow::Result<()> {
+        let command = |(name, _, deadline): &ExpiringField| {
+            let command = Command::write("HPEXPIREAT", staging).number((*deadline)? as i64);
+            Some(command.arg("FIELDS").number(1).arg(name))
+        };
+        let (mut left, mut batch_max) = (fields, BATCH_ELEMENTS_MAX / 16);
+        while !left.is_empty() {
+            let (batch, rest) = left.split_at(batch_max.min(left.len()));
+            let commands = Vec::from_iter(batch.iter().filter_map(command));
+            if commands.is_empty() {
+                left = rest;
+                continue;
+            }
+            match self.client.transaction(&commands).await {
+                Ok(replies) => left = ensure_no_error(&replies).map(|()| rest)?,
+                Err(error) if is_too_much(&error) && batch.len() > 1 => batch_max = batch.len() / 2,
+                Err(error) => return Err(error.into()),
+            }
+        }
         Ok(())
     }
+}
+
+/// Whether it is a hash all of whose fields have expired by this time.
+fn ends_by(value: &Value, now_ms: u64) -> bool {
+    let has_ended = |field: &ExpiringField| field.2.is_some_and(|at_ms| at_ms <= now_ms);
+    matches!(value, Value::ExpiringHash(fields) if fields.iter().all(has_ended))
 }
 
 /// The size of a string, or of a collection's largest element.
@@ -238,7 +283,7 @@ pub fn stored_bytes(key: &[u8], value: &Value, value_bytes_max: usize) -> u64 {
         Value::List(_) => of(Type::List),
         Value::Set(_) => of(Type::Set),
         Value::SortedSet(_) => of(Type::SortedSet),
-        Value::Hash(_) => of(Type::Hash),
+        Value::Hash(_) | Value::ExpiringHash(_) => of(Type::Hash),
         Value::Stream(_) => of(Type::Stream),
     };
     ENTRY_OVERHEAD_BYTES + key.len() as u64 + bytes
@@ -274,6 +319,7 @@ fn length(value: &Value) -> usize {
         Value::List(elements) | Value::Set(elements) => elements.len(),
         Value::SortedSet(members) => members.len(),
         Value::Hash(fields) => fields.len(),
+        Value::ExpiringHash(fields) => fields.len(),
         Value::Stream(stream) => stream.entries.len(),
     }
 }
@@ -284,6 +330,7 @@ fn stored_length(value: &Value) -> usize {
         Value::Set(members) => BTreeSet::from_iter(members).len(),
         Value::SortedSet(members) => BTreeSet::from_iter(members.iter().map(|it| &it.0)).len(),
         Value::Hash(fields) => BTreeSet::from_iter(fields.iter().map(|it| &it.0)).len(),
+        Value::ExpiringHash(fields) => BTreeSet::from_iter(fields.iter().map(|it| &it.0)).len(),
         Value::String(bytes) => bytes.len(),
         _ => length(value),
     }
@@ -295,7 +342,7 @@ fn length_command(value: &Value) -> &'static str {
         Value::List(_) => "LLEN",
         Value::Set(_) => "SCARD",
         Value::SortedSet(_) => "ZCARD",
-        Value::Hash(_) => "HLEN",
+        Value::Hash(_) | Value::ExpiringHash(_) => "HLEN",
         Value::Stream(_) => "XLEN",
     }
 }
@@ -311,6 +358,7 @@ fn element_bytes(value: &Value, at: usize) -> usize {
             item(name.len(), Score::new(*score).item(name).value.len())
         }
         Value::Hash(fields) => item(fields[at].0.len(), fields[at].1.len()),
+        Value::ExpiringHash(fields) => item(fields[at].0.len(), fields[at].1.len()),
         Value::Stream(stream) => {
             let fields = stream.entries[at].fields.iter();
             let bytes = fields.map(|(name, value)| item(name.len(), value.len()));
@@ -348,6 +396,10 @@ fn additions(key: &str, value: &Value, batch: Range<usize>) -> Vec<Command> {
             vec![members[batch].iter().fold(command("ZADD"), with_member)]
         }
         Value::Hash(fields) => vec![fields[batch].iter().fold(command("HSET"), with_pair)],
+        Value::ExpiringHash(fields) => {
+            let with_field = |command: Command, it: &ExpiringField| command.arg(&it.0).arg(&it.1);
+            vec![fields[batch].iter().fold(command("HSET"), with_field)]
+        }
         Value::Stream(stream) => {
             let add = |entry: &StreamEntry| {
                 let add = command("XADD").arg(format_id(entry.id));

@@ -150,7 +150,7 @@ fn open_all(paths: &[PathBuf]) -> anyhow::Result<Vec<(Source, Mmap)>> {
 }
 
 /// Keys that have expired by this are left out. Only a script's `TIME` is refused by a node in doubt.
-async fn cluster_time_ms(client: &Client) -> anyhow::Result<u64> {
+pub async fn cluster_time_ms(client: &Client) -> anyhow::Result<u64> {
     let script = || Command::keyless("EVAL").arg("return redis.call('TIME')");
     let ask = |node| client.call_node(node, script().arg("0"));
     let mut asked = FuturesUnordered::from_iter(client.nodes().into_iter().map(ask));

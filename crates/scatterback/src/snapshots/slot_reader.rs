@@ -41,6 +41,8 @@ pub struct SlotReader {
 pub struct SlotCopy {
     pub records: SpooledTempFile,
     pub keys: u64,
+    /// The RDB version that they need.
+    pub version: u16,
 }
 
 /// A [`SlotCopy`] in the making.
@@ -152,7 +154,11 @@ impl Converter {
     fn new(scratch_folder: &Path) -> Converter {
         let records = spooled_tempfile_in(IN_MEMORY_BYTES_MAX, scratch_folder);
         Converter {
-            copy: SlotCopy { records, keys: 0 },
+            copy: SlotCopy {
+                records,
+                keys: 0,
+                version: 0,
+            },
             pages: CapturedPages::default(),
             roots: Vec::new(),
         }
@@ -183,7 +189,9 @@ impl Converter {
     fn convert(&mut self, entry: Entry, records: &mut Vec<u8>) -> anyhow::Result<()> {
         let unreadable = |_| anyhow!("the value of {} cannot be decoded", quoted(entry.key));
         if let Some(contents) = self.pages.contents(entry).map_err(unreadable)? {
-            write_key(records, entry.key, entry.expires_at_ms, &to_rdb(contents));
+            let value = to_rdb(contents);
+            write_key(records, entry.key, entry.expires_at_ms, &value);
+            self.copy.version = self.copy.version.max(value.version());
             self.copy.keys += 1;
         }
         Ok(())

@@ -87,7 +87,8 @@ fn create_part(flags: &Flags) -> anyhow::Result<File> {
     let path = part_path(&flags.to, flags.slots, "unfinished");
     let file = File::options()
         .create(true)
-        .append(true)
+        .write(true)
+        .truncate(false)
         .mode(0o600)
         .open(path)?;
     // Some network file systems have no locks, which is no reason to refuse them.
@@ -139,7 +140,9 @@ impl Work {
                 .block_on(reader.read(slot))
                 .with_context(|| format!("cannot read slot {slot}, so no snapshot was made"))?;
             copy.records.rewind()?;
-            io::copy(&mut copy.records, &mut *lock(&self.file))
+            let mut file = lock(&self.file);
+            file.version = file.version.max(copy.version);
+            io::copy(&mut copy.records, &mut *file)
                 .with_context(|| format!("cannot write to {}", flags.to.display()))?;
             keys += copy.keys;
             self.progress.inc(1);

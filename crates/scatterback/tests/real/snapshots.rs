@@ -271,6 +271,18 @@ fn write_every_type(client: &mut impl ConnectionLike) {
             );
             send(cmd("SADD").arg(key("numbers")).arg(batch));
             send(
+                cmd("HSETEX")
+                    .arg((
+                        key("expiring"),
+                        "PXAT",
+                        FAR_FUTURE_MS + batch[0],
+                        "FIELDS",
+                        batch.len(),
+                    ))
+                    .arg(each(|n| vec![format!("f{n}"), n.to_string()])),
+            );
+            send(cmd("HSET").arg((key("expiring"), batch[0], "stays")));
+            send(
                 cmd("LPUSH")
                     .arg(key("list"))
                     .arg(each(|n| vec!["ab".repeat(n as usize % 20)])),
@@ -417,6 +429,15 @@ fn read(client: &mut impl ConnectionLike, keys: Vec<Vec<u8>>) -> Data {
         let mut elements: Vec<_> = words.chunks(words_each).map(|it| it.join(" ")).collect();
         if kind == "hash" || kind == "set" {
             elements.sort();
+        }
+        for fields in elements.chunks_mut(500).filter(|_| kind == "hash") {
+            let names = Vec::from_iter(fields.iter().filter_map(|it| it.split(' ').next()));
+            let deadlines: Vec<i64> = cmd("HPEXPIRETIME")
+                .arg((key, "FIELDS", names.len(), names))
+                .query(client)?;
+            for (field, at_ms) in fields.iter_mut().zip(deadlines).filter(|it| it.1 > 0) {
+                *field += &format!(" until {at_ms}");
+            }
         }
         Ok((kind, cmd("PEXPIRETIME").arg(key).query(client)?, elements))
     };

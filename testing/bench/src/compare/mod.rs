@@ -3,6 +3,7 @@
 //!
 //! Each loads one master of a fresh cluster. journal/comparison.md says what is unfair to whom.
 
+mod changes;
 mod faults;
 mod leaderboard;
 mod memory;
@@ -56,6 +57,13 @@ enum Row {
         #[arg(long, value_name = "PATH", default_value = "redis-benchmark")]
         redis_benchmark: PathBuf,
     },
+    /// Run redis-benchmark with small changes to large values, and with fields that expire
+    Changes {
+        #[arg(long, default_value_t = 500_000, value_parser = clap::value_parser!(u32).range(1000..))]
+        requests: u32,
+        #[arg(long, value_name = "PATH", default_value = "redis-benchmark")]
+        redis_benchmark: PathBuf,
+    },
     /// Run redis-benchmark against one master, with values of 100 bytes
     Speed {
         #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u32).range(1000..=100_000_000))]
@@ -80,7 +88,7 @@ impl Compare {
                 u64::from(keys) * KEY_AND_VALUE_BYTES,
                 Durability::Disk,
             ),
-            Row::Leaderboard { .. } => (MASTERS, 0, Durability::Memory),
+            Row::Leaderboard { .. } | Row::Changes { .. } => (MASTERS, 0, Durability::Memory),
             Row::Speed { keys, .. } => (
                 MASTERS,
                 u64::from(keys) * KEY_AND_VALUE_BYTES,
@@ -97,6 +105,10 @@ impl Compare {
                     members,
                     redis_benchmark,
                 } => leaderboard::run(subject, members, &redis_benchmark),
+                Row::Changes {
+                    requests,
+                    redis_benchmark,
+                } => changes::run(subject, requests, &redis_benchmark),
                 Row::Speed {
                     keys,
                     redis_benchmark,

@@ -180,6 +180,7 @@ fn write_every_kind(world: &mut World) -> Subject {
         let (member, padding) = (format!("member-{index:040}"), "x".repeat(60));
         let commands = format!(
             "HSET @hash f{index} {index} pad{index} {padding}; ZADD @board {index} {member}; \
+             HPEXPIREAT @hash 4102444800{index:03} FIELDS 1 f{index}; \
              SADD @set {member}; RPUSH @list {member}"
         );
         expect(world, master, &commands, &(index + 1).to_string());
@@ -225,6 +226,8 @@ fn use_every_kind(world: &mut World, owner: Id) {
         ("HMGET @hash f7 f149 absent", "[7 149 nil]"),
         ("HINCRBY @hash f80 1", "81"),
         ("HLEN @hash", "300"),
+        ("HPEXPIRETIME @hash FIELDS 2 f80 pad7", "[4102444800080 -1]"),
+        ("HPERSIST @hash FIELDS 1 f99", "[1]"),
         (&format!("ZRANK @board {}", member(90)), "90"),
         (&format!("ZINCRBY @board 1000 {}", member(3)), "1003"),
         ("ZRANGE @board -1 -1", &format!("[{}]", member(3))),

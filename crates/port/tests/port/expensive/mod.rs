@@ -395,6 +395,7 @@ impl Runner<'_> {
     fn run(&mut self, case: &Case) -> Cost {
         if self.loaded.replace(case.data) != Some(case.data) {
             self.rig = Rig::with_brief_jobs();
+            self.rig.clock.wall_ms += 1;
             let records = &self.data[case.data].records;
             assert_eq!(
                 self.rig.host.log.replay(records, usize::MAX),
@@ -532,6 +533,24 @@ fn make_data(usages: &[Usage]) -> Vec<Data> {
             "All keys of one node",
             &mut (0..count).map(set),
         );
+    }
+    // The search runs 1 ms later, when some of these fields have expired.
+    for (requests, count, name_bytes, ms) in [
+        (1, 300, 0, 9),
+        (100, 300, 0, 9),
+        (100, 300, 0, 1),
+        (100, 1, 30_000, 1),
+    ] {
+        let request = |serial: usize| {
+            let field = |it| format!(" {}{} v", "0".repeat(name_bytes), serial / 2 * count + it);
+            let (key, pairs) = (KEYS[serial % 2], String::from_iter((0..count).map(field)));
+            let ms = if serial < 2 { 9 } else { ms };
+            encode(&Vec::from_iter(
+                format!("HSETEX {key} PX {ms} FIELDS {count}{pairs}").split(' '),
+            ))
+        };
+        let description = format!("{requests} x {count} fields of {name_bytes} bytes for {ms} ms");
+        add(description, "Hashes", &mut (0..2 * requests).map(request));
     }
     for usage in makers(usages) {
         for (requests, repeats, padded) in [

@@ -9,9 +9,10 @@ use std::time::{SystemTime, UNIX_EPOCH};
 const EPISODES_PER_PIPELINE: usize = 20;
 /// How much later one server may run a command than the other.
 const SKEW_SECONDS: i64 = 120;
-const READS: [&str; 7] = [
+const READS: [&str; 8] = [
     "GET key",
     "HGETALL key",
+    "HPEXPIRETIME key FIELDS 6 f0 f1 f2 f3 f4 f5",
     "LRANGE key 0 -1",
     "SMEMBERS key",
     "ZRANGE key 0 -1 WITHSCORES",
@@ -165,6 +166,12 @@ fn agree(command: &Command, queued: &[Command], ours: &Frame, valkey: &Frame) ->
         "EXPIRETIME" => close(1, YEAR_2100),
         "PEXPIRETIME" => close(1000, YEAR_2100),
         _ if ours.items.is_empty() && ours.kind != '$' => ours == valkey,
+        "HTTL" | "HPTTL" | "HEXPIRETIME" | "HPEXPIRETIME" => {
+            let of_key = vec![command[0][1..].to_owned()];
+            items
+                .into_iter()
+                .all(|(ours, valkey)| agree(&of_key, &[], ours, valkey))
+        }
         "EXEC" => items
             .zip(queued)
             .all(|((ours, valkey), command)| agree(command, &[], ours, valkey)),

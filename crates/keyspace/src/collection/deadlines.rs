@@ -1,0 +1,251 @@
+//! Where a hash keeps the times at which its fields expire.
+//!
+//! They are apart from the fields, so a hash of any size gets its first deadline without being
+//! rewritten. Each deadline is an item that is sorted by its value:
+//!
+//! ```text
+//! field -> deadline (8 bytes, big-endian)                     by time
+//! field -> 2^63 + the field's hash (8 bytes), deadline        by name, only in a large hash
+//! ```
+//!
+//! A small hash has the first kind in its header. A large one has both in a second tree, whose
+//! counts say in one descent how many fields have expired.
+
+use super::cost::{BUILD_WORK, HASH_BYTE_WORK};
+use super::names::{NameIndex, find};
+use crate::item::{Item, Varint};
+use crate::order::{Order, SortKey, leading_number};
+use crate::outcome::Outcome;
+use crate::pages::Pages;
+use crate::tree::{self, Change, Leaf, Target, Tree};
+use crate::view::View;
+use std::ops::Range;
+
+pub const TREE: Tree = Tree {
+    root: 1,
+    order: Order::Value,
+    leaf_bytes_max: 320,
+};
+/// The most that a deadline adds to the length of its field's name, or to a header.
+pub const EXTRA_BYTES_MAX: usize = 64;
+/// No deadline is so high.
+const BY_NAME: u64 = 1 << 63;
+
+/// Its methods take the hash's pages, or `None` if it is small.
+#[derive(Clone, Copy)]
+pub struct Deadlines<'log> {
+    pub count: u64,
+    /// So many of those fields have expired, and are stored only until they are reclaimed.
+    pub expired: u64,
+    /// The last of their deadlines, or 0.
+    pub expired_through_ms: u64,
+    /// The first deadline after that, or the highest number.
+    pub next_ms: u64,
+    pub last_ms: u64,
+    /// Those of a small hash.
+    pub inline: &'log [u8],
+}
+
+/// A field, the deadline that it has, and the one that it is to have.
+#[derive(Clone, Copy)]
+pub struct Retiming<'n> {
+    pub name: &'n [u8],
+    pub old: Option<u64>,
+    pub new: Option<u64>,
+}
+
+impl<'log> Deadlines<'log> {
+    pub const NONE: Self = Deadlines {
+        count: 0,
+        expired: 0,
+        expired_through_ms: 0,
+        next_ms: u64::MAX,
+        last_ms: 0,
+        inline: &[],
+    };
+
+    /// The field and its deadline, if this item is of the first kind.
+    pub fn decode(item: Item<'_>) -> Option<(&[u8], u64)> {
+        Some((item.name, leading_number(item.value))).filter(|it| it.1 < BY_NAME)
+    }
+
+    /// The deadline of a field, even if it has expired.
+    pub fn of(&self, keys: &mut View, pages: Option<Pages>, name: &[u8]) -> Outcome<Option<u64>> {
+        let Some(pages) = pages.filter(|_| self.count > 0) else {
+            keys.count_items(self.inline);
+            keys.charge(0)?;
+            return Ok(find(self.inline, name).map(|(_, item)| leading_number(item.value)));
+        };
+        keys.charge(HASH_BYTE_WORK * name.len())?;
+        let key = SortKey {
+            head: head_by_name(name),
+            rest: name,
+        };
+        let mut items = Item::decode_all(TREE.items_at(keys, pages, key)?);
+        let found = items.find(|&item| TREE.order.key(item) == key);
+        Ok(found.and_then(|item| Varint::read(&mut item.value.get(size_of::<u64>()..)?)))
+    }
+
+    /// Whether this is the deadline of a field that has expired.
+    pub fn has_passed(&self, at_ms: Option<u64>) -> bool {
+        self.expired > 0 && at_ms.is_some_and(|it| it <= self.expired_through_ms)
+    }
+
+    /// The fields with these ranks, the earliest first, and their deadlines.
+    pub fn range(
+        &self,
+        keys: &mut View<'_, 'log>,
+        pages: Option<Pages>,
+        ranks: Range<u64>,
+    ) -> Outcome<Vec<(&'log [u8], u64)>> {
+        let (ranks, mut found) = (ranks.start..ranks.end.min(self.count), Vec::new());
+        match pages {
+            _ if ranks.is_empty() => {}
+            None => tree::range_of_leaf(keys, self.inline, ranks, &mut found)?,
+            Some(pages) => TREE.range(keys, pages, ranks, 2 * self.count, &mut found)?,
+        }
+        Ok(found.into_iter().filter_map(Deadlines::decode).collect())
+    }
+
+    /// Counts the fields as expired whose deadlines are not after this time.
+    pub fn pass(
+        &mut self,
+        keys: &mut View<'_, 'log>,
+        pages: Option<Pages>,
+        now_ms: u64,
+    ) -> Outcome {
+        let Leaf { items, first_rank } = match pages {
+            Some(pages) => TREE.leaf(keys, pages, Target::Key(SortKey::at(now_ms + 1)))?,
+            None => Leaf {
+                items: self.inline,
+                first_rank: 0,
+            },
+        };
+        let passed = Item::decode_all(items).take_while(|it| leading_number(it.value) <= now_ms);
+        self.expired = first_rank + passed.count() as u64;
+        let last_expired = self.nth(keys, pages, self.expired.saturating_sub(1))?;
+        self.expired_through_ms = last_expired.unwrap_or(0).min(now_ms);
+        self.next_ms = self.nth(keys, pages, self.expired)?.unwrap_or(u64::MAX);
+        Ok(())
+    }
+
+    /// The names must all differ, and no new deadline may have passed.
+    pub fn change(
+        &mut self,
+        keys: &mut View<'_, 'log>,
+        mut pages: Option<&mut Pages>,
+        all: &[Retiming],
+    ) -> Outcome {
+        keys.charge(
+            all.iter()
+                .map(|it| 4 * BUILD_WORK + 16 * it.name.len())
+                .sum(),
+        )?;
+        for it in all {
+            self.count =
+                (self.count + u64::from(it.new.is_some())).saturating_sub(it.old.is_some().into());
+            self.expired -= u64::from(self.has_passed(it.old));
+        }
+        match &mut pages {
+            None => self.change_inline(keys, all)?,
+            Some(pages) => change_tree(keys, pages, all)?,
+        }
+        let (pages, news) = (pages.copied(), all.iter().filter_map(|it| it.new));
+        if self.count == 0 {
+            pages.inspect(|it| it.delete(keys, TREE.root, 0));
+            *self = Deadlines::NONE;
+            return Ok(());
+        }
+        let has_left = |at_ms| all.iter().any(|it| it.old == Some(at_ms));
+        self.next_ms = match has_left(self.next_ms) {
+            true => self.nth(keys, pages, self.expired)?.unwrap_or(u64::MAX),
+            false => news.clone().fold(self.next_ms, u64::min),
+        };
+        self.last_ms = match news.max().filter(|&it| it >= self.last_ms) {
+            None if has_left(self.last_ms) => self.nth(keys, pages, self.count - 1)?,
+            later => later,
+        }
+        .unwrap_or(self.last_ms);
+        Ok(())
+    }
+
+    /// Takes the deadlines along when the hash gets new pages, or becomes small.
+    pub fn relocate(
+        &mut self,
+        keys: &mut View<'_, 'log>,
+        from: Option<Pages>,
+        to: Option<&mut Pages>,
+    ) -> Outcome {
+        if self.count == 0 || from.is_none() && to.is_none() {
+            return Ok(());
+        }
+        let all = self.range(keys, from, 0..self.count)?;
+        keys.charge(all.iter().map(|it| 4 * BUILD_WORK + 16 * it.0.len()).sum())?;
+        let mut items = Vec::from_iter(all.iter().map(|&(name, at)| by_time(keys, name, at)));
+        let Some(pages) = to else {
+            self.inline = keys.keep(&Item::encode_all(items));
+            return Ok(());
+        };
+        items.extend(all.iter().map(|&(name, at)| by_name(keys, name, at)));
+        items[all.len()..].sort_unstable_by_key(|&item| TREE.order.key(item));
+        self.inline = &[];
+        TREE.build(keys, pages, &items)
+    }
+
+    fn change_inline(&mut self, keys: &mut View<'_, 'log>, all: &[Retiming]) -> Outcome {
+        let mut changed = NameIndex::new(keys, all.len());
+        all.iter().for_each(|it| _ = changed.insert(it.name));
+        let stays = |item: &Item| match all {
+            [only] => only.name != item.name,
+            _ => changed.position(item.name).is_none(),
+        };
+        let mut items = Vec::from_iter(Item::decode_all(self.inline).filter(stays));
+        items.extend(
+            all.iter()
+                .filter_map(|it| Some(by_time(keys, it.name, it.new?))),
+        );
+        keys.charge(items.len() * BUILD_WORK + 4 * self.inline.len())?;
+        items.sort_by_key(|&item| TREE.order.key(item));
+        self.inline = keys.keep(&Item::encode_all(items));
+        Ok(())
+    }
+
+    fn nth(
+        &self,
+        keys: &mut View<'_, 'log>,
+        pages: Option<Pages>,
+        rank: u64,
+    ) -> Outcome<Option<u64>> {
+        let found = self.range(keys, pages, rank..rank + 1)?;
+        Ok(found.first().map(|it| it.1))
+    }
+}
+
+fn change_tree(keys: &mut View, pages: &mut Pages, all: &[Retiming]) -> Outcome {
+    let mut changes = Vec::with_capacity(3 * all.len());
+    for &Retiming { name, old, new } in all {
+        let items = [
+            (old.map(|at| by_time(keys, name, at)), false),
+            (new.map(|at| by_time(keys, name, at)), true),
+            (Some(by_name(keys, name, new.unwrap_or(0))), new.is_some()),
+        ];
+        let change = |(item, is_put): (Option<_>, _)| Some(Change::new(TREE.order, item?, is_put));
+        changes.extend(items.into_iter().filter_map(change));
+    }
+    TREE.change_all(keys, pages, changes, &mut |_, _| {})
+        .map(drop)
+}
+
+fn by_time<'a: 'n, 'n>(keys: &mut View<'a, '_>, name: &'n [u8], at_ms: u64) -> Item<'n> {
+    let value = keys.keep(&at_ms.to_be_bytes());
+    Item { name, value }
+}
+
+fn by_name<'a: 'n, 'n>(keys: &mut View<'a, '_>, name: &'n [u8], at_ms: u64) -> Item<'n> {
+    let value = keys.join(&[&head_by_name(name).to_be_bytes(), &Varint::new(at_ms)]);
+    Item { name, value }
+}
+
+fn head_by_name(name: &[u8]) -> u64 {
+    BY_NAME | Order::Hash.key(Item::named(name)).head
+}
