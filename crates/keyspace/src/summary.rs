@@ -1,8 +1,56 @@
-//! What is kept of a view whose request takes effect later.
+//! What a request has done, and what is kept of that if it takes effect later.
 
 #[cfg(doc)]
-use crate::view::{Effects, View};
+use crate::view::View;
+use bumpalo::Bump;
+use bumpalo::collections::Vec as ArenaVec;
+use scatterback_log::Write;
 use scatterback_protocol::Seq;
+
+/// What a request has done, none of it to the log yet.
+pub struct Effects<'a> {
+    /// At most one for each key.
+    pub writes: ArenaVec<'a, Write<'a>>,
+    /// If all that it has written is tombstones for expired keys: when the last of those expired.
+    pub only_expiries: Option<u64>,
+    /// Whether all that it has written takes items out of collections, or deletes keys.
+    pub only_removes: bool,
+    /// The highest number among the unsaved entries that it has read.
+    pub newest_seen: Seq,
+    /// When the first of the values that it has read or written expires.
+    pub first_expiry_ms: Option<u64>,
+    /// The keys that were not settled, and have to be fetched.
+    pub awaited: ArenaVec<'a, &'a [u8]>,
+    /// What it has cost so far, in bytes copied.
+    pub work: usize,
+    /// How many of the keys that it looked up were there.
+    pub hits: u32,
+    /// How many of them were not there.
+    pub misses: u32,
+    /// How many of those were not there because they had just expired.
+    pub expired: u32,
+    /// How many fields of hashes it has found expired.
+    pub expired_fields: u64,
+}
+
+impl<'a> Effects<'a> {
+    #[inline]
+    pub(crate) fn new(arena: &'a Bump) -> Self {
+        Effects {
+            writes: ArenaVec::new_in(arena),
+            only_expiries: None,
+            only_removes: true,
+            newest_seen: Seq(0),
+            first_expiry_ms: None,
+            awaited: ArenaVec::new_in(arena),
+            work: 0,
+            hits: 0,
+            misses: 0,
+            expired: 0,
+            expired_fields: 0,
+        }
+    }
+}
 
 /// A job's or a trade's [`Effects`] other than its writes, away from its view.
 pub struct Summary {

@@ -3,7 +3,7 @@
 //! A view changes nothing in the log. It notes the newest entry that was looked at, which the reply
 //! must wait for, and collects the writes, which become one record or are dropped together.
 
-pub use crate::summary::Summary;
+pub use crate::summary::{Effects, Summary};
 
 use crate::borrowed::{self, Borrowed};
 use crate::collection::Hash;
@@ -124,32 +124,6 @@ enum Togetherness<'a> {
     Unneeded(Option<&'a [u8]>),
 }
 
-/// What a request has done, none of it to the log yet.
-pub struct Effects<'a> {
-    /// At most one for each key.
-    pub writes: ArenaVec<'a, Write<'a>>,
-    /// If all that it has written is tombstones for expired keys: when the last of those expired.
-    pub only_expiries: Option<u64>,
-    /// Whether all that it has written takes items out of collections, or deletes keys.
-    pub only_removes: bool,
-    /// The highest number among the unsaved entries that it has read.
-    pub newest_seen: Seq,
-    /// When the first of the values that it has read or written expires.
-    pub first_expiry_ms: Option<u64>,
-    /// The keys that were not settled, and have to be fetched.
-    pub awaited: ArenaVec<'a, &'a [u8]>,
-    /// What it has cost so far, in bytes copied.
-    pub work: usize,
-    /// How many of the keys that it looked up were there.
-    pub hits: u32,
-    /// How many of them were not there.
-    pub misses: u32,
-    /// How many of those were not there because they had just expired.
-    pub expired: u32,
-    /// How many fields of hashes it has found expired.
-    pub expired_fields: u64,
-}
-
 /// What a key holds, as it is stored.
 #[derive(Clone, Copy)]
 pub struct Value<'v> {
@@ -220,19 +194,6 @@ impl<'a, 'log> View<'a, 'log> {
         seed: u64,
         arena: &'a Bump,
     ) -> Self {
-        let effects = Effects {
-            writes: ArenaVec::new_in(arena),
-            only_expiries: None,
-            only_removes: true,
-            newest_seen: Seq(0),
-            first_expiry_ms: None,
-            awaited: ArenaVec::new_in(arena),
-            work: 0,
-            hits: 0,
-            misses: 0,
-            expired: 0,
-            expired_fields: 0,
-        };
         View {
             slot,
             wall_ms,
@@ -251,7 +212,7 @@ impl<'a, 'log> View<'a, 'log> {
             unchecked_work: 0,
             prefetch_work: 0,
             arena,
-            effects,
+            effects: Effects::new(arena),
             positions: HashTable::new(),
             inherited: ManuallyDrop::new(ArenaVec::new_in(arena)),
             has_met_torn: false,

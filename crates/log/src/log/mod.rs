@@ -5,6 +5,7 @@ mod commits;
 pub use commits::RunningCommit;
 
 mod rollback;
+mod size;
 
 pub use rollback::Prefix;
 
@@ -23,7 +24,7 @@ use scatterback_probes::{Mark, Mutant, Stopwatch};
 use scatterback_protocol::pages::{PageOrder, Pages};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
-use std::borrow::Cow;
+use size::check_size;
 use std::ops::Range;
 
 /// What is fixed for the life of a [`Log`].
@@ -290,7 +291,7 @@ impl Log {
             return outcome;
         }
         let replaced_bytes = self.store.replaced_bytes(slot, writes);
-        let growth = (self.check_size(slot, writes)?.0).saturating_sub(replaced_bytes);
+        let growth = (check_size(self, slot, writes)?.0).saturating_sub(replaced_bytes);
         if !self.budget.overdraft_covers(self.store.footprint(), growth) {
             return outcome;
         }
@@ -309,7 +310,7 @@ impl Log {
     ) -> Result<Seq, AppendError> {
         let (memory, state) = (self.memory(), self.store.index().state(slot));
         let state = state.expect("only adopted slots are written to");
-        if (self.budget).has_room_for(self.check_size(slot, writes)?.0, &memory, state) {
+        if (self.budget).has_room_for(check_size(self, slot, writes)?.0, &memory, state) {
             self.budget.renew_receipt_allowance();
             return self.append_removal(slot, writes);
         }
@@ -373,51 +374,6 @@ impl Log {
             && state.is_some_and(|state| self.budget.has_room_for(bytes, &memory, state))
     }
 
-    /// Returns the size of the record, and its writes in the order in which to append them.
-    ///
-    /// A log with larger segments may have left entries here that are beyond this one's limits. So a
-    /// write may exceed those, if its value is no longer than its key's, or than one that the record
-    /// deletes. If the record then exceeds a segment, the largest write goes last, because every entry
-    /// must begin within a segment's length of the start of its buffer.
-    #[inline]
-    fn check_size<'a, 'w>(
-        &self,
-        slot: Slot,
-        writes: &'a [Write<'w>],
-    ) -> Result<(usize, Cow<'a, [Write<'w>]>), AppendError> {
-        if let Ok(bytes) = self.budget.check_size(writes) {
-            return Ok((bytes, Cow::Borrowed(writes)));
-        }
-        let old_bytes = |write: &Write| self.get(slot, write.key).map(|old| old.value.len());
-        let tombstones = writes.iter().filter(|it| it.kind == Kind::Tombstone);
-        let deleted_bytes = tombstones.filter_map(old_bytes).max().unwrap_or(0);
-        let fits = |write: &Write| self.budget.check_size(&[*write]).is_ok();
-        let is_inherited = |write: &Write| {
-            let is_moved =
-                (self.value_bytes_max() + 1..=deleted_bytes).contains(&write.value.len());
-            old_bytes(write) >= Some(write.value.len())
-                || is_moved && fits(&Write::tombstone(write.key))
-        };
-        let bytes = writes.iter().map(Write::encoded_bytes).sum();
-        if !writes.iter().all(|it| fits(it) || is_inherited(it)) {
-            return Err(AppendError::TooLarge);
-        } else if bytes <= self.record_bytes_max() {
-            return Ok((bytes, Cow::Borrowed(writes)));
-        }
-        let largest = (0..writes.len()).max_by_key(|&at| writes[at].encoded_bytes());
-        let mut others = writes.to_vec();
-        let large = others.remove(largest.expect("an empty record is not too large"));
-        let is_beyond_limits = !fits(&large) || large.encoded_bytes() > self.record_bytes_max() / 2;
-        if !(is_inherited(&large) && is_beyond_limits)
-            || bytes - large.encoded_bytes() >= self.record_bytes_max()
-            || others.iter().any(|it| it.key == large.key)
-        {
-            return Err(AppendError::TooLarge);
-        }
-        others.push(large);
-        Ok((bytes, Cow::Owned(others)))
-    }
-
     fn append_record(
         &mut self,
         slot: Slot,
@@ -435,7 +391,7 @@ impl Log {
             self.forbidden.get(next).is_none_or(|it| !it.contains(slot)),
             "a write is numbered above every source of its slot"
         );
-        let (bytes, writes) = self.check_size(slot, writes)?;
+        let (bytes, writes) = check_size(self, slot, writes)?;
         let writes = &*writes;
         let record = Record {
             bytes,
