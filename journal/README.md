@@ -104,6 +104,7 @@ master's keys waited until its whole log had been replayed.
 - [jobs.md](jobs.md): running long requests on other threads, which borrow the log
 - [expensive-requests.md](expensive-requests.md): searching for requests that hold the serving thread
 - [greedy-clients.md](greedy-clients.md): keeping a lone reader quick beside a flood
+- [crowds.md](crowds.md): keeping other clients quick beside a hot key, or a storm of TLS connections
 
 ## Speed and the network
 

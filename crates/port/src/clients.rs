@@ -4,6 +4,7 @@ use crate::connection::{Connection, Context, Step};
 use crate::connections::{Connections, Visible};
 use crate::ended;
 use crate::latency::Latencies;
+use crate::line::Lane;
 use crate::output::Output;
 use crate::scheduler::Scheduler;
 use bumpalo::Bump;
@@ -175,7 +176,7 @@ impl Clients {
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();
         }
-        if self.scheduler.runnable().len() == 0
+        if self.scheduler.line.len() == 0
             && !self.shared.waiters.has_offers()
             && !self.shared.pubsub.has_deliveries()
             && !ended::are_left(&self.shared)
@@ -489,21 +490,23 @@ impl Clients {
     /// Nobody hears an answer until this returns, so a flood gets only one turn while there are
     /// others. Returns when the first request that was held is to be run again.
     fn take_turns(&mut self, clock: Clock, host: &mut dyn Host) -> Time {
-        let (waiting, mut work, mut wake) = (self.scheduler.runnable().len(), 0, Time::NEVER);
+        let (waiting, mut work, mut wake) = (self.scheduler.line.len(), 0, Time::NEVER);
         for turn in 0.. {
             wake = wake.min(self.resume_blocked(clock, host, &mut work));
             let is_round_over = turn >= waiting && !self.scheduler.has_lone_client(clock.now);
             if work >= SERVE_WORK || is_round_over {
                 break;
             }
-            if turn % PREFETCH_CONNECTIONS == 0 && self.scheduler.runnable().len() > 1 {
+            if turn % PREFETCH_CONNECTIONS == 0 && self.scheduler.line.len() > 1 {
                 self.prefetch_first_keys(host);
             }
             let Some((client, is_runnable)) = self.scheduler.next(clock.now) else {
                 break;
             };
             if is_runnable {
-                work += self.run_requests(client, TURN_WORK, clock, host);
+                let done = self.run_requests(client, TURN_WORK, clock, host);
+                self.scheduler.line.charge(done);
+                work += done;
             }
             wake = wake.min(self.scheduler.held_until(client).unwrap_or(Time::NEVER));
         }
@@ -536,7 +539,7 @@ impl Clients {
     fn prefetch_first_keys(&mut self, host: &mut dyn Host) {
         self.arena.reset();
         let mut keys = ArenaVec::with_capacity_in(PREFETCH_CONNECTIONS, &self.arena);
-        for client in self.scheduler.runnable().take(PREFETCH_CONNECTIONS) {
+        for client in self.scheduler.line.upcoming().take(PREFETCH_CONNECTIONS) {
             let Some(connection) = self.connections.get_mut(client) else {
                 continue;
             };
@@ -587,6 +590,9 @@ impl Clients {
                 Step::Worked(more) if work + more < work_max && may_go_on => work += more,
                 Step::Worked(more) => {
                     work += more;
+                    if work >= TURN_WORK {
+                        self.scheduler.line.push(client, Lane::Unfinished);
+                    }
                     self.schedule(client);
                     break;
                 }
@@ -739,7 +745,11 @@ impl ClientPort for Clients {
             self.update(client, |connection| connection.receive(bytes, polled_at));
             // A blocked request that ran now could pass those that are ahead of it in line.
             if !self.shared.waiters.has(client) || self.scheduler.held_until(client).is_some() {
-                self.schedule(client);
+                self.scheduler.end_hold(client);
+                self.scheduler.line.push_by_slot(client, || {
+                    let input = &mut self.connections.get_mut(client)?.input;
+                    input.front_key(&mut self.lookahead_parser).map(Slot::of)
+                });
             }
         }
     }

@@ -237,6 +237,14 @@ impl Input {
         Some(&bytes[key?])
     }
 
+    /// The first key of the front request, if that is short and has all arrived.
+    pub fn front_key(&mut self, lookahead_parser: &mut Parser) -> Option<&[u8]> {
+        let length = self.len().min(LONE_BYTES_MAX);
+        let bytes = &mut self.bytes[self.start..][..length];
+        let (_, [_, key, ..]) = scout_request(bytes, lookahead_parser)?;
+        Some(&bytes[key?])
+    }
+
     /// Drops the front request, and returns its length.
     pub fn pop(&mut self) -> usize {
         let length = self.parser.finish();

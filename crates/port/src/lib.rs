@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `clients` | the loop that serves all connections: start here |
 //! | `connections`, `ended` | the table of open ones, and tidying up after closed ones |
-//! | `scheduler`, `queue` | whose turn it is |
+//! | `scheduler`, `line`, `queue` | whose turn it is |
 //! | `connection`, `hold` | one of them, and how long its request may be held |
 //! | `sender` | until when the node vouches for a client's writes |
 //! | `input` | from bytes to requests |
@@ -23,6 +23,7 @@ mod ended;
 mod hold;
 mod input;
 mod latency;
+mod line;
 mod output;
 mod queue;
 mod scheduler;

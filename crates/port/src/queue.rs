@@ -17,6 +17,11 @@ impl ClientQueue {
         self.items.iter().copied()
     }
 
+    #[inline]
+    pub fn contains(&self, client: ClientId) -> bool {
+        self.is_queued.get(client.0) == Some(&true)
+    }
+
     /// Does nothing if the client is queued already.
     #[inline]
     pub fn push(&mut self, client: ClientId) {

@@ -2,7 +2,7 @@
 //! has to wait.
 
 use crate::connection::Hold;
-use crate::queue::ClientQueue;
+use crate::line::{Lane, Line};
 use scatterback_commands::Host;
 use scatterback_keyspace::outcome::Cause;
 use scatterback_protocol::Time;
@@ -15,7 +15,7 @@ const ALONE_AFTER: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Scheduler {
-    runnable: ClientQueue,
+    pub line: Line,
     /// A held request has had no effect so far.
     held: BTreeMap<ClientId, Hold>,
     /// Who had the last turn, and since when nobody else has had one.
@@ -23,11 +23,6 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    /// The connections in line. Some of them may have been closed.
-    pub fn runnable(&self) -> impl ExactSizeIterator<Item = ClientId> {
-        self.runnable.items()
-    }
-
     pub fn held(&self) -> impl ExactSizeIterator<Item = ClientId> {
         self.held.keys().copied()
     }
@@ -46,7 +41,7 @@ impl Scheduler {
     #[inline]
     pub fn schedule(&mut self, client: ClientId) {
         self.end_hold(client);
-        self.runnable.push(client);
+        self.line.push(client, Lane::Ordinary);
     }
 
     pub fn hold(&mut self, client: ClientId, hold: Hold) {
@@ -61,13 +56,13 @@ impl Scheduler {
     /// The client's connection is closed.
     pub fn forget(&mut self, client: ClientId) {
         self.end_hold(client);
-        self.runnable.remove(client);
+        self.line.remove(client);
     }
 
     /// The next client in line, and whether it is still to be run.
     #[inline]
     pub fn next(&mut self, now: Time) -> Option<(ClientId, bool)> {
-        let (client, is_runnable) = self.runnable.pop()?;
+        let (client, is_runnable) = self.line.pop()?;
         if client != self.last_served.0 {
             self.last_served = (client, now);
         }
@@ -93,7 +88,7 @@ impl Scheduler {
                     && hold.conditions.have_changed(hold.slot, host);
             match is_due {
                 true => {
-                    self.runnable.push(client);
+                    self.line.push(client, Lane::Ordinary);
                     on_due(client);
                 }
                 false => wake = wake.min(hold.until),

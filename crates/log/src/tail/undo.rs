@@ -127,7 +127,14 @@ impl UndoLog {
     /// Returns `None` if the entry is saved. Its number alone cannot tell, because a replayed entry
     /// was numbered by another log.
     fn before(&self, seq: Seq, location: Location) -> Option<Before> {
-        let found = &self.0[self.0.binary_search_by_key(&seq, |it| it.seq).ok()?];
+        // The numbers have gaps only where a takeover has skipped some.
+        let guess = self
+            .0
+            .get(seq.0.checked_sub(self.0.front()?.seq.0)? as usize);
+        let found = match guess.filter(|it| it.seq == seq) {
+            Some(found) => found,
+            None => &self.0[self.0.binary_search_by_key(&seq, |it| it.seq).ok()?],
+        };
         (found.location == location).then_some(found.before)
     }
 }
