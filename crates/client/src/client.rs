@@ -9,6 +9,7 @@ use crate::request::{Request, result_of};
 use crate::watch::{Verdict, Watch};
 use crate::{Command, Error, Login, Reply, Slot, Tls};
 use scatterback_protocol::ALONE;
+use scatterback_protocol::trade::{NEEDS_LEVEL, OTHER_SLOT};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -105,7 +106,8 @@ impl Client {
         })
     }
 
-    /// Runs a command at its key's owner, through redirections and failovers.
+    /// Runs a command at its key's owner, through redirections and failovers. It is atomic even if its keys
+    /// are in several slots, but then it does not block.
     pub async fn call(&self, command: Command) -> Result<Reply, Error> {
         self.run(&[], command, true).await
     }
@@ -116,12 +118,16 @@ impl Client {
         self.run(&[], command, false).await
     }
 
-    /// Runs commands on one slot, all or none, and returns the reply to each.
+    /// Runs commands on any slots, all or none, and returns the reply to each.
     pub async fn transaction(&self, commands: &[Command]) -> Result<Vec<Reply>, Error> {
         let Some(first) = commands.first() else {
             return Ok(Vec::new());
         };
-        let (before, exec) = multi_and_exec(first.slot, commands)?;
+        let across = |_| (Vec::new(), Command::across(first.slot, &[], commands, true));
+        let (before, exec) = match multi_and_exec(first.slot, commands) {
+            plain if self.map.dialer.home.is_scatterback() => plain.unwrap_or_else(across),
+            plain => plain?,
+        };
         match self.run(&before, exec, true).await? {
             Reply::Array(replies) => Ok(replies),
             other => Err(unexpected(other)),
@@ -129,8 +135,7 @@ impl Client {
     }
 
     /// Runs the transaction that `decide` returns, provided that none of `keys` has changed since
-    /// `decide` was called. Otherwise it calls `decide` again, until the timeout has passed. All
-    /// keys must share a slot.
+    /// `decide` was called. Otherwise it calls `decide` again, until the timeout has passed.
     ///
     /// `decide` reads the keys as usual, and should write nothing. It may see them halfway through
     /// a change, but its decision is then not used. To do nothing, it returns no commands, and
@@ -158,14 +163,48 @@ impl Client {
             .split_first()
             .ok_or_else(|| Error::NoEffect("no key to watch".into()))?;
         let mut watch = Watch::new(&self.map, first.as_ref(), more);
-        loop {
+        let (slot, has_trades) = (
+            Slot::of(first.as_ref()),
+            self.map.dialer.home.is_scatterback(),
+        );
+        let mut is_spread = has_trades && more.iter().any(|it| Slot::of(it.as_ref()) != slot);
+        while !is_spread {
             watch.begin().await?;
-            let (before, exec) = multi_and_exec(Slot::of(first.as_ref()), &decide().await?)?;
+            let (before, exec) = match multi_and_exec(slot, &decide().await?) {
+                Err(_) if has_trades => break,
+                plain => plain?,
+            };
             let mut exec = self.request(&before, exec, true).await?;
             let verdict = watch.commit(&mut exec).await;
-            match exec.end(verdict)? {
-                Verdict::Committed(replies) => return Ok(replies),
-                Verdict::TryAgain(why) => watch.back_off(why).await?,
+            match exec.end(verdict) {
+                Ok(Verdict::Committed(replies)) => return Ok(replies),
+                Ok(Verdict::TryAgain(why)) => watch.back_off(why).await?,
+                Err(error) if has_trades && may_span_slots(&error) => is_spread = true,
+                Err(error) => return Err(error),
+            }
+        }
+        loop {
+            let (mut watches, mut tokens) = (Vec::new(), Vec::new());
+            for key in keys.iter().map(AsRef::as_ref) {
+                match watches
+                    .push_mut(Watch::across(&self.map, key))
+                    .begin()
+                    .await
+                    .map_err(unless_too_old)?
+                {
+                    Reply::Bytes(token) => tokens.push([key.to_vec(), token]),
+                    other => return Err(unexpected(other)),
+                }
+            }
+            let reply = self
+                .call(Command::across(slot, &tokens, &decide().await?, true))
+                .await;
+            for watch in &mut watches {
+                watch.end().await;
+            }
+            match reply? {
+                Reply::Array(replies) => return Ok(replies),
+                _ => watch.back_off("a watched key was changed".into()).await?,
             }
         }
     }
@@ -240,7 +279,23 @@ impl Client {
     ) -> Result<Reply, Error> {
         let mut request = self.request(before, command, retries).await?;
         let result = request.run(&self.map).await;
-        request.end(result)
+        // Only a node knows which of a command's arguments are keys.
+        let is_spread = result.as_ref().is_err_and(may_span_slots) && !request.command.is_across();
+        let across = (is_spread && retries && self.map.dialer.home.is_scatterback()).then(|| {
+            let commands = before
+                .get(1..)
+                .unwrap_or(std::slice::from_ref(&request.command));
+            Command::across(request.command.slot, &[], commands, !before.is_empty())
+        });
+        let result = match (request.end(result), across) {
+            (_, Some(across)) => {
+                let mut request = self.request(&[], across, true).await?;
+                let result = Box::pin(request.run(&self.map)).await;
+                request.end(result)
+            }
+            (result, None) => result,
+        };
+        result.map_err(unless_too_old)
     }
 
     async fn request<'a>(
@@ -253,6 +308,7 @@ impl Client {
             .then(|| self.senders.ticket(command.slot));
         let mut request = Request::new(before, command, ticket, &self.map);
         request.retries = retries;
+        request.attempts.is_alone |= request.command.is_across();
         self.abandoned.admit(request, &self.map).await
     }
 }
@@ -270,6 +326,23 @@ fn multi_and_exec(slot: Slot, commands: &[Command]) -> Result<(Vec<Command>, Com
     (exec.slot, exec.writes) = (slot, commands.iter().any(|command| command.writes));
     exec.is_read = !commands.iter().any(Command::may_have_effect);
     Ok(([&[Command::keyless("MULTI")], commands].concat(), exec))
+}
+
+/// A command that spans slots is not queued, and its transaction then fails without saying why.
+fn may_span_slots(error: &Error) -> bool {
+    matches!(error, Error::Server(why) if why.starts_with("CROSSSLOT") || why.starts_with("EXECABORT") || why == OTHER_SLOT)
+}
+
+/// A cluster below feature level 7 refuses requests across slots.
+fn unless_too_old(error: Error) -> Error {
+    match error {
+        Error::Server(why)
+            if why == NEEDS_LEVEL || why.starts_with("ERR unknown command 'ACROSS'") =>
+        {
+            Error::NoEffect(NEEDS_LEVEL.into())
+        }
+        error => error,
+    }
 }
 
 fn unexpected(reply: Reply) -> Error {

@@ -64,6 +64,43 @@ impl Command {
         words.iter().fold(empty, Command::arg)
     }
 
+    /// One command, or a transaction, with keys in any slots, for the owner of `home` to run. Each `watched` key
+    /// comes with the token of its watch. This is for [`routing`](crate::routing).
+    pub fn across(
+        home: Slot,
+        watched: &[[Vec<u8>; 2]],
+        commands: &[Command],
+        is_transaction: bool,
+    ) -> Command {
+        let mut all = Command::keyless("ACROSS").number(home.index() as i64);
+        for [key, token] in watched {
+            all = all.arg("WATCHED").arg(key).arg(token);
+        }
+        all = all.arg(if is_transaction { "EXEC" } else { "CALL" });
+        for command in commands {
+            if is_transaction {
+                all = all.number(command.word_count as i64);
+            }
+            all.words.extend_from_slice(&command.words);
+            all.word_count += command.word_count;
+        }
+        Command {
+            slot: home,
+            writes: commands.iter().any(|it| it.writes),
+            is_read: !commands.iter().any(Command::may_have_effect),
+            ..all
+        }
+    }
+
+    /// A `WATCH` of one key that answers with a token for [`across`](Self::across).
+    pub fn watch_across(key: &[u8]) -> Command {
+        let across = Command::keyless("ACROSS").number(Slot::of(key).index() as i64);
+        Command {
+            is_read: true,
+            ..across.arg("WATCH").arg(key).routed_by(key)
+        }
+    }
+
     /// Names the key of a command whose first argument is not a key, such as `EVAL` or `LMPOP`.
     /// Without this, the command reaches its key's owner only by a redirection.
     #[must_use]
@@ -108,6 +145,10 @@ impl Command {
         }
     }
 
+    pub(crate) fn is_across(&self) -> bool {
+        self.words.starts_with(b"$6\r\nACROSS\r\n")
+    }
+
     /// Whether it is an `EVAL` or an `EVALSHA`.
     pub fn is_script(&self) -> bool {
         (self.each_word().next()).is_some_and(|it| {
@@ -129,7 +170,8 @@ impl Command {
         }
     }
 
-    fn each_word(&self) -> impl Iterator<Item = &[u8]> {
+    /// Its name and its arguments.
+    pub fn each_word(&self) -> impl Iterator<Item = &[u8]> {
         let mut rest = &self.words[..];
         std::iter::from_fn(move || {
             let header = rest.iter().position(|&byte| byte == b'\n')? + 1;
@@ -145,7 +187,7 @@ impl Command {
         self.words.len()
     }
 
-    /// Adds an argument. Any further key must be in the same slot as the first.
+    /// Adds an argument.
     #[must_use]
     pub fn arg(mut self, word: impl AsRef<[u8]>) -> Command {
         put_word(&mut self.words, word.as_ref());

@@ -34,8 +34,9 @@ pub async fn dial(
     login: Option<&Login>,
     handshake_timeout: Duration,
 ) -> io::Result<Box<dyn Stream>> {
-    let (stream, identity) = meet(node, tls, login, handshake_timeout).await?;
+    let (stream, identity, level) = meet(node, tls, login, handshake_timeout).await?;
     home.admit(node, identity)?;
+    home.note_level(level);
     Ok(stream)
 }
 
@@ -51,7 +52,7 @@ pub async fn survey_seeds(
         let (tls, login) = (tls.cloned(), login.cloned());
         meetings.spawn(async move {
             let met = meet(seed, tls.as_ref(), login.as_ref(), patience).await;
-            (seed, met.map(|(_, identity)| identity))
+            (seed, met.map(|(_, identity, _)| identity))
         });
     }
     let (mut answers, mut deadline) = (Vec::new(), Instant::now() + patience);
@@ -75,7 +76,7 @@ async fn meet(
     tls: Option<&Tls>,
     login: Option<&Login>,
     handshake_timeout: Duration,
-) -> io::Result<(Box<dyn Stream>, Identity)> {
+) -> io::Result<(Box<dyn Stream>, Identity, u64)> {
     let socket = staggered(|| TcpStream::connect(node)).await?;
     socket.set_nodelay(true)?;
     // After a plain close, a node runs the requests that it has received. After a reset it drops
@@ -86,14 +87,14 @@ async fn meet(
             None => Box::new(socket),
             Some(tls) => Box::new(tls.connect(node, socket).await?),
         };
-        let identity = greet(&mut stream, login).await?;
-        Ok((stream, identity))
+        let (identity, level) = greet(&mut stream, login).await?;
+        Ok((stream, identity, level))
     };
     timeout(handshake_timeout, shake_hands).await?
 }
 
-/// The login and the question share one round trip.
-async fn greet(stream: &mut impl Stream, login: Option<&Login>) -> io::Result<Identity> {
+/// The login and the question share one round trip. It also returns the feature level.
+async fn greet(stream: &mut impl Stream, login: Option<&Login>) -> io::Result<(Identity, u64)> {
     let mut wire = Vec::new();
     if let Some(login) = login {
         let auth = Command::keyless("AUTH").arg(&login.user);
@@ -101,7 +102,12 @@ async fn greet(stream: &mut impl Stream, login: Option<&Login>) -> io::Result<Id
     }
     Command::keyless("CLIENT").arg("CLUSTER").encode(&mut wire);
     let mut replies = ask(stream, &wire, 1 + usize::from(login.is_some())).await?;
-    Identity::of(replies.pop().expect("it has answered"))
+    let reply = replies.pop().expect("it has answered");
+    let level = match &reply {
+        Reply::Array(fields) => fields.get(1).and_then(Reply::as_integer),
+        _ => None,
+    };
+    Ok((Identity::of(reply)?, level.unwrap_or(0) as u64))
 }
 
 /// Sends so many requests, and reads their replies. An error from any but the last is a refused

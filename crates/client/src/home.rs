@@ -5,12 +5,12 @@
 
 use crate::Reply;
 use crate::access::denied;
-use scatterback_protocol::level::{OLDEST_PEER, UPGRADE_STEP};
+use scatterback_protocol::level::{FeatureLevel, FeatureLevels, OLDEST_PEER, UPGRADE_STEP};
 use std::net::SocketAddr;
 use std::sync::{Mutex, MutexGuard};
 use std::{fmt, io};
 
-/// How a node from before [`OLDEST_PEER`] answers.
+/// How a node from before release 0.2.0 answers.
 const OUTDATED: &str = "ERR unknown subcommand or wrong number of arguments for '";
 
 /// The cluster that a set of connections keeps to.
@@ -24,6 +24,8 @@ pub struct Home {
 struct Known {
     cluster: Option<Identity>,
     last_refusal: Option<String>,
+    /// The highest that a node has named. It never falls.
+    level: u64,
 }
 
 /// What a node answers to `CLIENT CLUSTER`.
@@ -36,19 +38,22 @@ pub(crate) enum Identity {
 
 impl Identity {
     pub fn of(reply: Reply) -> io::Result<Identity> {
+        let lowest = i64::from(FeatureLevels::OF_THIS_BUILD.lowest.0);
+        let outdated = || {
+            let why = format!("it runs as before release {OLDEST_PEER}: {UPGRADE_STEP}");
+            Err(io::Error::new(io::ErrorKind::Unsupported, why))
+        };
         Ok(match reply {
             Reply::Array(fields) => match &fields[..] {
+                // A node without a map names level 0.
+                [_, Reply::Integer(level), ..] if (1..lowest).contains(level) => return outdated(),
                 [Reply::Bytes(id), ..] => Identity::Named(id.escape_ascii().to_string()),
                 _ => Identity::OtherProduct,
             },
             Reply::Error(text) if text.starts_with("NOAUTH ") => {
                 return Err(denied("NOAUTH it wants a user and a password"));
             }
-            Reply::Error(text) if text.starts_with(OUTDATED) => {
-                let why =
-                    format!("it is a build from before release {OLDEST_PEER}: {UPGRADE_STEP}");
-                return Err(io::Error::new(io::ErrorKind::Unsupported, why));
-            }
+            Reply::Error(text) if text.starts_with(OUTDATED) => return outdated(),
             // It has not joined yet, or has no room for the connection.
             Reply::Error(text) if !text.contains("subcommand") && !text.starts_with("NOPERM ") => {
                 return Err(io::Error::other(text));
@@ -72,7 +77,18 @@ impl Home {
         &self.seeds
     }
 
-    pub(crate) fn is_scatterback(&self) -> bool {
+    /// Whether requests may have keys in several slots, as far as the connections so far have shown.
+    pub fn has_trades(&self) -> bool {
+        self.known().level >= FeatureLevel::RELEASE_0_4.0.into()
+    }
+
+    pub(crate) fn note_level(&self, level: u64) {
+        let known = &mut self.known().level;
+        *known = level.max(*known);
+    }
+
+    /// False for Redis or Valkey.
+    pub fn is_scatterback(&self) -> bool {
         matches!(self.known().cluster, Some(Identity::Named(_)))
     }
 

@@ -5,13 +5,14 @@
 //! ticket instead. That either finds the commit's saved reply, or takes its place, so that the
 //! commit can never run.
 
-use crate::link::Link;
+use crate::informants::OVERDUE;
+use crate::link::{Frames, Link};
 use crate::map::Map;
 use crate::request::{Request, result_of};
 use crate::retry::{is_lasting, pause};
 use crate::{Command, Error, Reply};
 use std::net::SocketAddr;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// One caller's tries at a transaction.
 pub struct Watch<'a> {
@@ -44,8 +45,29 @@ impl<'a> Watch<'a> {
         }
     }
 
+    /// For one key of a transaction across slots. It [begins](Self::begin) with a token.
+    pub fn across(map: &'a Map, key: &[u8]) -> Watch<'a> {
+        Watch {
+            watch: Command::watch_across(key),
+            ..Watch::new(map, key, &[key; 0])
+        }
+    }
+
+    /// Ends such a watch.
+    pub async fn end(&mut self) {
+        if let Some((node, link)) = self.link.take() {
+            let answer = link.send(Frames::new(&[Command::keyless("UNWATCH")]));
+            if timeout(OVERDUE, answer)
+                .await
+                .is_ok_and(|it| it.is_answered())
+            {
+                self.map.keep_spare(node, link);
+            }
+        }
+    }
+
     /// Returns once the keys are watched at their owner.
-    pub async fn begin(&mut self) -> Result<(), Error> {
+    pub async fn begin(&mut self) -> Result<Reply, Error> {
         // A refused `WATCH` would otherwise fail the connection's next transaction.
         let before = [Command::keyless("UNWATCH")];
         let (map, link) = (self.map, &mut self.link);
@@ -58,7 +80,6 @@ impl<'a> Watch<'a> {
         Request::new(&before, self.watch.clone(), None, map)
             .run_over(map, send)
             .await
-            .map(drop)
     }
 
     /// `exec` is a transaction's request. It must follow a [`begin`](Self::begin) that succeeded.

@@ -141,7 +141,7 @@ pub(crate) fn announce(log: &Log, slot: Slot, commit: u64, shared: &mut Shared) 
 
 /// The intents for the first of these writes, as many as make one record. None if what some of the
 /// keys have now is yet to be fetched.
-fn stage(
+pub(crate) fn stage(
     running: &RunningCommit,
     writes: &WriteList,
     slot: Slot,

@@ -72,6 +72,12 @@ impl Departed {
         numbered.1
     }
 
+    /// The same for a write that has just come from another node.
+    pub fn number_at(&mut self, now: Time) -> u64 {
+        self.next_number = self.next_number.max(now.0);
+        self.next_number
+    }
+
     /// Whether all later writes wait for this client.
     pub fn is_running(&self, client: ClientId) -> bool {
         (self.places.get(&client)).is_some_and(|it| self.running.contains(&it.number))

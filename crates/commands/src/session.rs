@@ -15,6 +15,7 @@ use crate::users::Role;
 use crate::watches::Watched;
 use freshness::Freshness;
 use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::trade::TradeId;
 use scatterback_protocol::{Addr, Time};
 use std::sync::Arc;
 
@@ -46,7 +47,7 @@ pub struct Session {
     /// If the front request has become a job.
     pub job: Option<Ticket>,
     /// Dropping it ends the trade that the front request has begun.
-    pub trade: Option<Arc<()>>,
+    pub trade: Option<Arc<TradeId>>,
     pub watched: Watched,
     pub subscribed: Subscribed,
     /// Since when a subscription has been waiting for other nodes to know of it.

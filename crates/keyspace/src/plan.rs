@@ -101,7 +101,11 @@ impl Plan {
     }
 }
 
-fn in_parts<'w>(writes: impl Iterator<Item = Write<'w>>, part_bytes: usize) -> VecDeque<WriteList> {
+/// Only a part with one write is larger than `part_bytes`.
+pub fn in_parts<'w>(
+    writes: impl Iterator<Item = Write<'w>>,
+    part_bytes: usize,
+) -> VecDeque<WriteList> {
     let mut parts = VecDeque::<WriteList>::new();
     for write in writes {
         if (parts.back()).is_none_or(|it| it.bytes() + write.encoded_bytes() > part_bytes) {

@@ -47,18 +47,9 @@ pub struct TradeMessage {
 /// Keys, entries and writes are all in the format of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum TradeStep {
-    /// Lock these keys for at most so long, and send their entries.
     #[n(0)]
-    Borrow {
-        #[n(0)]
-        round: u32,
-        #[cbor(n(1), with = "blob")]
-        keys: Bytes,
-        #[n(2)]
-        may_write: bool,
-        #[n(3)]
-        life_ms: u32,
-    },
+    Borrow(#[n(0)] Borrow),
+    /// It has the first of the keys, if not all.
     #[n(1)]
     Lent {
         #[n(0)]
@@ -71,29 +62,11 @@ pub enum TradeStep {
         #[n(3)]
         marks: Vec<u64>,
     },
-    /// If the loan is unbroken, save these writes as intents, end the loan, and vote.
     #[n(2)]
-    Prepare {
-        #[n(0)]
-        loan: LoanId,
-        #[cbor(n(1), with = "blob")]
-        writes: Bytes,
-        /// The keys that write commands have named (rule: no-late-writes).
-        #[cbor(n(2), with = "blob")]
-        named: Bytes,
-        #[n(3)]
-        writer: u64,
-        /// The stamp had expired at most so long before the first keys were lent.
-        #[n(4)]
-        overdue_ns: Option<u64>,
-        #[n(5)]
-        only_removes: bool,
-        /// Its client sent it at least so long ago.
-        #[n(6)]
-        age_ns: u64,
-    },
+    Prepare(#[n(0)] Prepare),
+    /// With the round. After the last of the writes, it is a vote.
     #[n(3)]
-    Yes,
+    Yes(#[n(0)] u32),
     /// With an error for the client, or else the home is to try again.
     #[n(4)]
     No(#[n(0)] Option<String>),
@@ -110,6 +83,67 @@ pub enum TradeStep {
     /// The verdict, if there was one, may have been given up with part of a log.
     #[n(9)]
     Unknown,
+    /// Keep all the trade's loans for so many milliseconds more.
+    #[n(10)]
+    Hold(#[n(0)] u32),
+}
+
+/// Lock these keys, and send their entries.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Borrow {
+    /// It counts the home's messages to this slot.
+    #[n(0)]
+    pub round: u32,
+    #[cbor(n(1), with = "blob")]
+    pub keys: Bytes,
+    #[n(2)]
+    pub may_write: bool,
+    /// Otherwise strings are sent empty, since the trade only asks whether they exist.
+    #[n(3)]
+    pub needs_strings: bool,
+    /// The trade may make so many collections in this slot.
+    #[n(4)]
+    pub new_ids: u32,
+    #[n(5)]
+    pub life_ms: u32,
+    #[n(6)]
+    pub claim: Claim,
+}
+
+/// If the loan is unbroken, save these writes as intents. After the last, promise them, end the loan, and vote.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Prepare {
+    #[n(0)]
+    pub round: u32,
+    #[n(1)]
+    pub loan: LoanId,
+    #[cbor(n(2), with = "blob")]
+    pub writes: Bytes,
+    #[n(3)]
+    pub is_last: bool,
+    /// With the last, the keys that write commands have named.
+    #[cbor(n(4), with = "blob")]
+    pub named: Bytes,
+    #[n(5)]
+    pub only_removes: bool,
+    #[n(6)]
+    pub claim: Claim,
+}
+
+/// What a participant needs of a request's [stamp](crate::late::Stamp) (rule: no-late-writes).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Claim {
+    #[n(0)]
+    pub writer: u64,
+    /// If the stamp may have expired before the keys of the last round were lent: at most by so much.
+    #[n(1)]
+    pub overdue_ns: Option<u64>,
+    /// Its client sent it at least so long ago.
+    #[n(2)]
+    pub age_ns: u64,
+    /// It has been late before, so its keys are kept for it if it is late again.
+    #[n(3)]
+    pub is_repeat: bool,
 }
 
 impl TradeMessage {
@@ -117,17 +151,17 @@ impl TradeMessage {
     pub fn destination(&self) -> Slot {
         use TradeStep::*;
         match self.step {
-            Borrow { .. } | Prepare { .. } | Commit | Abort | Unknown => self.slot,
-            Lent { .. } | Yes | No(_) | Ask | Done => self.trade.home,
+            Borrow(_) | Prepare(_) | Hold(_) | Commit | Abort | Unknown => self.slot,
+            Lent { .. } | Yes(_) | No(_) | Ask | Done => self.trade.home,
         }
     }
 
     /// About its size.
     pub fn bytes(&self) -> usize {
         64 + match &self.step {
-            TradeStep::Borrow { keys: bytes, .. }
+            TradeStep::Borrow(Borrow { keys: bytes, .. })
             | TradeStep::Lent { entries: bytes, .. }
-            | TradeStep::Prepare { writes: bytes, .. } => bytes.len(),
+            | TradeStep::Prepare(Prepare { writes: bytes, .. }) => bytes.len(),
             _ => 0,
         }
     }

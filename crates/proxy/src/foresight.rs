@@ -37,7 +37,7 @@ pub struct Foresight {
 }
 
 pub fn changes_of(entry: &Entry, args: Args, note: &mut dyn FnMut(Change)) {
-    let mut keys = entry.keys_in(args);
+    let keys = entry.keys_in(args);
     match Keyword::new(args[0]).as_str() {
         "once" => {
             let wrapped = &args[ONCE_PREFIX_ARGS..];
@@ -48,9 +48,10 @@ pub fn changes_of(entry: &Entry, args: Args, note: &mut dyn FnMut(Change)) {
             }
         }
         "flushall" | "flushdb" => note((None, Keys::any())),
-        "eval" | "evalsha" => note((keys.next().map(Slot::of), Keys::any())),
-        _ if keys_changed(entry, args, entry.writes).is_empty() => {}
-        _ => keys.for_each(|key| note((Some(Slot::of(key)), Keys::of([key])))),
+        "eval" | "evalsha" if entry.keys_in(args).next().is_none() => note((None, Keys::any())),
+        "spublish" => {}
+        _ if !entry.writes => {}
+        _ => keys.for_each(|key| note((Some(Slot::of(key)), keys_changed(args[0], key)))),
     }
 }
 

@@ -50,6 +50,7 @@ use commands::queues::Lines;
 use commands::scripts::Scripts;
 use commands::transit;
 use futures_util::future::join_all;
+use scatterback_client::routing::Follower;
 use scatterback_client::routing::{Informants, map};
 use scatterback_client::{Login, Tls};
 use scatterback_runtime::Live;
@@ -63,13 +64,16 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// How often a proxy that is stopping looks whether its clients have gone.
 const DRAIN_POLL: Duration = Duration::from_millis(5);
+/// How often a proxy asks whether the level has been raised.
+const LEVEL_POLL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Config {
     /// The client addresses of some nodes. There must be at least one.
     pub seeds: Vec<SocketAddr>,
-    /// Whether `MSET`, `MULTI` and `RENAME` may span slots, although they are then not atomic.
-    pub splits_writes: bool,
+    /// Whether writes may span slots. They may by default. If it is given as true, this proxy may be taking
+    /// the place of one of release 0.3 that split writes, and settles the moves that such proxies have left.
+    pub splits_writes: Option<bool>,
     /// How long a command is tried, not counting the time that it asks to block.
     pub timeout: Duration,
     pub clients_max: usize,
@@ -140,7 +144,7 @@ impl Proxy {
             let accept = listeners.into_iter().map(|it| it.accept_for(&self));
             tokio::select! {
                 _ = join_all(accept) => {}
-                _ = transit::settle_abandoned(&self.cluster), if self.config.splits_writes => {}
+                () = self.follow_level() => {}
             }
         };
         let serve = async {
@@ -162,6 +166,21 @@ impl Proxy {
             () = self.cluster.hang_ups.follow() => Ok(()),
             failure = follow => failure,
         }
+    }
+
+    /// Each new connection tells the cluster's level. It never returns.
+    async fn follow_level(&self) {
+        let (cluster, home) = (&self.cluster, &self.cluster.home);
+        while home.is_scatterback() && !home.has_trades() {
+            sleep(LEVEL_POLL).await;
+            if let Some(&node) = fastrand::choice(cluster.map().nodes()) {
+                drop(timeout(LEVEL_POLL, cluster.connect(node)).await);
+            }
+        }
+        if home.has_trades() && self.config.splits_writes == Some(true) {
+            transit::settle_abandoned(cluster).await;
+        }
+        std::future::pending().await
     }
 
     /// Returns when a client has sent something since the last call returned.

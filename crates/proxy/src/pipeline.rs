@@ -18,12 +18,15 @@ use scatterback_runtime::{Arrival, has_gone, sight, unacknowledged_bytes};
 use std::cell::Cell;
 use std::os::fd::RawFd;
 use std::rc::Rc;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// About what a request takes beyond its own bytes, for each of its slots.
 pub const OVERHEAD_BYTES: usize = 512;
+
+/// A client has at most so many requests across slots under way, since each takes a link.
+const TRADES_MAX: usize = 32;
 
 pub type Pipeline = machine::Pipeline<Seat>;
 
@@ -47,6 +50,7 @@ pub struct Seat {
     pub is_held_up: Cell<bool>,
     /// How often it has been looked at since then, after it had hung up.
     pub stalls: Cell<u32>,
+    pub trades: Semaphore,
 }
 
 pub struct Alarm(AbortHandle);
@@ -76,6 +80,7 @@ impl Seat {
             cannot_read_on: Cell::new(false),
             is_held_up: Cell::new(false),
             stalls: Cell::new(0),
+            trades: Semaphore::new(TRADES_MAX),
         }
     }
 
@@ -174,7 +179,7 @@ impl Host for Seat {
 
 impl Pipeline {
     /// Runs a job in its turn, and answers with its result. `bytes` is the size of its request. One that
-    /// `is_indivisible` has several steps that belong together, unlike the parts of an `MSET` or a `DEL`.
+    /// `is_indivisible` has several steps that belong together.
     pub fn run_job(
         self: &Rc<Pipeline>,
         (ask, bytes): (Ask, usize),

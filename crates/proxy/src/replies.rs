@@ -60,3 +60,7 @@ pub fn of(result: Result<Vec<u8>, Error>, cluster: &Cluster) -> Vec<u8> {
     };
     build(false, |reply| reply.error(&text))
 }
+
+pub fn not_available(name: &str) -> Error {
+    mistake(format!("ERR '{name}' is not available through the proxy"))
+}

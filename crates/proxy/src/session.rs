@@ -9,9 +9,9 @@ use crate::clients::{Charge, Client};
 use crate::commands::blocking::Blocking;
 use crate::commands::connection::{Identity, NOT_AUTHENTICATED};
 use crate::commands::once::Once;
-use crate::commands::plan::{self, CROSS_SLOT, Plan, Slots, keys_changed};
-use crate::commands::pubsub::{Family, Subscriptions, may_publish};
-use crate::commands::rename::Rename;
+use crate::commands::plan::{Plan, Slots, blocks, needs_several_nodes, permit_across};
+use crate::commands::pubsub::{Family, Subscriptions};
+use crate::commands::split::Parts;
 use crate::commands::watch::Watch;
 use crate::commands::{info, queues, whole};
 use crate::foresight::changes_of;
@@ -19,7 +19,7 @@ use crate::input::{Input, Position};
 use crate::machine::{Ask, GIVEN_UP, Host, Keys};
 use crate::output::{Output, Wanted};
 use crate::pipeline::{OVERHEAD_BYTES, Pipeline};
-use crate::replies::{self, OK, mistake};
+use crate::replies::{self, OK, mistake, not_available};
 use crate::request::{Kind, Origin, Request};
 use crate::{Proxy, any_node};
 use futures_util::FutureExt;
@@ -376,7 +376,7 @@ impl Session {
                     "ERR Can't execute '{name}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context"
                 )));
             }
-            ("exec", _) => return self.exec(origin).await,
+            ("exec", _) => return self.exec(None, origin).await,
             ("once", _) => return self.once(args, origin).await,
             ("discard", _) => {
                 self.transaction
@@ -385,12 +385,12 @@ impl Session {
                 self.unwatch()
             }
             ("eval" | "eval_ro" | "evalsha" | "evalsha_ro", _) => {
-                return self.eval(entry, name, args, origin).await;
+                return self.eval(entry, name, args, None, origin).await;
             }
             _ if self.transaction.is_some() => self.queue(entry, name, args)?,
             ("multi", _) => {
                 self.transaction = Some(Transaction {
-                    plan: Some(Plan::new(true, self.proxy.config.splits_writes)),
+                    plan: Some(Plan::default()),
                     charge: Charge::new(&self.client, 0),
                 });
                 OK.to_vec()
@@ -413,7 +413,7 @@ impl Session {
             ("cluster", _) => {
                 return Err(mistake("ERR This instance has cluster support disabled"));
             }
-            ("inslots" | "capture", _) => return Err(not_available(name)),
+            ("inslots" | "capture" | "across", _) => return Err(not_available(name)),
             ("watch" | "spublish" | "ssubscribe" | "sunsubscribe", _) => {
                 return self.run_alone(entry, name, args, origin).await;
             }
@@ -427,98 +427,60 @@ impl Session {
         entry: &'static Entry,
         name: &str,
         args: Args<'_>,
-        mut origin: Origin,
+        origin: Origin,
     ) -> Dispatched {
-        let (cluster, splits_writes) =
-            (self.proxy.cluster.clone(), self.proxy.config.splits_writes);
-        origin.caller.may_publish = may_publish(args);
+        let cluster = self.proxy.cluster.clone();
+        let is_cut = matches!(entry.split, Some(Split::Values | Split::Sum));
         match Slots::of(entry, args) {
             Slots::None => return self.run_alone(entry, name, args, origin).await,
-            Slots::One(slot) => {
-                if let Some(blocking) = Blocking::new(entry, slot, args) {
-                    self.await_turn().await?;
-                    return blocking
-                        .run(&cluster, origin, self.input.await_end(&self.client))
-                        .await;
-                }
-                if origin.caller.may_publish {
-                    self.await_turn().await?;
-                } else if name == "eval" && self.writes(entry) && !self.is_all_answered() {
-                    let plan = Plan::around_script(entry, args)?;
-                    return self.run_plan(plan, None, origin).await;
-                }
-                let command = Command::from_words(args);
-                let (bytes, kind) = (command.bytes(), Kind::of(self.writes(entry)));
-                let run = async move {
-                    Request::new(slot, kind, &command)
-                        .run(&cluster, origin)
-                        .await
-                };
-                let slots = vec![(slot, keys_changed(entry, args, self.writes(entry)))];
-                (self.pipeline).run_job((ask_of(origin), bytes), slots, false, run);
-            }
-            Slots::Several if entry.split == Some(Split::Rename) => {
-                splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
-                let (from, to) = (args[1].to_vec(), args[2].to_vec());
-                let slots = [args[1], args[2]].map(|key| (Slot::of(key), Keys::of([key])));
-                let bytes = from.len() + to.len();
-                let rename = Rename {
-                    from,
-                    to,
-                    replaces: name == "rename",
-                };
-                let run = rename.run(cluster, origin);
-                (self.pipeline).run_job((ask_of(origin), bytes), slots.into(), false, run);
-            }
-            Slots::Several
-                if entry.split == Some(Split::PopFirst)
-                    && entry.keys_in(args).count() <= queues::LISTS_MAX =>
-            {
+            Slots::One(slot) if let Some(blocking) = Blocking::new(entry, slot, args) => {
                 self.await_turn().await?;
-                let mut popped = pin!(queues::pop_first(
-                    entry,
-                    args,
-                    &cluster,
-                    &self.client,
-                    origin
-                ));
-                return tokio::select! {
-                    biased;
-                    popped = &mut popped => popped,
-                    () = self.input.await_end(&self.client) => popped.await,
-                };
+                let end = self.input.await_end(&self.client);
+                return blocking.run(&cluster, origin, end).await;
             }
-            Slots::Several if entry.split == Some(Split::Move) => {
-                splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
-                self.await_turn().await?;
-                // Its push is made whatever the client does, so that waits for nobody by itself.
-                let (pipeline, to) = (
-                    &self.pipeline,
-                    (Some(Slot::of(args[2])), Keys::of([args[2]])),
-                );
-                (self
-                    .client
-                    .unless_dismissed(pipeline.await_departed(origin, to)))
-                .await?;
-                if pipeline.host.has_given_way.is_set() {
-                    return Err(pipeline.refusal(ask_of(origin)));
-                }
-                let shared = (cluster, &self.proxy.lines);
-                let client = self.pipeline.clone();
-                let mut moved = pin!(queues::move_element(entry, args, shared, client, origin)?);
-                return tokio::select! {
-                    biased;
-                    moved = &mut moved => moved,
-                    () = self.input.await_end(&self.client), if entry.timeout.is_some() => moved.await,
-                };
+            Slots::Several if blocks(entry, args) => {
+                return self.block_across(entry, args, origin).await;
             }
-            Slots::Several => {
-                let mut plan = Plan::new(false, splits_writes);
-                plan.add(entry, args, entry.writes)?;
-                return self.run_plan(plan, None, origin).await;
+            Slots::Several if is_cut && !cluster.home.has_trades() => {
+                let (parts, slots) = Parts::of(entry, args);
+                let request = (ask_of(origin), parts.bytes());
+                let run = parts.run(cluster, self.client.clone(), origin);
+                self.pipeline.run_job(request, slots, false, run);
+                return Ok(None);
             }
+            // Cluster libraries cut the others themselves, so those are portable.
+            Slots::Several if !is_cut => permit_across(&self.proxy, entry.writes)?,
+            Slots::One(_) | Slots::Several => {}
         }
-        Ok(None)
+        let plan = Plan::of(entry, args, self.writes(entry));
+        self.start_plan(plan, origin).await
+    }
+
+    async fn block_across(
+        &self,
+        entry: &'static Entry,
+        args: Args<'_>,
+        origin: Origin,
+    ) -> Dispatched {
+        let (cluster, client) = (&*self.proxy.cluster, &*self.client);
+        self.await_turn().await?;
+        let mut popped = pin!(async {
+            let are_few = entry.keys_in(args).count() <= queues::LISTS_MAX;
+            if entry.split == Some(Split::PopFirst) && are_few {
+                return queues::pop_first(entry, args, cluster, client, origin).await;
+            }
+            permit_across(&self.proxy, entry.writes)?;
+            for key in entry.keys_in(args).filter(|_| entry.writes) {
+                let change = (Some(Slot::of(key)), Keys::of([key]));
+                (client.unless_dismissed(self.pipeline.await_departed(origin, change))).await?;
+            }
+            queues::block_across(entry, args, (cluster, &self.proxy.lines), client, origin).await
+        });
+        tokio::select! {
+            biased;
+            popped = &mut popped => popped,
+            () = self.input.await_end(&self.client) => popped.await,
+        }
     }
 
     async fn run_alone(
@@ -538,7 +500,7 @@ impl Session {
                 | ("config", "set")
                 | ("script", "flush")
         );
-        if name.starts_with("flush") || name == "eval" && self.writes(entry) {
+        if name.starts_with("flush") {
             self.await_departed(origin).await?;
         }
         if is_unchecked {
@@ -618,7 +580,6 @@ impl Session {
             }
             "command" | "config" | "slowlog" => question().await,
             _ if entry.fits_transaction() && self.writes(entry) => ask(Kind::WriteAnywhere).await,
-            _ if entry.fits_transaction() && name.starts_with("eval") => ask(Kind::Question).await,
             _ if entry.fits_transaction() => question().await,
             // It might change the state of a link that other clients share.
             _ => Err(not_available(name)),
@@ -631,16 +592,13 @@ impl Session {
         entry.writes && self.identity.role > Some(Role::ReadOnly)
     }
 
-    fn is_all_answered(&self) -> bool {
-        self.output().is_all_answered()
-    }
-
     /// A script whose text is known goes as `EVAL`, so that no node need have seen it.
     async fn eval(
         &mut self,
         entry: &'static Entry,
         name: &str,
         args: Args<'_>,
+        once: Option<Once>,
         origin: Origin,
     ) -> Dispatched {
         let proxy = self.proxy.clone();
@@ -670,38 +628,36 @@ impl Session {
             (true, false) => b"EVALSHA_RO",
         };
         let name = if entry.writes { "eval" } else { "eval_ro" };
-        match self.transaction {
-            Some(_) => self.queue(entry, name, &words).map(Some),
-            None => self.run_on_keys(entry, name, &words, origin).await,
+        let strays = proxy.scripts.has_strayed(words[1]);
+        if let Some(Transaction { plan, .. }) = &mut self.transaction {
+            plan.iter_mut().for_each(|it| it.strays |= strays);
+            return self.queue(entry, name, &words).map(Some);
         }
+        let mut plan = Plan::of(entry, &words, self.writes(entry));
+        plan.strays = strays;
+        self.run_plan(plan, once, origin).await
     }
 
     /// A client's own `ONCE` is sent under the name that the client has chosen.
-    async fn once(&mut self, args: Args<'_>, mut origin: Origin) -> Dispatched {
+    async fn once(&mut self, args: Args<'_>, origin: Origin) -> Dispatched {
         let (once, wrapped) = Once::parse(args).map_err(|error| self.spoil(error))?;
         let entry = self.admit(wrapped).map_err(|error| self.spoil(error))?;
-        let (cluster, mut watch) = (self.proxy.cluster.clone(), None);
-        let part = if entry.name().as_str() == "exec" {
-            let Some(plan) = self.take_plan(&mut watch)? else {
-                return Ok(Some(replies::build(origin.caller.resp3, |it| {
-                    it.null_array()
-                })));
-            };
-            plan.into_only_part()?
+        let name = entry.name();
+        if name.as_str() == "exec" {
+            self.output().put_messages_behind_next();
+            return self.exec(Some(once), origin).await;
         } else if self.transaction.is_some() {
             return Err(self.spoil(mistake(not_in_transaction(args))));
-        } else {
-            Once::part_for(&self.proxy, entry, wrapped, origin).await?
-        };
-        if part.may_publish() {
-            origin.caller.may_publish = true;
-            self.output().put_messages_behind_next();
-            self.await_turn().await?;
         }
-        let (slots, bytes) = (vec![(part.slot, part.keys.clone())], part.bytes());
-        let run = once.run(part, cluster, origin, watch);
-        (self.pipeline).run_job((ask_of(origin), bytes), slots, false, run);
-        Ok(None)
+        Once::check(entry, wrapped)?;
+        if name.as_str().starts_with("eval") {
+            self.output().put_messages_behind_next();
+            return self
+                .eval(entry, name.as_str(), wrapped, Some(once), origin)
+                .await;
+        }
+        let plan = Plan::of(entry, wrapped, entry.writes);
+        self.run_plan(plan, Some(once), origin).await
     }
 
     async fn watch(
@@ -716,8 +672,12 @@ impl Session {
             .as_ref()
             .map_or(Slot::of(args[1]), |watch| watch.slot);
         let earlier = self.watch.replace(Watch::lost(slot));
+        if cluster.home.has_trades() {
+            self.watch = Some(Watch::across(earlier, cluster, origin, &args[1..]).await?);
+            return Ok(OK.to_vec());
+        }
         if entry.keys_in(args).any(|key| Slot::of(key) != slot) {
-            return Err(mistake(CROSS_SLOT));
+            permit_across(&self.proxy, false)?;
         }
         self.watch = Some(match earlier {
             Some(watch) => watch.extend(command).await,
@@ -748,7 +708,11 @@ impl Session {
             charge,
         }) = &mut self.transaction
         {
-            let added = plan.add(entry, args, writes);
+            let added = match Slots::of(entry, args) {
+                Slots::Several => permit_across(&self.proxy, writes),
+                Slots::None | Slots::One(_) => Ok(()),
+            };
+            plan.add(entry, args, writes);
             if writes {
                 changes_of(entry, args, &mut |change| self.input.note_queued(change));
             }
@@ -762,55 +726,43 @@ impl Session {
         Ok(b"+QUEUED\r\n".to_vec())
     }
 
-    async fn exec(&mut self, origin: Origin) -> Dispatched {
-        let mut watch = None;
-        match self.take_plan(&mut watch)? {
-            Some(plan) => self.run_plan(plan, watch, origin).await,
-            None => Ok(Some(replies::build(origin.caller.resp3, |it| {
-                it.null_array()
-            }))),
-        }
-    }
-
-    /// Ends the open transaction, and moves its watch. None if that is lost.
-    fn take_plan(&mut self, watch: &mut Option<Watch>) -> Result<Option<Plan>, Error> {
+    async fn exec(&mut self, once: Option<Once>, origin: Origin) -> Dispatched {
         let transaction = self
             .transaction
             .take()
             .ok_or_else(|| mistake("ERR EXEC without MULTI"))?;
-        *watch = self.watch.take();
+        let watch = self.watch.take();
         let aborted = || mistake("EXECABORT Transaction discarded because of previous errors.");
         let mut plan = transaction.plan.ok_or_else(aborted)?;
+        drop(transaction.charge);
         if watch.as_ref().is_some_and(Watch::is_lost) {
-            return Ok(None);
+            return Ok(Some(replies::build(origin.caller.resp3, |it| {
+                it.null_array()
+            })));
         }
-        plan.seal(watch.as_ref().map(|watch| watch.slot))?;
-        Ok(Some(plan))
+        watch.into_iter().for_each(|it| plan.guard_by(it));
+        self.run_plan(plan, once, origin).await
     }
 
-    async fn run_plan(
-        &mut self,
-        mut plan: Plan,
-        watch: Option<Watch>,
-        mut origin: Origin,
-    ) -> Dispatched {
+    async fn run_plan(&mut self, mut plan: Plan, once: Option<Once>, origin: Origin) -> Dispatched {
+        once.map_or(Ok(()), |it| plan.name(it))?;
+        if plan.is_across() {
+            permit_across(&self.proxy, plan.changes_keys())?;
+        }
+        self.start_plan(plan, origin).await
+    }
+
+    async fn start_plan(&mut self, mut plan: Plan, mut origin: Origin) -> Dispatched {
         let (slots, bytes) = (plan.slots(), plan.bytes());
         origin.caller.may_publish = plan.may_publish();
-        if origin.caller.may_publish {
+        if origin.caller.may_publish || slots.is_empty() {
             self.await_turn().await?;
-        } else if !slots.is_empty() && !self.is_all_answered() {
-            plan.run_behind(&self.pipeline);
+        } else if !self.output().is_all_answered() {
+            plan.run_behind(self.output().next_place());
         }
-        let (is_indivisible, writes_anywhere) = (plan.is_indivisible(), plan.changes_keys());
-        let run = plan.run(
-            self.proxy.cluster.clone(),
-            self.proxy.hub.clone(),
-            self.pipeline.clone(),
-            origin,
-            watch,
-        );
+        let (is_indivisible, writes_anywhere) = (plan.withholds(), plan.changes_keys());
+        let run = plan.run(self.proxy.clone(), self.pipeline.clone(), origin);
         if slots.is_empty() {
-            self.await_turn().await?;
             if writes_anywhere {
                 self.await_departed(origin).await?;
             }
@@ -843,20 +795,6 @@ impl Session {
     }
 }
 
-/// A transaction would take such a command to one node, which knows only its own scripts and
-/// subscribers.
-fn needs_several_nodes(name: &str, args: Args) -> bool {
-    match name {
-        "pubsub" => true,
-        "script" => matches!(Keyword::new(args[1]).as_str(), "exists" | "show" | "flush"),
-        _ => false,
-    }
-}
-
 fn ask_of(origin: Origin) -> Ask {
     origin.client.expect("a session's commands have a client")
-}
-
-fn not_available(name: &str) -> Error {
-    mistake(format!("ERR '{name}' is not available through the proxy"))
 }

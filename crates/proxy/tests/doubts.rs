@@ -252,32 +252,6 @@ fn a_command_behind_a_long_pop_has_its_whole_timeout() {
     assert_eq!(rig.connect().ask("BLPOP a 60;INCR a", 2), "*-1 :1");
 }
 
-#[test]
-fn a_second_copy_of_a_renamed_key_replaces_only_the_first() {
-    // What the keys hold when the first deletion has failed. The first copy was of "100".
-    for (old, new, expected, copies, deletions) in [
-        ("+100", "+150", ":1", 1, 2),
-        ("+101", "+100", ":1", 2, 2),
-        ("+101", "+150", "-INDOUBT", 1, 1),
-        ("+100", "$-1", "-INDOUBT", 1, 1),
-    ] {
-        let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| {
-            let is_first = !earlier.iter().any(|it| it.contains("DEL"));
-            match request.split(',').next().unwrap() {
-                "DUMP old" => format!("*2\r\n{}\r\n:-1", if is_first { "+100" } else { old }),
-                "DUMP new" => format!("*2\r\n{new}\r\n:-1"),
-                "ONCE DEL old" if is_first => "*-1".into(),
-                _ if request.ends_with("EXEC") => "*1\r\n+OK".into(),
-                _ => "+OK".into(),
-            }
-        });
-        let reply = rig.connect().ask("RENAMENX old new", 1);
-        assert_eq!(rig.count("ONCE RESTORE"), copies, "{old} {new}");
-        assert_eq!(rig.count("ONCE DEL"), deletions, "{old} {new}");
-        assert!(reply.starts_with(expected), "{reply}");
-    }
-}
-
 /// The node restarts after the first step, and the proxy's map shows that only later. In the new log's
 /// order, the key comes before the place where the scan stands.
 #[test]
@@ -315,6 +289,8 @@ struct Node {
     /// Its own incarnation, and that of a node without slots, if the map lists one.
     incarnations: Mutex<(usize, Option<usize>)>,
     script: Box<Script>,
+    /// Otherwise it does not say what its feature level is.
+    has_trades: bool,
     port: Port,
     seen: Mutex<Vec<String>>,
     /// The sender, `seq` and `acked` of each `ONCE`.
@@ -330,21 +306,35 @@ impl Rig {
         timeout: Duration,
         script: impl Fn(&str, &[String]) -> String + Send + Sync + 'static,
     ) -> Rig {
-        Rig::start(timeout, None, None, Box::new(script))
+        Rig::start(timeout, None, None, false, Box::new(script))
+    }
+
+    fn with_trades(
+        timeout: Duration,
+        script: impl Fn(&str, &[String]) -> String + Send + Sync + 'static,
+    ) -> Rig {
+        Rig::start(timeout, None, None, true, Box::new(script))
     }
 
     fn with_bystander(script: impl Fn(&str, &[String]) -> String + Send + Sync + 'static) -> Rig {
-        Rig::start(LONG_TIMEOUT, None, Some(100), Box::new(script))
+        Rig::start(LONG_TIMEOUT, None, Some(100), false, Box::new(script))
     }
 
     fn with_users(script: impl Fn(&str, &[String]) -> String + Send + Sync + 'static) -> Rig {
-        Rig::start(LONG_TIMEOUT, Some(own_login()), None, Box::new(script))
+        Rig::start(
+            LONG_TIMEOUT,
+            Some(own_login()),
+            None,
+            false,
+            Box::new(script),
+        )
     }
 
     fn start(
         timeout: Duration,
         login: Option<Login>,
         bystander: Option<usize>,
+        has_trades: bool,
         script: Box<Script>,
     ) -> Rig {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -352,6 +342,7 @@ impl Rig {
             addr: listener.local_addr().unwrap(),
             incarnations: Mutex::new((1, bystander)),
             script,
+            has_trades,
             port: Port::start(),
             seen: Mutex::default(),
             names: Mutex::default(),
@@ -424,6 +415,7 @@ impl Node {
                 _ if command.starts_with("HKEYS") || command == "UNWATCH" => {
                     self.port.run(client, &unrun)
                 }
+                ("CLIENT CLUSTER", _) if self.has_trades => self.port.run(client, &unrun),
                 _ if command.starts_with("CLIENT") && command != "CLIENT ROLE" => "+OK".into(),
                 ("AUTH proxy secret", _) => "+OK".into(),
                 ("MULTI", _) => {
@@ -528,7 +520,7 @@ fn run_proxy(
 ) {
     let config = Config {
         seeds: vec![node],
-        splits_writes: true,
+        splits_writes: Some(true),
         timeout,
         clients_max: 10,
         buffer_bytes_max: 16 << 20,

@@ -352,7 +352,7 @@ impl Connection {
 fn run_proxy(listener: TcpListener, node: SocketAddr) {
     let config = Config {
         seeds: vec![node],
-        splits_writes: true,
+        splits_writes: None,
         timeout: TIMEOUT,
         clients_max: 10,
         buffer_bytes_max: 16 << 20,
@@ -404,7 +404,6 @@ fn play_node(
             ("CLIENT ORDERED ON" | "CLIENT CLUSTER", _) => "+OK".into(),
             ("CLIENT CLOCK" | "CLIENT CLOCK 2", _) => "+OK".into(),
             (stamp, None) if stamp.starts_with("CLIENT STAMP ") => "+OK".into(),
-            (read, _) if read.ends_with("-moving-") => "*0".into(),
             (fence, _) if fence.starts_with("CLIENT FENCE ") => "+OK".into(),
             ("MULTI", _) => {
                 queued = Some(String::new());

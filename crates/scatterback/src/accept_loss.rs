@@ -68,6 +68,9 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         "A transaction from before feature level 4 may be served with only some of its changes."
     );
     println!(
+        "A finished transaction across slots may lose its changes in these slots, and keep those in others unnoticed."
+    );
+    println!(
         "A large collection that is left torn is removed whole, and `scatterback status` names it."
     );
     if flags.later_writes_too {

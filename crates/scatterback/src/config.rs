@@ -165,6 +165,7 @@ fn words(arg: &Arg, value: &Value) -> Result<Vec<String>> {
             Vec::from_iter(is_on.then(|| format!("--{key}")))
         }
         (ArgAction::SetTrue, _) => bail!("{key} must be true or false"),
+        (_, Value::Boolean(is_on)) if key == "split-writes" => vec![format!("--{key}={is_on}")],
         (ArgAction::Append, Value::Array(values)) => {
             values.iter().map(word).collect::<Result<_>>()?
         }

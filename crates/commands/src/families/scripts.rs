@@ -16,19 +16,20 @@ use crate::view::STEP_WORK;
 use scatterback_keyspace::borrowed::MARK;
 use scatterback_lua::{Answer, Invocation, Server};
 use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::trade::OTHER_SLOT;
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script.";
-const OTHER_SLOT: Stop =
-    error("ERR Script attempted to access keys that do not hash to the same slot");
 
 /// Another attempt could choose another slot, where it would not find this one's receipt.
 pub const UNREPEATABLE: &str = "ERR within ONCE, a script must declare a key if its first key may depend on the time or on subscribers";
 
 /// The codes by which a node or a proxy tells clients whether a request has had an effect, or makes
 /// them send it again. A script has run when it returns, so it may not use them.
-const RESERVED_CODES: [&str; 15] = [
+const RESERVED_CODES: [&str; 17] = [
     "ASK",
     "CLUSTERDOWN",
+    "CROSSSLOT",
+    "EXECABORT",
     "FORGOTTEN",
     "INDOUBT",
     "LATE",
@@ -211,6 +212,7 @@ fn disown_reserved_code(reply: &mut Vec<u8>) {
     let code = text.split(u8::is_ascii_whitespace).next();
     if RESERVED_CODES.iter().any(|it| Some(it.as_bytes()) == code)
         || RESERVED_TEXTS.iter().any(|it| text.starts_with(it))
+        || text.trim_ascii_end() == OTHER_SLOT.as_bytes()
     {
         reply.splice(1..1, *b"ERR ");
     }
@@ -227,6 +229,14 @@ impl Gateway<'_, '_, '_> {
         }
         self.may_vary |= !matches!(name.as_str(), "echo" | "ping" | "publish" | "select");
         Ok(())
+    }
+
+    /// Where the proxy or the Rust client may be the sender, it can then send the request again as a trade.
+    fn other_slot(&self) -> Stop {
+        match self.call.first_sent_ms.is_some() || !self.may_write {
+            true => refused(OTHER_SLOT),
+            false => error(OTHER_SLOT),
+        }
     }
 
     /// An error is a reply for the script. Any other stop ends it.
@@ -256,7 +266,7 @@ impl Gateway<'_, '_, '_> {
                 return Err(RESERVED_NAME);
             }
             true => self.call.slot,
-            false => command.slot(args).map_err(|_| OTHER_SLOT)?,
+            false => command.slot(args).map_err(|_| self.other_slot())?,
         };
         let is_once = self.call.names_no_key && self.call.first_sent_ms.is_some();
         let seeks_slot = is_once && self.call.slot.is_none();
@@ -271,7 +281,7 @@ impl Gateway<'_, '_, '_> {
                 return Err(if has_strayed {
                     refused(UNREPEATABLE)
                 } else {
-                    OTHER_SLOT
+                    self.other_slot()
                 });
             }
             _ => {}

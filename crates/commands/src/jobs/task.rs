@@ -6,6 +6,7 @@ use crate::families::transactions::Transaction;
 use crate::outcome::Outcome;
 use crate::request::Call;
 use crate::table::Command;
+use crate::trades::Run;
 use bumpalo::Bump;
 use scatterback_keyspace::stream::StreamId;
 use std::sync::Arc;
@@ -19,12 +20,15 @@ pub enum Task<'a, 't> {
     Command(&'static Command, Args<'a>, Attempt<'a>),
     /// With the watched keys, and whether each existed.
     Transaction(&'t Arc<Transaction>, Args<'a>, &'t [bool]),
+    /// With the arguments of `ACROSS`.
+    Trade(&'t Arc<Run>, Args<'a>),
 }
 
 /// The same for another thread.
 pub enum OwnedTask {
     Command(&'static Command, Words, Attempt<'static>, Vec<StreamId>),
     Transaction(Arc<Transaction>, Words, Vec<bool>),
+    Trade(Arc<Run>, Words),
 }
 
 /// A copy of some arguments.
@@ -44,6 +48,7 @@ impl<'a> Task<'a, '_> {
                 call.run(command, args)
             }
             Task::Transaction(queued, watched, existed) => queued.run_on(call, watched, existed),
+            Task::Trade(run, args) => run.perform(call, args),
         }
     }
 
@@ -52,7 +57,7 @@ impl<'a> Task<'a, '_> {
     pub(super) fn bytes(self) -> usize {
         let words: usize = self.words().iter().map(|it| it.len()).sum();
         match self {
-            Task::Command(..) => words,
+            Task::Command(..) | Task::Trade(..) => words,
             Task::Transaction(queued, ..) => words + queued.footprint(),
         }
     }
@@ -61,6 +66,7 @@ impl<'a> Task<'a, '_> {
         match self {
             Task::Command(command, ..) => command.is_script(),
             Task::Transaction(queued, ..) => queued.has_script(),
+            Task::Trade(_, args) => crate::trades::has_script(args),
         }
     }
 
@@ -87,6 +93,7 @@ impl<'a> Task<'a, '_> {
                 let ids = attempt.last_ids.to_vec();
                 OwnedTask::Command(command, words, attempt.with_ids(&[]), ids)
             }
+            Task::Trade(run, _) => OwnedTask::Trade(run.clone(), words),
             Task::Transaction(queued, _, existed) => {
                 OwnedTask::Transaction(queued.clone(), words, existed.to_vec())
             }
@@ -95,7 +102,8 @@ impl<'a> Task<'a, '_> {
 
     #[inline]
     fn words(self) -> Args<'a> {
-        let (Task::Command(_, words, _) | Task::Transaction(_, words, _)) = self;
+        let (Task::Command(_, words, _) | Task::Transaction(_, words, _) | Task::Trade(_, words)) =
+            self;
         words
     }
 }
@@ -106,6 +114,7 @@ impl OwnedTask {
             OwnedTask::Command(command, words, attempt, ids) => {
                 Task::Command(command, words.args(arena), attempt.with_ids(ids))
             }
+            OwnedTask::Trade(run, words) => Task::Trade(run, words.args(arena)),
             OwnedTask::Transaction(queued, words, existed) => {
                 Task::Transaction(queued, words.args(arena), existed)
             }

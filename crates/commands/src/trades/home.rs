@@ -1,79 +1,33 @@
 //! A trade's way at its home. The request is held at the front of its connection, and each time that it is
 //! run it takes the next step.
 
-use super::lender::{self, NEW_COLLECTIONS_MAX};
+use super::attempt::{Attempt, Progress, Terms};
 use super::order::Order;
+use super::run::{Finding, Ran, Run};
 use super::settling::verdict_key;
-use super::{TIME_FOR_EACH, own_log};
+use super::{BATCH_BYTES, PATIENCE, TIME_FOR_EACH, lender, own_log};
 use crate::arguments::{Args, Keyword};
 use crate::families::transactions;
-use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused, too_large};
-use crate::pubsub::Publication;
+use crate::jobs::{self, Task};
+use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::receipts::{self, RequestId};
 use crate::request::{self, Request};
-use crate::view::{Summary, View};
-use crate::written::Named;
-use scatterback_keyspace::borrowed::{Borrowed, MARK};
-use scatterback_log::{KEY_BYTES_MAX, Kind, Write, WriteList};
-use scatterback_protocol::ALONE;
+use scatterback_keyspace::borrowed::Borrowed;
+use scatterback_log::{Kind, Write, WriteList};
 use scatterback_protocol::late::{self, LATE};
-use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::message::encode;
-use scatterback_protocol::trade::{LoanId, NEEDS_LEVEL, TradeId, TradeMessage, TradeStep};
-use scatterback_protocol::{FeatureLevel, Slot, Time};
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use scatterback_protocol::trade::{NEEDS_LEVEL, TradeId};
+use scatterback_protocol::{ALONE, FeatureLevel, Slot, Time};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
-/// For how long the first attempt waits for a participant. Each later one waits twice as long.
-const PATIENCE: Duration = Duration::from_millis(20);
-const PATIENCE_MAX: Duration = Duration::from_millis(640);
-
-/// By their sessions' ids.
-#[derive(Default)]
-pub struct Attempts {
-    running: BTreeMap<u64, Attempt>,
-}
-
-struct Attempt {
-    id: TradeId,
-    client: ClientId,
-    /// Which of its session's requests it is for.
-    request: u64,
-    ticket: Weak<()>,
-    may_write: bool,
-    patience: Duration,
-    deadline: Time,
-    /// The slots for which the last attempt waited in vain. No other key is locked until they have lent.
-    slow: BTreeSet<Slot>,
-    parties: BTreeMap<Slot, Party>,
-    awaited: BTreeSet<Slot>,
-    borrowed: Arc<Borrowed>,
-    marks: BTreeMap<Vec<u8>, u64>,
-    /// A participant has said no, perhaps with an error for the client.
-    failure: Option<Option<String>>,
-    result: Option<Ran>,
-}
-
-#[derive(Default)]
-struct Party {
-    /// With the time at which it was first heard of.
-    loan: Option<(LoanId, Time)>,
-    keys: Vec<Vec<u8>>,
-    round: u32,
-}
-
-/// What counts once the trade does.
-struct Ran {
-    reply: Vec<u8>,
-    summary: Summary,
-    publications: Vec<Publication>,
-    named: Named,
-    /// Those of the home slot, with the verdict.
-    writes: WriteList,
-}
+/// Each attempt waits twice as long as the one before, up to so many times as long as the first.
+const PATIENCES_MAX: u32 = 32;
+/// A first attempt may make so many collections in each slot.
+const NEW_IDS: u32 = 64;
 
 pub fn across(request: &mut Request) -> Outcome {
+    check_level(request)?;
     if let [_, _, word, key] = *request.args
         && Keyword::new(word).as_str() == "watch"
     {
@@ -91,33 +45,38 @@ pub fn across(request: &mut Request) -> Outcome {
 
 /// `ACROSS` with these arguments, and with an id if it came in `ONCE`.
 pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>) -> Outcome {
-    let order = Order::parse(args, request.session.role)?;
-    request.admit(order.home)?;
-    if request.shared.feature_level < Some(FeatureLevel::RELEASE_0_4) {
-        return Err(refused(NEEDS_LEVEL));
-    } else if request.session.is_shared {
-        return Err(refused(ALONE));
-    }
-    let trades = &mut request.shared.trades;
-    let mut attempt = match trades.attempts.running.remove(&request.session.id) {
-        Some(attempt) if attempt.request == request.session.requests => attempt,
+    check_level(request)?;
+    let (session, trades) = (&*request.session, &mut request.shared.trades);
+    let mut attempt = match session
+        .trade
+        .as_ref()
+        .and_then(|it| trades.attempts.0.remove(it))
+    {
+        Some(attempt) if attempt.request == session.requests => attempt,
+        _ if session.is_shared => return Err(refused(ALONE)),
         left_over => {
             left_over.inspect(|it| it.abort(&mut trades.outbox));
-            let age = request.clock.now - sent_by(request);
-            Attempt::begin(
-                request,
-                &order,
-                request.clock.wall_ms.saturating_sub(age.as_millis() as u64),
-            )
+            Attempt::first(request, &Order::parse(args, session.role)?)
         }
     };
-    let outcome = attempt.advance(request, &order, id);
+    let outcome = (request.admit(attempt.id.home)).and_then(|_| attempt.advance(request, args, id));
     let trades = &mut request.shared.trades;
     match outcome {
-        Err(Stop::Held(..)) => drop(trades.attempts.running.insert(request.session.id, attempt)),
+        Err(Stop::Held(..) | Stop::Unfinished) => {
+            drop(trades.attempts.0.insert(attempt.id, attempt))
+        }
         _ => attempt.abort(&mut trades.outbox),
     }
     outcome
+}
+
+fn check_level(request: &Request) -> Outcome {
+    let is_raised = request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_4);
+    match request.host.map() {
+        _ if is_raised => Ok(()),
+        Some(_) => Err(refused(NEEDS_LEVEL)),
+        None => Err(crate::outcome::NO_MAP),
+    }
 }
 
 /// A request that is sent again keeps its age, and so in the end is the oldest.
@@ -128,260 +87,164 @@ fn sent_by(request: &Request) -> Time {
     )
 }
 
-impl Attempts {
-    pub fn is_empty(&self) -> bool {
-        self.running.is_empty()
-    }
-
-    /// Takes in a participant's answer. Returns the client if its request can now go on.
-    pub fn hear(&mut self, message: &TradeMessage, now: Time) -> Option<ClientId> {
-        let attempt = self
-            .running
-            .values_mut()
-            .find(|it| it.id == message.trade)?;
-        let party = attempt
-            .parties
-            .get_mut(&message.slot)
-            .filter(|_| attempt.awaited.contains(&message.slot))?;
-        match &message.step {
-            TradeStep::Lent {
-                round,
-                loan,
-                entries,
-                marks,
-            } if *round == party.round => {
-                if party.loan.get_or_insert((*loan, now)).0 != *loan {
-                    attempt.failure = Some(None);
-                }
-                for (entry, &mark) in WriteList::checked(entries)?.iter().zip(marks) {
-                    Arc::make_mut(&mut attempt.borrowed).add(message.slot, entry);
-                    attempt
-                        .marks
-                        .extend((mark != 0).then(|| (entry.key.into(), mark)));
-                    party.keys.push(entry.key.into());
-                }
-            }
-            TradeStep::Yes => {}
-            TradeStep::No(refusal) => attempt.failure = Some(refusal.clone()),
-            _ => return None,
-        }
-        attempt.awaited.remove(&message.slot);
-        (attempt.failure.is_some() || attempt.awaited.is_empty()).then_some(attempt.client)
-    }
-
-    /// Wakes those that have waited too long, and ends those whose requests have gone.
-    pub fn poll(&mut self, now: Time, out: &mut Vec<TradeMessage>, woken: &mut Vec<ClientId>) {
-        let gone = self.running.extract_if(.., |_, it| {
-            it.ticket.strong_count() == 0 || it.deadline + PATIENCE_MAX <= now
-        });
-        gone.for_each(|(_, it)| it.abort(out));
-        woken.extend(
-            self.running
-                .values()
-                .filter(|it| it.deadline <= now)
-                .map(|it| it.client),
-        );
-    }
+fn too_late(request: &Request) -> Stop {
+    Stop::Refused(request::late(request.shared.written.reading(request.clock.now)).into())
 }
 
 impl Attempt {
-    fn begin(request: &mut Request, order: &Order, began_ms: u64) -> Attempt {
-        let patience = PATIENCE + TIME_FOR_EACH * order.keys().count() as u32;
-        let (log, home) = (own_log(request.host), order.home);
+    fn first(request: &mut Request, order: &Order) -> Box<Attempt> {
+        let terms = Terms {
+            may_write: order.writes(),
+            needs_strings: order.needs_strings(),
+            new_ids: NEW_IDS,
+            patience: PATIENCE + TIME_FOR_EACH * order.keys().count() as u32,
+        };
+        let age_ms = (request.clock.now - sent_by(request)).as_millis() as u64;
+        let began_ms = request.clock.wall_ms.saturating_sub(age_ms);
+        Box::new(Attempt::begin(request, order.home, began_ms, terms))
+    }
+
+    fn begin(request: &mut Request, home: Slot, began_ms: u64, mut terms: Terms) -> Attempt {
+        let id = TradeId {
+            began_ms,
+            log: own_log(request.host),
+            number: request.host.log().reserve_numbers(1).0,
+            home,
+        };
+        let (now, mut progress) = (request.clock.now, Progress::default());
+        progress.borrowed = Some(Borrowed::new(home, request.host.log().value_bytes_max()).into());
+        terms.patience = terms.patience.min(PATIENCE * PATIENCES_MAX);
+        request.session.job = None;
         Attempt {
-            id: TradeId {
-                began_ms,
-                log,
-                number: request.host.log().reserve_numbers(1).0,
-                home,
-            },
+            id,
             client: request.session.origin.client,
             request: request.session.requests,
-            ticket: Arc::downgrade(request.session.trade.get_or_insert_default()),
-            may_write: order.writes(),
-            patience,
-            deadline: request.clock.now + patience,
+            ticket: Arc::downgrade(request.session.trade.insert(id.into())),
+            number: request.standing.number,
+            stamp: request.standing.stamp,
+            sent_by: sent_by(request),
+            terms,
+            deadline: now + terms.patience,
+            next_hold: now + terms.patience / 2,
             slow: BTreeSet::new(),
-            parties: BTreeMap::new(),
-            awaited: BTreeSet::new(),
-            borrowed: Arc::new(Borrowed::new(home, request.host.log().value_bytes_max())),
-            marks: BTreeMap::new(),
-            failure: None,
-            result: None,
+            progress,
         }
     }
 
     fn advance<'a>(
         &mut self,
         request: &mut Request<'a>,
-        order: &Order<'a>,
+        args: Args<'a>,
         id: Option<RequestId>,
     ) -> Outcome {
-        let held = Stop::Held(order.home, Cause::Trading);
+        (self.stamp, self.number) = (request.standing.stamp, request.standing.number);
         loop {
-            let is_waiting = !self.awaited.is_empty();
-            match self.failure.take() {
+            let progress = &mut self.progress;
+            let is_waiting = !progress.awaited.is_empty();
+            match progress.failure.take() {
+                Some(Some(refusal)) if refusal == LATE && request.standing.is_forwarded => {
+                    return Err(too_late(request));
+                }
+                // This node is its sender, and looks whether the client is still there.
                 Some(Some(refusal)) if refusal == LATE => {
-                    let now = request.shared.written.reading(request.clock.now);
-                    return Err(Stop::Refused(request::late(now).into()));
+                    self.begin_again(request);
+                    return Err(Stop::Held(self.id.home, Cause::Late));
                 }
                 Some(Some(refusal)) => return Err(Stop::Refused(refusal.into())),
-                Some(None) => self.begin_again(request, order),
-                None if is_waiting && self.deadline <= request.clock.now => {
-                    self.begin_again(request, order)
+                Some(None) => {
+                    progress.awaited.clear();
+                    self.begin_again(request)
                 }
-                None if is_waiting => return Err(held),
-                None if self.result.is_some() => match self.conclude(request, id) {
-                    Some(outcome) => return outcome,
-                    None => self.begin_again(request, order),
-                },
-                None => {
-                    // Its receipt, or a redirection, may end the request without its body.
-                    let mut step = None;
-                    let outcome = request.on_slot_uncounted(Some(order.home), |call| {
-                        receipts::run_once(call, id, |call| {
-                            step = Some(self.try_to_run(call, order));
-                            Err(held.clone())
-                        })
-                    });
-                    match (step, outcome) {
-                        (Some(step), Err(Stop::Held(..))) => self.send(request, step?)?,
-                        (_, outcome) => return outcome,
+                None if is_waiting && self.deadline <= request.clock.now => {
+                    self.begin_again(request)
+                }
+                // Like a job, one that moves much data uses up none of the time for which it may be held.
+                None if is_waiting && progress.bytes > BATCH_BYTES => {
+                    return Err(Stop::Held(self.id.home, Cause::OwnJob));
+                }
+                None if is_waiting => return Err(Stop::Held(self.id.home, Cause::Trading)),
+                None if progress.result.is_some() => {
+                    if let Some(outcome) = self.conclude(request, id) {
+                        return outcome;
                     }
                 }
+                None => match self.try_to_run(request, args, id)? {
+                    // It has been answered from its receipt.
+                    None => return Ok(()),
+                    Some(Finding::Lacks(wanted)) => self.borrow(request, wanted),
+                    Some(Finding::LacksIds(count)) => {
+                        self.terms.new_ids = count;
+                        self.begin_again(request)
+                    }
+                    // A read has found a key expired, and must write that.
+                    Some(Finding::Ran(_, shares))
+                        if !shares.is_empty() && !self.terms.may_write =>
+                    {
+                        self.terms.may_write = true;
+                        self.begin_again(request)
+                    }
+                    Some(Finding::Ran(ran, shares)) => self.prepare(request, ran, shares),
+                },
             }
         }
     }
 
-    /// Runs the commands, once all the keys that they name are here.
     fn try_to_run<'a>(
         &mut self,
-        call: &mut request::Call<'a, '_>,
-        order: &Order<'a>,
-    ) -> Outcome<Step> {
-        if order.keys().any(|it| it.starts_with(&MARK)) {
-            return Err(request::RESERVED_NAME);
-        }
-        let lacking = order.keys().filter(|it| !self.borrowed.has(it));
-        let lacking = Vec::from_iter(lacking.map(<[u8]>::to_vec));
-        if !lacking.is_empty() || !self.parties.contains_key(&order.home) {
-            return Ok(Step::Borrow(lacking));
-        }
-        let across = View::across(&call.keys, self.borrowed.clone());
-        let own = std::mem::replace(&mut call.keys, across);
-        let outcome = order.run(call, |key| self.marks.get(key).copied());
-        let keys = std::mem::replace(&mut call.keys, own);
-        call.keys.count_work(keys.work());
-        let (reply, has_overflowed) = (call.reply.written().to_vec(), call.reply.overflowed());
-        call.reply.rewind(0);
-        let most = keys.value_bytes_max();
-        match outcome {
-            Err(Stop::Held(..)) => return Ok(Step::Borrow(keys.into_summary().awaited)),
-            Err(stop) => return Err(stop),
-            Ok(()) if has_overflowed => return Err(TOO_MUCH),
-            Ok(()) if keys.writes().iter().any(|it| it.value.len() > most) => {
-                return Err(too_large(most));
-            }
-            Ok(()) => {}
-        }
-        // A script may write keys that it has neither named nor read.
-        let written = keys.writes().iter().map(|it| it.key);
-        let lacking = written.filter(|it| !it.starts_with(&MARK) && !self.borrowed.has(it));
-        let lacking = Vec::from_iter(lacking.map(<[u8]>::to_vec));
-        if !lacking.is_empty() {
-            return Ok(Step::Borrow(lacking));
-        }
-        let mut counts = BTreeMap::<Slot, u64>::new();
-        let new_id = |slot| {
-            let count = counts.entry(slot).and_modify(|it| *it += 1).or_insert(1);
-            let ((_, first), _) = self.parties.get(&slot)?.loan?;
-            (*count <= NEW_COLLECTIONS_MAX).then_some(first + *count)
-        };
-        let shares = self
-            .borrowed
-            .share_out(keys.writes(), new_id)
-            .ok_or(TOO_MUCH)?;
-        self.result = Some(Ran {
-            reply,
-            summary: keys.into_summary(),
-            publications: std::mem::take(&mut call.publications),
-            named: call.written.take_named(),
-            writes: WriteList::default(),
+        request: &mut Request<'a>,
+        args: Args<'a>,
+        id: Option<RequestId>,
+    ) -> Outcome<Option<Finding>> {
+        let (progress, count) = (&mut self.progress, u64::from(self.terms.new_ids));
+        let run = progress.run.take().unwrap_or_else(|| {
+            let loans =
+                (progress.parties.iter()).filter_map(|(&slot, it)| Some((slot, it.loan?.1 + 1)));
+            Arc::new(Run {
+                borrowed: progress.borrowed.clone().expect("it has begun"),
+                marks: progress.marks.clone(),
+                new_ids: loans
+                    .map(|(slot, first)| (slot, first..first + count))
+                    .collect(),
+                receipt: id.map(|it| (it.client.into(), it.seq)),
+                finding: Default::default(),
+            })
         });
-        Ok(Step::Prepare(shares))
+        self.deadline = request.clock.now + self.terms.patience;
+        match jobs::perform(request, Some(self.id.home), id, Task::Trade(&run, args)) {
+            Err(Stop::Held(_, Cause::Trading)) => {
+                request.session.job = None;
+                Ok(Some(run.take_finding().expect("it is held with a finding")))
+            }
+            outcome => {
+                progress.run = Some(run);
+                outcome.map(|()| None)
+            }
+        }
     }
 
-    fn send(&mut self, request: &mut Request, step: Step) -> Outcome {
-        let steps = match step {
-            Step::Borrow(keys) if keys.iter().any(|it| it.len() > KEY_BYTES_MAX) => {
-                return Err(too_large(request.host.log().value_bytes_max()));
-            }
-            Step::Borrow(keys) => self.borrowings(&keys),
-            // A read has found a key expired, and must write that.
-            Step::Prepare(shares) if !shares.is_empty() && !self.may_write => {
-                (self.may_write, self.failure) = (true, Some(None));
-                return Ok(());
-            }
-            Step::Prepare(shares) => self.preparations(request, shares),
-        };
-        self.awaited = steps.iter().map(|it| it.0).collect();
-        self.deadline = request.clock.now + self.patience;
-        let (trade, trades) = (self.id, &mut request.shared.trades);
-        trades
-            .loans
-            .prolong(trade, trade.home, self.deadline + self.patience);
-        (trades.outbox).extend(steps.into_iter().map(|(slot, step)| TradeMessage {
-            trade,
-            slot,
-            step,
-        }));
-        Ok(())
-    }
-
-    fn borrowings(&mut self, keys: &[Vec<u8>]) -> Vec<(Slot, TradeStep)> {
-        let mut wanted = BTreeMap::<Slot, WriteList>::new();
-        if !self.parties.contains_key(&self.id.home) {
-            wanted.insert(self.id.home, WriteList::default());
-        }
-        for (slot, key) in BTreeSet::from_iter(keys.iter().map(|it| self.borrowed.place_of(it))) {
-            wanted.entry(slot).or_default().push(Write::tombstone(&key));
-        }
+    fn borrow(&mut self, request: &mut Request, mut wanted: BTreeMap<Slot, Vec<Vec<u8>>>) {
         let slow = std::mem::take(&mut self.slow);
         if wanted.keys().any(|it| slow.contains(it)) {
             wanted.retain(|it, _| slow.contains(it));
         }
-        assert!(
-            !wanted.is_empty(),
-            "a view is held only for keys that it lacks"
-        );
-        let (may_write, life_ms) = (self.may_write, 2 * self.patience.as_millis() as u32);
-        let step = |(slot, keys): (Slot, WriteList)| {
-            let (round, keys) = (
-                self.parties.entry(slot).or_default().ask(),
-                keys.into_bytes().into(),
-            );
-            (
-                slot,
-                TradeStep::Borrow {
-                    round,
-                    keys,
-                    may_write,
-                    life_ms,
-                },
-            )
-        };
-        wanted.into_iter().map(step).collect()
+        for (slot, keys) in wanted {
+            self.progress.parties.entry(slot).or_default().wanted = keys.into();
+            self.ask(slot, request.clock.now, &mut request.shared.trades.outbox);
+        }
     }
 
-    fn preparations(
+    fn prepare(
         &mut self,
-        request: &Request,
-        mut shares: BTreeMap<Slot, WriteList>,
-    ) -> Vec<(Slot, TradeStep)> {
-        let (ran, home) = (self.result.as_mut().expect("it has run"), self.id.home);
-        ran.writes = shares.remove(&home).unwrap_or_default();
+        request: &mut Request,
+        mut ran: Box<Ran>,
+        mut shares: BTreeMap<Slot, VecDeque<WriteList>>,
+    ) {
+        let home = self.id.home;
+        // If the home's writes are too many for one record, it promises them like any participant.
+        let few = shares.extract_if(home..=home, |_, it| it.len() == 1).next();
+        let mut writes = few.and_then(|mut it| it.1.pop_front()).unwrap_or_default();
         if !shares.is_empty() {
-            ran.writes.push(Write {
+            writes.push(Write {
                 kind: Kind::Verdict,
                 value: &encode(&Vec::from_iter(shares.keys())),
                 ..Write::tombstone(&verdict_key(self.id))
@@ -389,93 +252,81 @@ impl Attempt {
             ran.summary.only_expiries = None;
         }
         // The home's own record shows that its locks have held. Without one, it votes like the others.
-        let voters = self
-            .parties
-            .iter_mut()
-            .filter(|it| *it.0 != home || ran.writes.bytes() == 0);
-        let stamp = request.standing.stamp;
-        let step = |(&slot, party): (&Slot, &mut Party)| {
-            party.ask();
-            let (loan, heard_at) = party.loan.expect("every party has lent");
-            let named = party.keys.iter().filter(|it| ran.named.has(it));
-            let named = WriteList::from_iter(named.map(|it| Write::tombstone(it)));
-            let step = TradeStep::Prepare {
-                loan,
-                writes: shares.remove(&slot).unwrap_or_default().into_bytes().into(),
-                named: named.into_bytes().into(),
-                writer: stamp.writer,
-                overdue_ns: (stamp.until <= request.clock.now)
-                    .then(|| heard_at.0.saturating_sub(stamp.until.0)),
-                only_removes: ran.summary.only_removes,
-                age_ns: request.clock.now.0 - sent_by(request).0,
-            };
-            (slot, step)
-        };
-        voters.map(step).collect()
+        let must_vote =
+            |slot: &Slot| *slot != home || writes.bytes() == 0 || shares.contains_key(slot);
+        let voters = Vec::from_iter(self.progress.parties.keys().copied().filter(must_vote));
+        let progress = &mut self.progress;
+        (progress.result, progress.borrowed) = (Some((ran, writes)), None);
+        progress.bytes = shares.values().flatten().map(WriteList::bytes).sum();
+        for (slot, parts) in shares {
+            progress.parties.entry(slot).or_default().unsent = parts;
+        }
+        for slot in voters {
+            self.ask(slot, request.clock.now, &mut request.shared.trades.outbox);
+        }
     }
 
-    /// Runs the request with the trade's result in place of its commands. None if that is out of date.
+    /// Runs the request with the trade's result in place of its commands. None if the attempt has failed.
     fn conclude(&mut self, request: &mut Request, id: Option<RequestId>) -> Option<Outcome> {
-        let (ran, home) = (self.result.as_ref()?, self.id.home);
-        let (loan, _) = self.parties[&home].loan?;
-        let loans = &request.shared.trades.loans;
-        if ran.writes.bytes() > 0 && !loans.has_held(self.id, home, loan, request.host.log()) {
+        let (trade, home, now) = (self.id, self.id.home, request.clock.now);
+        let (claim, progress) = (self.claim(home, now), &mut self.progress);
+        let (ran, writes) = progress.result.as_mut().expect("it has run");
+        let loan = progress.parties[&home].loan.expect("every party has lent");
+        let (host, shared) = (&mut *request.host, &mut *request.shared);
+        if writes.bytes() > 0 && !shared.trades.loans.has_held(trade, home, loan, host.log()) {
+            progress.failure = Some(None);
+            return None;
+        } else if lender::is_late(
+            (trade, home),
+            claim,
+            |it| ran.named.has(it),
+            now,
+            host,
+            shared,
+        ) {
+            progress.failure = Some(Some(LATE.into()));
             return None;
         }
-        let (mut is_adopted, sent_by) = (false, sent_by(request));
-        request.host.log().locks.running = Some(self.id);
+        // Each key has met the rule on late writes as of when it was locked.
+        (request.standing.stamp.until, request.standing.number) = (Time::NEVER, 0);
+        let mut is_adopted = false;
+        request.host.log().locks.running = Some(trade);
         let outcome = request.on_slot(Some(home), |call| {
             receipts::run_once(call, id, |call| {
                 is_adopted = true;
-                call.keys.adopt(&ran.summary, ran.writes.iter());
-                call.written.note_sent_by(sent_by);
+                call.keys.adopt(&ran.summary, writes.iter());
+                call.written.note_sent_by(self.sent_by);
                 call.written.adopt_named(&ran.named);
                 call.publications.clone_from(&ran.publications);
-                call.reply.encoded(&ran.reply);
+                if id.is_some() {
+                    (call.reply).encoded(ran.in_receipt.as_ref().map_or(&ran.reply[..], |it| it));
+                }
                 Ok(())
             })
         });
-        request.host.log().locks.running = None;
+        let (log, trades) = (request.host.log(), &mut request.shared.trades);
+        log.locks.running = None;
         if is_adopted && outcome.is_ok() {
+            request.reply.rewind(0);
+            request.reply.adopt(std::mem::take(&mut ran.reply));
             // Other slots have gone on from the instant of its run, so no read may come before it any more.
-            request.host.log().note_expiry_seen(0);
-            // The verdict now speaks for it, and the home has only a loan to end.
-            self.parties.retain(|&slot, _| slot == home);
+            (writes.bytes() > 0).then(|| log.note_expiry_seen(0));
+            trades.loans.end(trade, home, log);
+            trades.note_freed(home);
+            trades.counts.finished += 1;
+            // The verdict now speaks for it.
+            progress.parties.clear();
         }
         Some(outcome)
     }
 
-    fn begin_again(&mut self, request: &mut Request, order: &Order) {
+    fn begin_again(&mut self, request: &mut Request) {
         self.abort(&mut request.shared.trades.outbox);
+        request.shared.trades.counts.repeated += 1;
+        self.terms.patience *= 2;
         *self = Attempt {
-            may_write: self.may_write,
-            patience: PATIENCE_MAX.min(2 * self.patience).max(self.patience),
-            slow: std::mem::take(&mut self.awaited),
-            ..Attempt::begin(request, order, self.id.began_ms)
+            slow: std::mem::take(&mut self.progress.awaited),
+            ..Attempt::begin(request, self.id.home, self.id.began_ms, self.terms)
         };
-    }
-
-    fn abort(&self, out: &mut Vec<TradeMessage>) {
-        let (trade, step) = (self.id, || TradeStep::Abort);
-        out.extend(self.parties.keys().map(|&slot| TradeMessage {
-            trade,
-            slot,
-            step: step(),
-        }));
-    }
-}
-
-/// What a run has shown to be next.
-enum Step {
-    /// The keys are as the view knows them.
-    Borrow(Vec<Vec<u8>>),
-    Prepare(BTreeMap<Slot, WriteList>),
-}
-
-impl Party {
-    /// Returns the number of the new round.
-    fn ask(&mut self) -> u32 {
-        self.round += 1;
-        self.round
     }
 }

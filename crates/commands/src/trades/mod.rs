@@ -15,26 +15,35 @@
 //! |---|---|
 //! | `order` | the arguments of `ACROSS` |
 //! | `home` | steps 1, 2 and 4, which are the request's: start here |
+//! | `attempt` | the home's messages to the participants |
+//! | `run` | step 2, which is a job if it takes long |
 //! | `lender` | the participant's side of steps 1 and 3 |
 //! | `settling` | step 5 on both sides, which any later owner carries on |
 
+mod attempt;
 mod home;
 mod lender;
 mod order;
+mod run;
 mod settling;
 
 pub use home::{across, run};
+pub use order::has_script;
+pub use run::Run;
 
 use crate::host::{Access, Host};
+use crate::outcome::Stop;
 use crate::pubsub::Peers;
 use crate::shared::Shared;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::message::ToNode;
-use scatterback_protocol::trade::{TradeMessage, TradeStep};
+use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
 use scatterback_protocol::{LogId, Seq, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// After this long without an answer, a home tries anew, and whoever waits for an outcome asks again.
+const PATIENCE: Duration = Duration::from_millis(20);
 /// A message that cannot be dealt with for this long is dropped. Its sender has given up by then.
 const PARKED_MAX: Duration = Duration::from_secs(1);
 /// Every wait for an answer is longer by this much for each key or slot that has to answer.
@@ -43,15 +52,16 @@ const TIME_FOR_EACH: Duration = Duration::from_micros(40);
 const POLL: Duration = Duration::from_millis(5);
 /// Messages, and the entries in one, go together up to about this size.
 const BATCH_BYTES: usize = 256 << 10;
+/// A turn deals with so many small messages, which takes about a millisecond.
+const MESSAGES_A_TURN: usize = 256;
 
 /// All that one node keeps in memory about trades.
 #[derive(Default)]
 pub struct Trades {
-    attempts: home::Attempts,
+    attempts: attempt::Attempts,
     loans: lender::Loans,
     doubts: settling::Doubts,
-    /// Each with the time at which it is dropped.
-    inbox: Vec<(TradeMessage, Time)>,
+    inbox: Vec<Heard>,
     gated: Vec<Gated>,
     /// Each is for the owner of its destination, which may be this node.
     pub outbox: Vec<TradeMessage>,
@@ -59,6 +69,28 @@ pub struct Trades {
     pub(crate) waiters: BTreeSet<(Slot, ClientId)>,
     /// Their front requests are to be run again.
     pub woken: Vec<ClientId>,
+    /// Ordinary requests get a turn in these slots before the next trade, or trades could keep a key for ever.
+    yielded: BTreeSet<Slot>,
+    /// Keys have come free since the last poll began.
+    has_freed: bool,
+    map_version: u64,
+    pub counts: Counts,
+}
+
+/// For a node's metrics.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    /// The trades that it has run as their home.
+    pub finished: u64,
+    /// How often one has had to begin again.
+    pub repeated: u64,
+}
+
+struct Heard {
+    message: TradeMessage,
+    at: Time,
+    /// Its place among the clients that have hung up, from the turn in which it came.
+    number: Option<u64>,
 }
 
 /// A message that shows what is in the log, and so waits as a reply to a client does.
@@ -71,20 +103,31 @@ struct Gated {
 }
 
 impl Trades {
-    pub fn hear(&mut self, messages: Vec<TradeMessage>, now: Time) {
-        (self.inbox).extend(messages.into_iter().map(|it| (it, now + PARKED_MAX)));
+    pub fn hear(&mut self, messages: impl IntoIterator<Item = TradeMessage>, at: Time) {
+        for message in messages {
+            match message.step {
+                TradeStep::Hold(ms) => {
+                    (self.loans).prolong(message.trade, at + Duration::from_millis(ms.into()))
+                }
+                _ => self.inbox.push(Heard {
+                    message,
+                    at,
+                    number: None,
+                }),
+            }
+        }
     }
 
-    /// Sends all that is for one master together. Returns whether anything was for this one.
+    /// Sends all that is for one master together. Returns whether this one has to be polled again at once.
     pub fn tell(&mut self, peers: &mut Peers) -> bool {
         let (mut batches, had) = (BTreeMap::<_, (Vec<_>, usize)>::new(), self.inbox.len());
-        for message in self.outbox.drain(..) {
+        for message in std::mem::take(&mut self.outbox) {
             let assignment = peers.map.assignment_of(message.destination());
             let Some(owner) = assignment.and_then(|it| peers.map.owner(it)) else {
                 continue;
             };
             if owner.id == peers.myself.id {
-                self.inbox.push((message, peers.now + PARKED_MAX));
+                self.hear([message], peers.now);
                 continue;
             }
             let to = owner.profile.peer_addr;
@@ -97,7 +140,16 @@ impl Trades {
         for (to, (batch, _)) in batches.into_iter().filter(|it| it.1.1 > 0) {
             peers.out.send(to, ToNode::Trade(batch));
         }
-        self.inbox.len() > had
+        self.inbox.len() > had || self.has_freed
+    }
+
+    fn note_freed(&mut self, slot: Slot) {
+        let all = (slot, ClientId(0))..=(slot, ClientId(usize::MAX));
+        for (slot, client) in self.waiters.extract_if(all, |_| true) {
+            self.woken.push(client);
+            self.yielded.insert(slot);
+        }
+        self.has_freed = true;
     }
 
     /// Whether the slot has a promise from before that time. Its trade may have been answered by then.
@@ -126,50 +178,60 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
     let trades = &mut shared.trades;
     let is_idle = trades.inbox.is_empty()
         && trades.gated.is_empty()
-        && trades.attempts.is_empty()
+        && trades.attempts.0.is_empty()
         && trades.loans.is_empty()
         && trades.doubts.is_empty();
     if is_idle && !host.log().has_trades() {
         trades.waiters.clear();
+        trades.has_freed = false;
         return Time::NEVER;
     }
-    trades.loans.expire(now, host);
+    let version = host.map().map_or(trades.map_version, |it| it.version);
+    let is_map_new = std::mem::replace(&mut trades.map_version, version) != version;
+    let is_over = |trade, host: &dyn Host| is_map_new && has_lost_its_home(trade, host);
+    trades.loans.expire(now, host, is_over);
+    if is_map_new {
+        trades.doubts.ask_anew();
+    }
     let mut inbox = std::mem::take(&mut trades.inbox);
+    let is_borrow = |it: &Heard| matches!(it.message.step, TradeStep::Borrow(_));
     // What frees keys goes first, and then the oldest borrower.
-    inbox.sort_by_key(|(it, _)| (matches!(it.step, TradeStep::Borrow { .. }), it.trade));
-    let aborts = inbox.iter().filter(|(it, _)| it.step == TradeStep::Abort);
-    let aborted = BTreeSet::from_iter(aborts.map(|(it, _)| (it.trade, it.slot)));
-    let mut yielded = BTreeSet::new();
-    inbox.retain(|(message @ TradeMessage { slot, step, .. }, until)| {
-        if now >= *until || *step != TradeStep::Abort && aborted.contains(&(message.trade, *slot)) {
+    inbox.sort_by_key(|it| is_borrow(it).then_some(it.message.trade));
+    let aborts = inbox
+        .iter()
+        .filter(|it| it.message.step == TradeStep::Abort);
+    let aborted = BTreeSet::from_iter(aborts.map(|it| (it.message.trade, it.message.slot)));
+    let mut count = 0;
+    inbox.retain_mut(|heard| {
+        let TradeMessage { trade, slot, .. } = heard.message;
+        (heard.number).get_or_insert_with(|| shared.departed.number_at(now));
+        let is_void = match heard.message.step {
+            TradeStep::Borrow(_) | TradeStep::Prepare(_) => {
+                aborted.contains(&(trade, slot)) || is_over(trade, host)
+            }
+            _ => false,
+        };
+        if is_void || now >= heard.at + PARKED_MAX {
             return false;
-        } else if matches!(step, TradeStep::Borrow { .. }) && yielded.contains(slot) {
+        } else if count >= MESSAGES_A_TURN
+            || is_borrow(heard) && shared.trades.yielded.contains(&slot)
+        {
             return true;
         }
-        let is_done = handle(message, now, host, shared).is_some();
-        // Ordinary requests get a turn between two trades, or those could keep a key from them for ever.
-        if is_done
-            && matches!(
-                step,
-                TradeStep::Prepare { .. } | TradeStep::Commit | TradeStep::Abort
-            )
-        {
-            let (trades, all) = (
-                &mut shared.trades,
-                (*slot, ClientId(0))..=(*slot, ClientId(usize::MAX)),
-            );
-            for (slot, client) in trades.waiters.extract_if(all, |_| true) {
-                trades.woken.push(client);
-                yielded.insert(slot);
-            }
+        let sent = shared.trades.outbox.len();
+        if handle(heard, now, host, shared).is_none() {
+            return true;
         }
-        !is_done
+        let both = shared.trades.outbox[sent..].iter().chain([&heard.message]);
+        count += 1 + both.map(TradeMessage::bytes).sum::<usize>() * MESSAGES_A_TURN / BATCH_BYTES;
+        if let TradeStep::Prepare(_) | TradeStep::Commit | TradeStep::Abort = heard.message.step {
+            shared.trades.note_freed(slot);
+        }
+        false
     });
     let trades = &mut shared.trades;
-    trades.inbox = inbox;
-    trades
-        .attempts
-        .poll(now, &mut trades.outbox, &mut trades.woken);
+    (trades.inbox, trades.has_freed) = (inbox, false);
+    (trades.attempts).poll(now, is_map_new, &mut trades.outbox, &mut trades.woken);
     trades.doubts.poll(now, host, &mut trades.outbox);
     trades.gated.retain(|it| it.log == own_log(host));
     let is_safe = |it: &mut Gated| {
@@ -180,12 +242,19 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
         is_confirmed && host.log().is_saved(it.shown)
     };
     (trades.outbox).extend(trades.gated.extract_if(.., is_safe).map(|it| it.message));
-    if yielded.is_empty() { now + POLL } else { now }
+    let has_more = !std::mem::take(&mut trades.yielded).is_empty() || count >= MESSAGES_A_TURN;
+    if has_more { now } else { now + POLL }
+}
+
+/// Such a trade can no longer be decided.
+fn has_lost_its_home(trade: TradeId, host: &dyn Host) -> bool {
+    let owner = (host.map()).and_then(|map| map.owner(map.assignment_of(trade.home)?));
+    owner.is_none_or(|it| it.log != trade.log)
 }
 
 /// None if the message has to wait.
 fn handle(
-    message: &TradeMessage,
+    heard @ Heard { message, .. }: &Heard,
     now: Time,
     host: &mut dyn Host,
     shared: &mut Shared,
@@ -193,8 +262,9 @@ fn handle(
     let (trades, slot) = (&mut shared.trades, message.destination());
     let answer = |step| TradeMessage { step, ..*message };
     let final_above = match (&message.step, host.access(slot)) {
-        (TradeStep::Lent { .. } | TradeStep::Yes | TradeStep::No(_), _) => {
-            trades.woken.extend(trades.attempts.hear(message, now));
+        (TradeStep::Lent { .. } | TradeStep::Yes(_) | TradeStep::No(_), _) => {
+            let limits = (now, shared.config.jobs.limits.bytes);
+            (trades.woken).extend(trades.attempts.hear(message, limits, &mut trades.outbox));
             return Some(());
         }
         (TradeStep::Done, _) => {
@@ -203,7 +273,7 @@ fn handle(
         }
         (_, Access::Open) => None,
         (_, Access::Restoring { final_above, .. }) => Some(final_above),
-        (TradeStep::Borrow { .. }, Access::Unavailable(why)) => {
+        (TradeStep::Borrow(_), Access::Unavailable(why)) => {
             trades
                 .outbox
                 .push(answer(TradeStep::No(Some(format!("UNAVAILABLE {why}")))));
@@ -212,12 +282,16 @@ fn handle(
         // The sender may have a newer map.
         _ => return None,
     };
-    match message.step {
-        TradeStep::Borrow { .. } => lender::lend(message, final_above, now, host, shared),
-        TradeStep::Prepare { .. } => lender::prepare(message, final_above, now, host, shared),
-        TradeStep::Ask => settling::answer(message, final_above, host, trades),
-        _ => settling::apply(message, final_above, host, shared),
+    let is_done = match &message.step {
+        TradeStep::Borrow(it) => lender::lend(heard, it, final_above, now, host, shared),
+        TradeStep::Prepare(it) => lender::prepare(heard, it, final_above, now, host, shared),
+        TradeStep::Ask => return settling::answer(message, final_above, host, trades),
+        _ => return settling::apply(message, final_above, host, shared),
+    };
+    if let Err(Stop::Refused(why)) = &is_done {
+        (shared.trades.outbox).push(answer(TradeStep::No(Some(why.to_string()))));
     }
+    is_done.unwrap_or(true).then_some(())
 }
 
 fn own_log(host: &dyn Host) -> LogId {

@@ -1,11 +1,13 @@
 //! `ACROSS home-slot [WATCHED key token ...] CALL command ... | EXEC [count command ...] ...`
 
 use crate::arguments::{Args, Keyword, integer};
-use crate::outcome::{Outcome, SYNTAX, refused};
+use crate::outcome::{Outcome, SYNTAX, Stop, refused};
 use crate::request::Call;
 use crate::table::Command;
 use crate::users::Role;
+use crate::written::Overwrites;
 use scatterback_protocol::Slot;
+use std::collections::BTreeSet;
 
 /// What a trade is to do.
 pub struct Order<'a> {
@@ -14,6 +16,11 @@ pub struct Order<'a> {
     pub watched: Vec<(&'a [u8], u64)>,
     commands: Vec<(&'static Command, Args<'a>)>,
     is_transaction: bool,
+}
+
+pub fn has_script(args: Args) -> bool {
+    Order::parse(args, Some(Role::Admin))
+        .is_ok_and(|it| it.commands.iter().any(|it| it.0.is_script()))
 }
 
 impl<'a> Order<'a> {
@@ -66,6 +73,13 @@ impl<'a> Order<'a> {
         self.commands.iter().any(|it| it.0.writes)
     }
 
+    /// False if it only replaces keys, or asks whether they exist.
+    pub fn needs_strings(&self) -> bool {
+        !self.commands.iter().all(|&(command, args)| {
+            Overwrites::of(command, args).is_some() || command.name().as_str() == "exists"
+        })
+    }
+
     /// Writes the whole reply. `mark_of` gives a watched key's mark as it is now.
     pub fn run(&self, call: &mut Call<'a, '_>, mark_of: impl Fn(&[u8]) -> Option<u64>) -> Outcome {
         for &(key, token) in &self.watched {
@@ -78,6 +92,26 @@ impl<'a> Order<'a> {
         if self.is_transaction {
             call.reply.array(self.commands.len());
         }
-        (self.commands.iter()).try_for_each(|&(command, args)| call.run(command, args))
+        // The commands behind one that is held still run, so that the pages that they lack are borrowed together.
+        let mut hold = Ok(());
+        // One that was held may have left its collections half changed.
+        let mut spoiled = BTreeSet::new();
+        for &(command, args) in &self.commands {
+            let is_spoiled =
+                || command.is_script() || command.keys_in(args).any(|it| spoiled.contains(it));
+            if hold.is_err() && is_spoiled() {
+                continue;
+            }
+            match call.run(command, args) {
+                Ok(()) => {}
+                held @ Err(Stop::Held(..)) if !command.is_script() => {
+                    spoiled.extend(command.keys_in(args));
+                    hold = held
+                }
+                Err(stop) if stop.is_too_much() => return Err(stop),
+                stop => return hold.and(stop),
+            }
+        }
+        hold
     }
 }

@@ -1,7 +1,7 @@
 //! Brings a trade's outcome to its participants. All of it goes by what is in the log, so whoever owns a slot
 //! carries on with its promises and verdicts.
 
-use super::{TIME_FOR_EACH, Trades};
+use super::{PATIENCE, TIME_FOR_EACH, Trades};
 use crate::commit::{announce, settled};
 use crate::host::{Access, Host, Writes};
 use crate::shared::Shared;
@@ -12,10 +12,6 @@ use scatterback_protocol::message::{decode, encode};
 use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
 use scatterback_protocol::{Seq, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
-
-/// After this long without an answer, a participant asks and a home tells again.
-const PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Doubts {
@@ -37,6 +33,11 @@ impl Doubts {
 
     pub fn add(&mut self, slot: Slot, commit: u64, now: Time, ask_at: Time) {
         self.promises.insert((slot, commit), (now, ask_at));
+    }
+
+    /// A home may have been replaced, and its heir can say at once what has become of its trades.
+    pub fn ask_anew(&mut self) {
+        self.promises.values_mut().for_each(|it| it.1 = Time(0));
     }
 
     pub fn has_any(&self, slot: Slot, before: Time) -> bool {
@@ -64,7 +65,7 @@ impl Doubts {
                     step: TradeStep::Ask,
                 };
                 out.extend(promised_to(host.log(), slot, commit).map(ask));
-                due = now + PAUSE;
+                due = now + PATIENCE;
             }
             self.promises.insert(place, (since, due));
         }
@@ -93,7 +94,7 @@ impl Doubts {
                     // If the log has no room for this now, it is tried again.
                     _ = host.log().append_removal(home, &[Write::tombstone(&key)]);
                 }
-                due = now + PAUSE + TIME_FOR_EACH * left.len() as u32;
+                due = now + PATIENCE + TIME_FOR_EACH * left.len() as u32;
             }
             self.verdicts.insert(key, (left, due));
         }

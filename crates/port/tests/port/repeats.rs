@@ -118,7 +118,7 @@ fn a_write_that_follows_a_refused_one_is_refused_too() {
     assert_eq!(forward(&mut rig, 3, stamp, "INCR k"), ":2");
 }
 
-/// A part in another slot has run, so the proxy finishes this one for a client that has given up, and has
+/// A part in another slot has run, so a proxy of release 0.3 finishes this one for a client that has given up, and has
 /// written `newer` since. Returns the part's reply, and that of the `read`.
 fn finish_after(newer: &str, part: &str, read: &str) -> String {
     let mut rig = rig();
@@ -180,12 +180,4 @@ fn nor_does_it_change_a_key_that_has_been_overwritten() {
     ] {
         assert_eq!(finish_after(newer, part, read), expected, "{part}");
     }
-}
-
-#[test]
-#[should_panic(expected = "the older push has run last")]
-fn known_bug_the_rest_of_a_split_transaction_pushes_after_a_newer_push() {
-    let list = finish_after("RPUSH k new", "RPUSH k old", "LRANGE k 0 -1");
-    assert!(list.contains("*2"), "{list}");
-    assert!(list.ends_with("new"), "the older push has run last");
 }

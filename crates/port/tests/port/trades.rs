@@ -1,10 +1,15 @@
 //! `ACROSS`, on one node that owns all the slots.
 
-use crate::rig::{Rig, START_MS, encode};
+use crate::late::{self, expiring_stamp, forward};
+use crate::rig::{Rig, START_MS, catching, encode};
 use crate::torn::check;
 use fastrand::Rng;
 use scatterback_format::entry::Encoded;
 use scatterback_log::{Kind, entries};
+use scatterback_probes::Mutant;
+use scatterback_protocol::late::Stamp;
+use scatterback_protocol::machine::{ClientId, ClientPort};
+use std::time::Duration;
 
 /// `K` is a key of the type, `V` an item, and `V+` and `P+` many items or pairs of a number and an item.
 const COMMANDS: [&str; 4] = [
@@ -106,4 +111,108 @@ fn a_promised_key_is_withheld_if_its_verdict_may_have_been_given_up() {
         heir.wait_ms(5);
         assert!(heir.ask("PING").starts_with(reply));
     }
+}
+
+/// Its home is the slot of `a`.
+const PUSHES: &str = "ACROSS 15495 EXEC 3 RPUSH a trade 3 RPUSH b trade 2 GET c";
+
+#[test]
+fn a_trade_is_late_if_another_has_since_written_a_key_that_it_writes_in_any_slot() {
+    catching(&[Mutant::RunLateWrites], |_| {
+        for (newer, is_late) in [
+            ("RPUSH a new", true),
+            ("RPUSH b new", true),
+            ("DEL b", true),
+            ("ACROSS 0 CALL DEL b d", true),
+            ("SET c new", false),
+            ("SET {b}2 new", false),
+        ] {
+            let rig = &mut late::rig();
+            let stamp = expiring_stamp(rig);
+            rig.ask(newer);
+            rig.wait_ms(1);
+            let reply = forward(rig, 1, stamp, PUSHES);
+            assert_eq!(reply.starts_with("-LATE"), is_late, "{newer}: {reply}");
+            let found = rig.ask("LRANGE a 0 -1;LRANGE b 0 -1");
+            assert_eq!(found.matches("trade").count(), if is_late { 0 } else { 2 });
+        }
+    });
+}
+
+#[test]
+fn a_trade_is_late_if_an_earlier_owner_may_have_written_and_makes_older_writes_late() {
+    let rig = &mut late::rig();
+    let stamp = expiring_stamp(rig);
+    rig.ask("ACROSS 0 CALL MSET d 1 e 1");
+    assert!(forward(rig, 1, stamp, "SET d old").starts_with("-LATE"));
+    rig.host.inherited_until = rig.clock.now;
+    assert!(forward(rig, 2, stamp, PUSHES).starts_with("-LATE"));
+}
+
+#[test]
+fn keys_are_kept_for_the_repeat_of_a_trade_and_against_a_trade() {
+    for (repeated, later, order) in [
+        (PUSHES, "RPUSH b plain", "$5 trade $5 plain"),
+        ("RPUSH b plain", PUSHES, "$5 plain $5 trade"),
+    ] {
+        let rig = &mut late::rig();
+        let stamp = Stamp {
+            waited: Duration::from_millis(30),
+            ..expiring_stamp(rig)
+        };
+        rig.ask("DEL b");
+        assert!(forward(rig, 1, stamp, repeated).starts_with("-LATE"));
+        let until = expiring_stamp(rig).until;
+        assert_eq!(ask(rig, 2, later), "");
+        assert!(!forward(rig, 1, Stamp { until, ..stamp }, repeated).starts_with('-'));
+        rig.wait_ms(5);
+        rig.save();
+        assert_eq!(rig.ask("LRANGE b 0 -1"), format!("*2 {order}"));
+    }
+}
+
+#[test]
+fn a_trade_overtakes_no_write_of_a_client_that_has_hung_up() {
+    catching(&[Mutant::OvertakeDeparted], |_| {
+        let rig = &mut late::rig();
+        let left = "INCR c\r\n".repeat(3000) + "RPUSH b left\r\n";
+        rig.clients.receive(ClientId(1), left.as_bytes());
+        rig.hang_up(1, 0, true);
+        rig.clients.end_input(ClientId(1));
+        let early = ask(rig, 2, PUSHES);
+        rig.wait_ms(5);
+        rig.save();
+        assert_eq!(early + &rig.read(2), "*3 :1 :2 $4 3000");
+        assert_eq!(rig.ask("LRANGE b 0 -1"), "*2 $4 left $5 trade");
+    });
+}
+
+#[test]
+fn a_trade_may_be_far_larger_than_a_segment_or_a_turn() {
+    let mut config = scatterback_commands::Config::default();
+    config.jobs.limits.time *= 60;
+    let rig = &mut Rig::with(config);
+    let fill = "for i = 1, 60000 do redis.call('ZADD', 'a', i, string.rep('x', 99) .. i) end";
+    assert_eq!(rig.ask(&format!("EVAL \"{fill}\" 1 a")), "$-1");
+    let all = rig.ask("ZRANGE a 0 -1");
+    for (command, reply) in [
+        ("RENAME a b", "+OK"),
+        ("COPY b a", ":1"),
+        ("ZINTERSTORE c 2 a b", ":60000"),
+    ] {
+        assert_eq!(ask(rig, 0, &format!("ACROSS 15495 CALL {command}")), reply);
+    }
+    assert!(rig.ask("ZRANGE c 0 -1") == all);
+    let popping = format!("ONCE me 1 0 {START_MS} ACROSS 0 EXEC 4 ZRANGE c 0 -1 3 DEL b c");
+    assert!([(); 2].map(|()| ask(rig, 0, &popping)) == [(); 2].map(|()| format!("*2 {all} :2")));
+    let long = "y".repeat(3 * rig.host.log.value_bytes_max());
+    assert_eq!(
+        ask(rig, 0, &format!("ACROSS 0 CALL MSET d {long} e 1")),
+        "+OK"
+    );
+    assert_eq!(ask(rig, 0, "ACROSS 0 CALL RENAME d e"), "+OK");
+    assert!(rig.ask("GET e").ends_with(&long));
+    let keys = String::from_iter((0..6000).map(|it| format!(" k{it}")));
+    assert_eq!(ask(rig, 0, &format!("ACROSS 0 CALL MSET{keys}")), "+OK");
+    assert_eq!(ask(rig, 0, &format!("ACROSS 0 CALL DEL{keys}")), ":3000");
 }

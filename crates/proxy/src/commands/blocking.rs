@@ -66,9 +66,7 @@ impl Blocking {
         let _blocked = cluster.counters.blocked.raise();
         let mut cancelled = pin!(cancelled);
         let end = Instant::now() + self.wait().unwrap_or_default();
-        if self.entry.keys == Keys::Streams {
-            self.pin_stream_ends(cluster, origin).await?;
-        }
+        self.pin_stream_ends(cluster, origin).await?;
         loop {
             let arrived = Instant::now();
             let (origin, slice_end) = (Origin { arrived, ..origin }, end.min(arrived + SLICE));
@@ -160,7 +158,7 @@ impl Blocking {
         })
     }
 
-    fn waiting_for(&self, wait: Duration) -> Command {
+    pub fn waiting_for(&self, wait: Duration) -> Command {
         let ms = wait.as_micros().div_ceil(1000);
         let timeout = match self.entry.timeout {
             Some(Timeout::BlockOptionMs) => ms.to_string(),
@@ -175,7 +173,14 @@ impl Blocking {
 
     /// Replaces each `$` by the id that it stands for now. Sent again as it is, it would skip the
     /// entries that were added in between.
-    async fn pin_stream_ends(&mut self, cluster: &Cluster, origin: Origin) -> Result<(), Error> {
+    pub async fn pin_stream_ends(
+        &mut self,
+        cluster: &Cluster,
+        origin: Origin,
+    ) -> Result<(), Error> {
+        if self.entry.keys != Keys::Streams {
+            return Ok(());
+        }
         let words: Vec<_> = self.words.iter().map(Vec::as_slice).collect();
         let keys: Vec<_> = Keys::Streams.positions_in(&words).collect();
         for &key in &keys {
@@ -187,7 +192,7 @@ impl Blocking {
                 .arg("-")
                 .arg("COUNT")
                 .number(1);
-            let reply = Request::new(self.slot, Kind::Read, &last)
+            let reply = Request::new(Slot::of(&self.words[key]), Kind::Read, &last)
                 .run(cluster, origin)
                 .await?;
             let first_item = |reply| frames::items(reply)?.next();

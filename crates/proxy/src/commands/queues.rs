@@ -1,32 +1,32 @@
-//! Pops and moves of lists whose keys are in several slots. Job queues that were written for a
-//! lone server use them.
+//! Blocking commands whose keys are in several slots. Job queues that were written for a lone server use them.
 
 use super::blocking::Blocking;
-use super::transit::{Steps, Transit};
+use super::plan::attempts_across;
 use crate::clients::Client;
 use crate::cluster::Cluster;
-use crate::pipeline::Pipeline;
-use crate::replies::{self, mistake, unexpected, unless_error};
-use crate::request::{Kind, Origin, Request};
+use crate::replies::{self, unexpected, unless_error};
+use crate::request::{Attempts, Kind, Origin, Request};
 use foldhash::HashMap;
 use futures_util::future::{select_all, try_join_all};
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
 use scatterback_protocol::late::GRACE;
 use scatterback_resp::frames;
+use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 use tokio::sync::Mutex;
-use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// A client that waits for several lists takes a connection to a node for each.
 pub const LISTS_MAX: usize = 64;
 /// A blocking command whose client has hung up still takes an element that it can get within this time.
 const LAST_CHANCE: Duration = Duration::from_millis(250);
+/// A command for which no node can wait is tried this often.
+const POLL: Duration = Duration::from_millis(50);
 
 /// The reply, or None if the client hung up first and nothing was popped.
 type Popped = Result<Option<Vec<u8>>, Error>;
@@ -57,7 +57,8 @@ pub async fn pop_first(
         };
         if let Some(key) = filled {
             let pop = Command::write(if is_left { "LPOP" } else { "RPOP" }, key);
-            let element = write(key, &pop, cluster, origin, has_left).await?;
+            let pop = Request::new(Slot::of(key), Kind::Write, &pop);
+            let element = send(&pop, pop.attempts(cluster, origin), has_left).await?;
             if let Some(element) = frames::string(&element) {
                 return Ok(Some(replies::build(false, |it| it.bulks(&[key, element]))));
             }
@@ -137,205 +138,63 @@ impl Lines {
     }
 }
 
-/// `LMOVE` and its kin, with `--split-writes`. Its steps are in [`transit`](super::transit).
-///
-/// A task of its own makes them, so that the element ends in a list even if the client has gone.
-pub fn move_element(
+/// Any other blocking command. It is run across slots, where it does not block, until it finds something.
+pub async fn block_across(
     entry: &'static Entry,
     args: Args<'_>,
-    (cluster, lines): (Rc<Cluster>, &Lines),
-    pipeline: Rc<Pipeline>,
-    origin: Origin,
-) -> Result<impl Future<Output = Popped> + use<>, Error> {
-    let end = |word: &[u8]| {
-        let mut ends = ["LEFT", "RIGHT"].into_iter();
-        let end = ends.find(|it| word.eq_ignore_ascii_case(it.as_bytes()));
-        end.ok_or_else(|| mistake("ERR syntax error"))
-    };
-    let (from, to) = match args {
-        [_, _, _, from, to, ..] => (end(from)?, end(to)?),
-        _ => ("RIGHT", "LEFT"),
-    };
-    let blocking = entry.timeout.map(|_| {
-        stay_in_place(args[1], args[args.len() - 1]).map(|wait| (wait, lines.of(args[1])))
-    });
-    let blocking = blocking.transpose()?;
-    let job = Move {
-        source: (args[1].to_vec(), from),
-        destination: (args[2].to_vec(), to),
-        blocks: blocking.is_some(),
-        cluster,
-        client: pipeline.host.output.client().clone(),
-    };
-    let task = spawn_local(async move {
-        // Its writes are cleared only for as long as that lives.
-        let _pipeline = pipeline;
-        match blocking {
-            Some((wait, line)) => job.run_when_filled(wait, &line, origin).await,
-            None => (job.run(origin).await).map(|moved| {
-                moved.or_else(|| Some(replies::build(origin.caller.resp3, |it| it.null())))
-            }),
+    (cluster, lines): (&Cluster, &Lines),
+    client: &Client,
+    mut origin: Origin,
+) -> Popped {
+    let source = entry.keys_in(args).next().ok_or_else(unexpected)?;
+    let home = Slot::of(source);
+    let mut blocking = Blocking::new(entry, home, args).ok_or_else(unexpected)?;
+    blocking.pin_stream_ends(cluster, origin).await?;
+    let end = Instant::now() + blocking.wait().unwrap_or_default();
+    let command = Command::across(home, &[], &[blocking.waiting_for(POLL)], false);
+    let request = Request::new(home, Kind::of(entry.writes), &command);
+    loop {
+        let attempts = attempts_across(&request, cluster, origin);
+        let reply = send(&request, attempts, await_departure(client, origin)).await?;
+        if reply.is_empty() || !frames::is_nil(&reply) {
+            return Ok(Some(reply).filter(|it| !it.is_empty()));
         }
-    });
-    Ok(async { (task.await).map_err(|_| Error::Unknown("the proxy is stopping".into()))? })
-}
-
-struct Move {
-    /// Each with its end.
-    source: (Vec<u8>, &'static str),
-    destination: (Vec<u8>, &'static str),
-    blocks: bool,
-    cluster: Rc<Cluster>,
-    /// A proxy that is stopping waits for as long as it has clients.
-    client: Rc<Client>,
-}
-
-/// How an attempt at a move has ended.
-enum Moved {
-    /// With this reply.
-    Element(Vec<u8>),
-    Nothing,
-    /// It was so slow that some proxy took it for abandoned.
-    Stopped,
-}
-
-impl Move {
-    async fn run_when_filled(&self, wait: Blocking, line: &Mutex<()>, origin: Origin) -> Popped {
-        let (cluster, ending, mut origin) = (&*self.cluster, &self.client.ending, origin);
-        let end = Instant::now() + wait.wait().unwrap_or_default();
-        if wait.wait().is_none() {
-            // The node says what is wrong with the timeout, or else does the waiting.
-            let reply = wait.run(cluster, origin, ending.wait()).await?;
-            reply.map(unless_error).transpose()?;
-            origin.arrived = Instant::now();
-        }
-        loop {
-            if let Some(reply) = self.run(origin).await? {
-                return Ok(Some(reply));
+        let filled = async {
+            let blocked = cluster.counters.blocked.raise();
+            if entry.split != Some(Split::Move) {
+                sleep(POLL).await;
+                return Ok(());
             }
-            let filled = async {
-                let blocked = cluster.counters.blocked.raise();
-                let _first = line.lock().await;
-                drop(blocked);
-                await_element(&self.source.0, cluster, origin).await
-            };
-            tokio::select! {
-                biased;
-                () = ending.wait() => return Ok(None),
-                () = sleep_until(end) => {
-                    return Ok(Some(replies::build(origin.caller.resp3, |it| it.null_array())));
-                }
-                filled = filled => filled?,
-            }
-            origin.arrived = Instant::now();
-        }
-    }
-
-    /// None if the source is empty, or if the element may have come after the client had left.
-    async fn run(&self, origin: Origin) -> Result<Option<Vec<u8>>, Error> {
-        let (cluster, source) = (&*self.cluster, [&self.source.0[..]]);
-        while first_filled(&source, cluster, origin).await?.is_some() {
-            if self.is_abandoned(origin) {
-                break;
-            }
-            match self.try_once(origin).await? {
-                Moved::Element(reply) => return Ok(Some(reply)),
-                Moved::Nothing => break,
-                Moved::Stopped if origin.arrived.elapsed() < cluster.timeout => {}
-                Moved::Stopped => return Err(Error::NoEffect("the move took too long".into())),
-            }
-        }
-        Ok(None)
-    }
-
-    fn is_abandoned(&self, origin: Origin) -> bool {
-        let has_stalled = origin.arrived.elapsed() >= LAST_CHANCE;
-        self.client.is_dismissed.is_set()
-            || self.blocks && has_stalled && self.client.ending.is_set()
-    }
-
-    async fn try_once(&self, origin: Origin) -> Result<Moved, Error> {
-        let (cluster, transit) = (
-            &*self.cluster,
-            Transit::new(&self.source.0, &self.destination.0),
-        );
-        let steps = Steps {
-            transit,
-            cluster,
-            origin,
+            let line = lines.of(source);
+            let _first = line.lock().await;
+            drop(blocked);
+            await_element(source, cluster, origin).await
         };
-        match steps.expect().await {
-            Ok(()) => {}
-            Err(Error::Unknown(why)) => {
-                self.settle_later(transit);
-                return Err(Error::NoEffect(why));
+        tokio::select! {
+            biased;
+            () = client.ending.wait() => return Ok(None),
+            () = sleep_until(end) => {
+                return Ok(Some(replies::build(origin.caller.resp3, |it| it.null_array())));
             }
-            Err(refusal) => return Err(refusal),
+            filled = filled => filled?,
         }
-        let taken = steps.take(&self.source.0, self.source.1).await;
-        let is_taken = (taken.as_ref()).is_ok_and(|reply| !frames::is_nil(reply));
-        let moved = match taken {
-            Ok(_) if self.is_abandoned(origin) => Ok(Moved::Nothing),
-            Ok(reply) => self.deliver(steps, reply).await,
-            Err(error) => Err(error),
-        };
-        let cleared = match &moved {
-            Err(error @ Error::Unknown(_)) => Err(error.clone()),
-            Ok(Moved::Element(_)) => steps.clear_source(true).await,
-            // The destination may have used up the time.
-            _ if is_taken => {
-                let steps = Steps::from_now(transit, cluster, origin.caller);
-                steps.clear_source(false).await
-            }
-            _ => steps.clear_source(false).await,
-        };
-        if cleared.is_err() || steps.clear_destination().await.is_err() {
-            self.settle_later(transit);
-        }
-        match cleared {
-            Err(error) if is_taken && !matches!(moved, Ok(Moved::Element(_))) => {
-                Err(Error::Unknown(format!(
-                    "the element will be in one of the two lists: {error}"
-                )))
-            }
-            _ => moved,
-        }
-    }
-
-    async fn deliver(&self, steps: Steps<'_>, taken: Vec<u8>) -> Result<Moved, Error> {
-        let Some(element) = frames::string(&taken) else {
-            return Ok(Moved::Nothing);
-        };
-        let (destination, end) = &self.destination;
-        Ok(match steps.push(destination, end, element).await? {
-            true => Moved::Element(taken),
-            false => Moved::Stopped,
-        })
-    }
-
-    fn settle_later(&self, transit: Transit) {
-        let (cluster, client) = (self.cluster.clone(), self.client.clone());
-        spawn_local(async move {
-            transit.settle_soon(&cluster).await;
-            drop(client);
-        });
+        origin.arrived = Instant::now();
     }
 }
 
 /// Once `cancelled`, it is not sent again. The reply is then empty unless it has run.
-async fn write(
-    key: &[u8],
-    command: &Command,
-    cluster: &Cluster,
-    origin: Origin,
+async fn send(
+    request: &Request<'_>,
+    mut attempts: Attempts<'_>,
     cancelled: impl Future<Output = ()>,
 ) -> Result<Vec<u8>, Error> {
-    let request = Request::new(Slot::of(key), Kind::Write, command);
-    let mut attempts = request.attempts(cluster, origin);
     tokio::select! {
         biased;
         () = cancelled => {}
-        reply = attempts.run(&request) => return unless_error(reply?),
+        reply = attempts.run(request) => return unless_error(reply?),
     }
-    unless_error(attempts.settle().await?.unwrap_or_default())
+    match request.kind.writes() {
+        true => unless_error(attempts.settle().await?.unwrap_or_default()),
+        false => Ok(Vec::new()),
+    }
 }

@@ -9,7 +9,7 @@ use crate::any_node;
 use crate::cluster::Cluster;
 use crate::replies::{self, unless_error};
 use crate::request::{Kind, Origin, Request};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use scatterback_client::routing::SILENCE_MAX;
 use scatterback_client::{Command, Error};
 use scatterback_resp::frames;
@@ -31,6 +31,8 @@ struct Generations {
     young: HashMap<Vec<u8>, Rc<[u8]>>,
     old: HashMap<Vec<u8>, Rc<[u8]>>,
     young_bytes: usize,
+    /// The texts of those that have used a slot of which they had declared no key.
+    strays: HashSet<Rc<[u8]>>,
 }
 
 impl Scripts {
@@ -39,6 +41,19 @@ impl Scripts {
         if self.get(&name).is_none() {
             self.0.borrow_mut().insert(name, text.into());
         }
+    }
+
+    /// Does nothing unless the command is a script.
+    pub fn note_strayed(&self, command: &Command) {
+        let text = command
+            .each_word()
+            .nth(1)
+            .and_then(|it| self.get(&name_of(it)));
+        self.0.borrow_mut().strays.extend(text);
+    }
+
+    pub fn has_strayed(&self, text: &[u8]) -> bool {
+        self.0.borrow().strays.contains(text)
     }
 
     pub fn get(&self, name: &[u8]) -> Option<Rc<[u8]>> {
@@ -120,6 +135,7 @@ impl Generations {
     fn insert(&mut self, name: Vec<u8>, text: Rc<[u8]>) {
         if self.young_bytes > GENERATION_BYTES_MAX {
             (self.old, self.young_bytes) = (std::mem::take(&mut self.young), 0);
+            self.strays.retain(|it| Rc::strong_count(it) > 1);
         }
         self.young_bytes += text.len() + OVERHEAD_BYTES;
         self.young.insert(name, text);

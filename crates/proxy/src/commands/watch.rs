@@ -4,16 +4,23 @@
 use crate::cluster::{Cluster, PrivateLink};
 use crate::replies::{self, OK};
 use crate::request::{Attempts, Kind, Origin, Request, unless_refused};
+use futures_util::future::OptionFuture;
 use scatterback_client::routing::is_lasting;
 use scatterback_client::{Command, Error};
 use scatterback_protocol::late::LATE;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
+use scatterback_resp::words::Args;
+use std::collections::BTreeMap;
 
 pub struct Watch {
     pub slot: Slot,
     /// None once the watch is lost.
     private: Option<PrivateLink>,
+    /// Each key with its token, if the cluster runs requests across slots.
+    pub tokens: Vec<[Vec<u8>; 2]>,
+    /// The watches in further slots.
+    others: Vec<Watch>,
 }
 
 impl Watch {
@@ -23,11 +30,60 @@ impl Watch {
         Watch {
             slot,
             private: None,
+            tokens: Vec::new(),
+            others: Vec::new(),
         }
     }
 
     pub fn is_lost(&self) -> bool {
         self.private.is_none()
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.others.iter().chain([self]).map(|it| it.slot)
+    }
+
+    /// Adds keys of any slots to an `earlier` watch, and takes their tokens.
+    pub async fn across(
+        earlier: Option<Watch>,
+        cluster: &Cluster,
+        origin: Origin,
+        keys: Args<'_>,
+    ) -> Result<Watch, Error> {
+        // One from before the level was raised has no tokens.
+        let earlier = earlier.map(|it| match it.tokens.is_empty() {
+            true => Watch::lost(it.slot),
+            false => it,
+        });
+        let (mut all, mut by_slot) = (earlier, BTreeMap::<_, Vec<_>>::new());
+        (keys.iter()).for_each(|&key| by_slot.entry(Slot::of(key)).or_default().push(key));
+        for (slot, keys) in by_slot {
+            if all.as_ref().is_some_and(Watch::is_lost) {
+                break;
+            }
+            let commands = Vec::from_iter(keys.iter().map(|key| Command::watch_across(key)));
+            // A link to each owner will do, however many slots there are.
+            let watches = all.iter().flat_map(|it| it.others.iter().chain([it]));
+            let known = (watches.filter_map(|it| it.private.as_ref()))
+                .find(|it| Some(it.node) == cluster.owner(slot));
+            let answer = OptionFuture::from(known.map(|it| it.link.ask(&commands))).await;
+            let (watch, answer) = match answer.map(|it| it.and_then(unless_any_failed)) {
+                Some(Ok(answer)) => (Watch::lost(slot), answer),
+                _ => Watch::open(cluster, origin, slot, &commands).await?,
+            };
+            match &mut all {
+                Some(first) if watch.is_lost() && first.slots().any(|it| it == slot) => {}
+                // The slot's earlier keys are watched on a link that no longer serves it.
+                Some(first) if first.slot == slot => return Ok(Watch::lost(slot)),
+                Some(first) => first.others.push(watch),
+                None => all = Some(watch),
+            }
+            for (key, token) in keys.into_iter().zip(frames::replies(&answer)) {
+                let token = frames::string(token).ok_or_else(replies::unexpected)?;
+                (all.iter_mut()).for_each(|it| it.tokens.push([key, token].map(<[u8]>::to_vec)));
+            }
+        }
+        all.ok_or_else(replies::unexpected)
     }
 
     /// Returns once the keys that `watch` names are watched at their owner.
@@ -37,22 +93,27 @@ impl Watch {
         slot: Slot,
         watch: Command,
     ) -> Result<Watch, Error> {
+        Ok(Watch::open(cluster, origin, slot, &[watch]).await?.0)
+    }
+
+    /// Also returns the replies.
+    async fn open(
+        cluster: &Cluster,
+        origin: Origin,
+        slot: Slot,
+        commands: &[Command],
+    ) -> Result<(Watch, Vec<u8>), Error> {
         let mut attempts = Attempts::new(cluster, slot, origin);
         loop {
             let node = attempts.next_node().await?;
             let private = cluster.take_private(node, origin.caller);
-            let reply = attempts
-                .in_time(private.link.ask(std::slice::from_ref(&watch)))
-                .await;
+            let reply = attempts.in_time(private.link.ask(commands)).await;
             let watch = Watch {
-                slot,
                 private: Some(private),
+                ..Watch::lost(slot)
             };
-            match reply
-                .and_then(unless_refused)
-                .and_then(replies::unless_error)
-            {
-                Ok(_) => return Ok(watch),
+            match reply.and_then(unless_any_failed) {
+                Ok(answer) => return Ok((watch, answer)),
                 Err(error) => {
                     watch.end(cluster);
                     attempts.pause_after(Kind::Read.weigh(error), node).await?;
@@ -75,6 +136,7 @@ impl Watch {
     }
 
     pub fn end(self, cluster: &Cluster) {
+        self.others.into_iter().for_each(|it| it.end(cluster));
         if let Some(private) = self.private {
             drop(private.link.ask(&[Command::keyless("UNWATCH")]));
             cluster.give_back(private);
@@ -113,4 +175,11 @@ impl Watch {
         };
         Ok(reply.filter(|reply| !frames::is_nil(reply)))
     }
+}
+
+fn unless_any_failed(answer: Vec<u8>) -> Result<Vec<u8>, Error> {
+    for reply in frames::replies(&answer) {
+        replies::unless_error(unless_refused(reply.to_vec())?)?;
+    }
+    Ok(answer)
 }

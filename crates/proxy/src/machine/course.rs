@@ -24,12 +24,10 @@ pub struct Course {
     pub origin: Origin,
     pub retries: Retries,
     pub losses: Losses<Node>,
-    /// It is the rest of a transaction that has begun, and runs even if its client has given up.
-    pub must_finish: bool,
+    /// It writes to all the slots of its job, and not only to this one.
+    pub is_across: bool,
     /// The next attempt is made only if the client still wants it.
     pub is_late: bool,
-    /// How often it has been late before.
-    pub(super) lates: u32,
     /// When its first attempt was cleared. All its commands had arrived by then.
     pub(super) first_sent: Time,
     /// It has waited for the write of a client that has hung up.
@@ -54,9 +52,8 @@ impl Course {
             origin,
             retries: Retries::new(origin.arrived, routes.timeout()),
             losses: Losses::default(),
-            must_finish: false,
+            is_across: false,
             is_late: false,
-            lates: 0,
             first_sent: Time::NEVER,
             has_queued: false,
             is_waiting: false,

@@ -7,7 +7,7 @@
 //!   reads are made again after it.
 //! - **One batch.** The writes that queue behind it go next, together, as one transaction. So a
 //!   pipeline to one key shares its waits for the backups, and its receipts.
-//! - **One job**, such as a transaction or a split command. It begins when it has all its slots.
+//! - **One job**, such as a transaction or a command across slots. It begins when it has all its slots.
 //!
 //! Every attempt at a write, also by a job, is first [cleared](Pipeline::clear).
 
@@ -268,7 +268,7 @@ impl<H: Host> Pipeline<H> {
         start: impl FnOnce() + 'static,
     ) {
         let job: Rc<Box<dyn FnOnce()>> = Rc::new(Box::new(start));
-        // One on several slots may take several steps in each, as a renaming does.
+        // One on several slots has a link to itself.
         let can_be_followed = slots.len() == 1;
         for (job, (slot, keys)) in std::iter::repeat_n(job, slots.len()).zip(slots) {
             let mut claim = self.claim(ask, slot, keys);
@@ -339,6 +339,12 @@ impl<H: Host> Pipeline<H> {
     ) -> Result<Clearance, Error> {
         let number = course.origin.client.map_or((0, 0), |ask| ask.number);
         let cleared = match self.lines.borrow().get(&course.slot).map(|it| &it.turn) {
+            _ if let Some(earlier) = self.obstacle_across(course) => {
+                match self.host.routes().now() < course.retries.deadline {
+                    true => Ok(Clearance::Behind(earlier)),
+                    false => Err(course.abandon(waited_in_vain())),
+                }
+            }
             Some(Turn::Job(claim)) if claim.number == number => {
                 self.clear_claims(course, std::slice::from_ref(claim), node, link)
             }
@@ -359,6 +365,19 @@ impl<H: Host> Pipeline<H> {
         };
         self.tidy();
         cleared
+    }
+
+    fn obstacle_across(&self, course: &Course) -> Option<Rc<Listed>> {
+        let ask = course.origin.client.filter(|_| course.is_across)?;
+        self.lines
+            .borrow()
+            .iter()
+            .find_map(|(&slot, line)| match &line.turn {
+                Turn::Job(claim) if claim.number == ask.number && !claim.keys.is_empty() => {
+                    self.obstacle_of(ask, Some(slot), &claim.keys)
+                }
+                _ => None,
+            })
     }
 
     /// Such an attempt is on its link, so later writes may follow it there.
@@ -437,7 +456,7 @@ impl<H: Host> Pipeline<H> {
         if !clock.is_known() {
             return Ok(Clearance::NeedsClock);
         }
-        let (mut until, mut finishes) = (self.voucher.vouch(&self.host, ask, time), false);
+        let mut until = self.voucher.vouch(&self.host, ask, time);
         // Where no master checks the stamp, any that has expired is taken for late.
         let is_checked = course.retries.ticket.is_some() && clock.translate(time).is_some();
         if course.is_late || !is_checked && until <= time {
@@ -448,14 +467,13 @@ impl<H: Host> Pipeline<H> {
                     let pause = pause(now - course.origin.arrived, waiters);
                     return Ok(Clearance::NotBefore(now + pause));
                 }
-                _ if course.must_finish => finishes = true,
                 _ => {
                     Mark::ProxyRefusedLateWrite.hit();
                     return Err(course.abandon(self.refusal(ask)));
                 }
             }
             Mark::ProxyRepeatedLateWrite.hit();
-            course.lates += u32::from(std::mem::take(&mut course.is_late));
+            course.is_late = false;
         }
         if Mutant::ProxyVouchesForEver.is_on() {
             until = Time::NEVER;
@@ -474,11 +492,11 @@ impl<H: Host> Pipeline<H> {
                     until,
                     sent,
                     writer: self.id,
-                    finishes,
+                    finishes: false,
                     waited: waited - drift(waited),
                     follows: Some(follows).filter(|&it| it != Time::NEVER),
                 });
-            if ticket.stamp.is_none() && !course.must_finish {
+            if ticket.stamp.is_none() {
                 let withdrawal = (node, course.origin.caller, ticket.withdrawal());
                 (self.unstamped.borrow_mut()).insert(course.slot, withdrawal);
             }

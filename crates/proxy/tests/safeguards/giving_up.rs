@@ -20,6 +20,9 @@ fn with_outage() -> (Rig, Arc<AtomicBool>) {
     let is_ready = is_over.clone();
     let patient = |it: &mut Config| it.timeout *= 10;
     let rig = Rig::with(1, patient, move |it| {
+        if it.command == "CLIENT CLUSTER" {
+            return Some("*2\r\n$3\r\nrig\r\n:7".into());
+        }
         let is_slow = it.command.contains("slow") || it.command.contains("FLUSHALL");
         (is_slow && !is_ready.load(SeqCst)).then(|| "-TRYAGAIN later".into())
     });
@@ -108,7 +111,7 @@ fn a_pipelined_script_that_has_not_run_stops_when_its_client_has_given_up() {
 }
 
 #[test]
-fn a_split_mset_stops_when_its_client_has_given_up() {
+fn an_mset_across_slots_stops_when_its_client_has_given_up() {
     assert_eq!(requests_after_giving_up("MSET slow old a 1", "old"), 0);
 }
 

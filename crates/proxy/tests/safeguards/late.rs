@@ -279,7 +279,7 @@ fn nor_does_a_watched_transaction_that_has_left_just_before_the_close() {
     let rig = Rig::real(
         |_| {},
         move |it| {
-            (it.command == "WATCH {k}w").then(|| sleep(PATIENCE));
+            it.command.ends_with("WATCH {k}w").then(|| sleep(PATIENCE));
             while it.command.contains("old") && !is_ready.load(SeqCst) {
                 sleep(Duration::from_millis(1));
             }
@@ -335,18 +335,20 @@ fn nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused() {
 }
 
 #[test]
-fn a_late_part_of_a_split_transaction_is_finished_and_replaces_no_newer_value() {
-    let node = Node::new(Fault::Refuses);
-    drop(node.waiting("MULTI;SET k old;SET {k}b 1;INCR {k}c;SET a 1;EXEC"));
-    node.write_elsewhere("SET k new");
-    assert_eq!(
-        node.finally("MGET k {k}b {k}c a"),
-        "*4 $3 new $1 1 $1 1 $1 1"
-    );
+fn a_trade_that_was_given_up_has_no_effect_if_any_of_its_keys_has_since_been_written() {
+    for (newer, other) in [("k", "a"), ("a", "k")] {
+        for fault in [Fault::Refuses, Fault::Delays] {
+            let node = Node::new(fault);
+            drop(node.waiting("MULTI;RPUSH k old;RPUSH a old;EXEC"));
+            node.write_elsewhere(&format!("RPUSH {newer} new"));
+            assert_eq!(node.finally(&format!("LRANGE {newer} 0 -1")), "*1 $3 new");
+            assert_eq!(node.finally(&format!("LLEN {other}")), ":0");
+        }
+    }
 }
 
 #[test]
-fn a_split_transaction_whose_every_part_is_late_has_no_effect() {
+fn a_trade_whose_every_key_is_late_has_no_effect() {
     let node = Node::new(Fault::Refuses);
     drop(node.waiting("MULTI;HSET k f old;HSET a f old;EXEC"));
     node.write_elsewhere("HSET k f new;HSET a f new");
@@ -357,12 +359,12 @@ fn a_split_transaction_whose_every_part_is_late_has_no_effect() {
 }
 
 #[test]
-fn a_split_transaction_holds_up_no_write_to_a_slot_that_it_has_written() {
+fn a_departed_clients_trade_holds_up_only_the_keys_that_it_writes() {
     let node = Node::new(Fault::Refuses);
-    node.close_at_once("CLIENT REPLY OFF;MULTI;SET k old;SET a 1;GET b;EXEC");
-    assert_eq!(node.rig.connect().ask("SET a 2;SET b 2", 2), "+OK +OK");
+    node.close_at_once("CLIENT REPLY OFF;MULTI;SET a 1;SET k old;GET b;EXEC");
+    assert_eq!(node.rig.connect().ask("SET {a}2 2;SET b 2", 2), "+OK +OK");
     node.assert_newer_value_stays(node.write_newer_value());
-    assert_eq!(node.finally("GET a"), "$1 2");
+    assert_eq!(node.finally("GET a"), "$1 1");
 }
 
 #[test]
@@ -551,11 +553,6 @@ fn a_clients_own_once_runs_once_through_any_proxy() {
         ),
         (once(3, "BLPOP k 0"), "-ERR through the proxy"),
         (once(3, "PING"), "-ERR through the proxy"),
-        (once(3, "DEL k a"), "-CROSSSLOT"),
-        (
-            format!("MULTI;INCR k;INCR a;{}", once(3, "EXEC")),
-            "-CROSSSLOT",
-        ),
         (format!("MULTI;{};EXEC", once(3, "INCR k")), "-EXECABORT"),
         ("ONCE me 3 2".into(), "-ERR wrong number"),
     ] {

@@ -21,7 +21,7 @@ fn outage() -> (Arc<AtomicBool>, impl Fn(&Request) -> Option<String>) {
     let is_ready = is_over.clone();
     let script = move |it: &Request| match &*it.command {
         it if it.contains("slow") && !is_ready.load(SeqCst) => Some("-TRYAGAIN later".into()),
-        it if it.starts_with("LLEN") => Some(":0".into()),
+        "CLIENT CLUSTER" => Some("*2\r\n$3\r\nrig\r\n:7".into()),
         _ => None,
     };
     (is_over, script)
@@ -116,12 +116,13 @@ fn commands_that_run_alone_neither_overtake_nor_are_overtaken() {
     let left = "WATCH a;SET k old";
     assert_none_overtakes(&[
         ("FLUSHALL", "FLUSHALL", "SET k new", "new"),
-        ("RPOPLPUSH a k", "LLEN a", "SET k new", "new"),
+        ("RPOPLPUSH a k", "RPOPLPUSH a", "SET k new", "new"),
         (left, "old", "FLUSHALL", "FLUSHALL"),
         (left, "old", "EVAL new 0", "new"),
         (left, "old", "MULTI;EVAL new 0;EXEC", "new"),
         (left, "old", "EVAL new 1 {k}other", "new"),
         (left, "old", "RPOPLPUSH new k", "new"),
+        (left, "old", "BRPOPLPUSH new k 1", "new"),
         (left, "old", "BRPOPLPUSH {k}new k 1", "new"),
     ]);
 }

@@ -355,19 +355,6 @@ fn is_overtaken(commands: &str, replies: usize) -> bool {
 }
 
 #[test]
-fn the_message_of_a_split_transaction_waits_for_all_its_writes() {
-    for publish in [
-        "PUBLISH news 1",
-        "SPUBLISH news 1",
-        "EVAL publish(news) 1 KEY0",
-        "EVAL concealed(news) 1 KEY0",
-    ] {
-        let commands = format!("MULTI;SET KEY0 1;SET KEY2 slow;{publish};EXEC");
-        assert!(!is_overtaken(&commands, 5), "{publish}");
-    }
-}
-
-#[test]
 fn pipelined_transactions_and_scripts_publish_in_order() {
     let transactions =
         "MULTI;SET KEY2 1;PUBLISH news slow;EXEC;MULTI;SET KEY0 1;PUBLISH news 2;EXEC";
@@ -398,30 +385,6 @@ fn a_script_that_publishes_nothing_does_not_wait_for_the_earlier_commands() {
 }
 
 #[test]
-fn the_commands_and_scripts_of_a_split_transaction_publish_in_order() {
-    for (messages, replies) in [
-        ("PUBLISH news first;EVAL publish(second) 1 KEY0", 5),
-        ("EVAL publish(first) 1 KEY0;EVAL publish(second) 1 KEY2", 5),
-        (
-            "EVAL publish(first) 1 KEY0;PUBLISH news second;EVAL publish(third) 1 KEY0",
-            6,
-        ),
-        ("EVAL publish(first) 1 KEY0;PUBLISH news second", 5),
-    ] {
-        let rig = Rig::new(3, |_| None);
-        let commands = format!("MULTI;SET KEY2 1;{messages};EXEC");
-        let commands = commands.replace("KEY0", &rig.name_at(0));
-        let answers = rig
-            .connect()
-            .ask(&commands.replace("KEY2", &rig.name_at(2)), replies);
-        assert!(!answers.contains('-'), "{answers}");
-        let sent = String::from_iter(rig.seen("EXEC").into_iter().map(|it| it.command));
-        let places = ["first", "second", "third"].map(|word| sent.find(word));
-        assert!(places.iter().flatten().is_sorted(), "{sent}");
-    }
-}
-
-#[test]
 fn a_write_does_not_wait_behind_another_clients_message() {
     for publish in [
         "MULTI;SET a 1;PUBLISH news 1;EXEC",
@@ -440,19 +403,4 @@ fn a_write_does_not_wait_behind_another_clients_message() {
         );
         assert_eq!(rig.stats().counters.retries.get(), 0, "{publish}");
     }
-}
-
-#[test]
-fn scripts_in_two_slots_of_a_split_transaction_publish_after_its_writes() {
-    let commands = "MULTI;EVAL publish(news) 1 KEY0;EVAL publish(slow) 1 KEY2;EXEC";
-    assert!(
-        !is_overtaken(commands, 4),
-        "a script's message has come before a write"
-    );
-}
-
-#[test]
-fn a_script_in_the_watched_slot_publishes_after_the_writes_of_other_slots() {
-    let commands = "WATCH KEY0;MULTI;EVAL concealed(news) 1 KEY0;SET KEY2 slow;EXEC";
-    assert!(!is_overtaken(commands, 5));
 }

@@ -111,7 +111,7 @@ impl Rig {
         let proxy = bind();
         let mut config = Config {
             seeds: nodes.addrs.clone(),
-            splits_writes: true,
+            splits_writes: None,
             timeout: PATIENCE / 2,
             clients_max: 1000,
             buffer_bytes_max: 16 << 20,
@@ -269,7 +269,6 @@ impl Nodes {
                     run().unwrap_or("-ERR unknown subcommand".into())
                 }
                 (stamp, None) if stamp.starts_with("CLIENT STAMP ") => "+OK".into(),
-                (read, None) if read.ends_with("-moving-") => "*0".into(),
                 (_, None) => match command.strip_prefix("CLUSTER NEXTMAP ") {
                     Some("-1") if *self.behind.lock().unwrap() == Some(node) => {
                         self.map_without(&[])

@@ -30,7 +30,7 @@ pub fn start(cluster: &Cluster, settings: &Settings, is_port_given: bool) -> Res
     // The file's path also tells this proxy from any other with the same flags.
     let config = dir.join("proxy.toml");
     if !config.exists() {
-        write_private(&config, "[proxy]\nsplit-writes = false\n")?;
+        write_private(&config, "[proxy]\n")?;
     }
     let mut proxy = Process {
         name: "proxy".into(),

@@ -33,9 +33,9 @@ pub struct Flags {
     /// The client addresses of some nodes. The proxy learns of the others from them
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = flags::address)]
     cluster: Vec<Addr>,
-    /// Let MSET, MULTI and RENAME span slots, although they are then atomic only within each slot
-    #[arg(long)]
-    split_writes: bool,
+    /// Writes may span slots, atomically, unless this is `off`
+    #[arg(long, value_name = "on|off", num_args = 0..=1, default_missing_value = "on", value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
+    split_writes: Option<bool>,
     /// How long the proxy retries a command before it answers with an error. The time for which a
     /// command such as BLPOP asks to block does not count
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = timeout)]

@@ -15,7 +15,7 @@ use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToNode, decode, encode};
 use scatterback_protocol::segment::{Digest, SegmentInfo};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
-use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
+use scatterback_protocol::trade::{self, Claim, TradeId, TradeMessage, TradeStep};
 use scatterback_protocol::{AssignmentId, FeatureLevels, LogId, SegmentId, Seq, Slot};
 use scatterback_sim::{Setup, run_script, storms};
 use std::cell::RefCell;
@@ -100,29 +100,39 @@ fn trade_messages() -> impl Iterator<Item = Message> {
         },
         (log, 4),
     );
+    let claim = Claim {
+        writer: 1,
+        overdue_ns: Some(2),
+        age_ns: 3,
+        is_repeat: true,
+    };
     let steps = [
-        Borrow {
+        Borrow(trade::Borrow {
             round: 1,
             keys: bytes(),
             may_write: true,
+            needs_strings: true,
+            new_ids: 3,
             life_ms: 2,
-        },
+            claim,
+        }),
         Lent {
             round: 1,
             loan,
             entries: bytes(),
             marks: vec![2],
         },
-        Prepare {
+        Prepare(trade::Prepare {
+            round: 2,
             loan,
             writes: bytes(),
+            is_last: true,
             named: bytes(),
-            writer: 1,
-            overdue_ns: Some(2),
             only_removes: true,
-            age_ns: 3,
-        },
-        Yes,
+            claim,
+        }),
+        Yes(2),
+        Hold(40),
         No(Some("why".into())),
         Ask,
         Commit,

@@ -46,7 +46,7 @@ fn blocked_clients_outlast_the_timeout_and_their_master() {
 #[test]
 fn a_pop_waits_for_lists_in_several_slots_and_takes_one_element() {
     let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
-    let proxy = Proxy::start(&fixture, "");
+    let proxy = Proxy::start(&fixture, "--split-writes=off");
     let [high, low] = ["node-1", "node-2"].map(|it| format!("{{{}}}jobs", fixture.key_on(it).0));
     let (mut line, pop) = (proxy.connect(), format!("BRPOP {high} {low}"));
     assert_eq!(line.ask(&format!("{pop} 0.01")), "*-1");

@@ -5,6 +5,7 @@ mod answers;
 mod games;
 mod jobs;
 pub mod rig;
+mod trades;
 
 use crate::fixture::{Fixture, Home};
 use crate::harness::{PROGRAM, eventually};
@@ -53,7 +54,7 @@ fn it_looks_like_one_plain_server() {
     let proxy = Proxy::start(
         &fixture,
         &format!(
-            "--unix-socket {} --metrics-addr {metrics}",
+            "--split-writes=off --unix-socket {} --metrics-addr {metrics}",
             socket.display()
         ),
     );
@@ -85,7 +86,7 @@ fn it_looks_like_one_plain_server() {
     }
     let replies = line.ask("WATCH a b;MULTI;SET a 0;EXEC;MGET a b");
     assert!(
-        replies.starts_with("-CROSSSLOT") && replies.ends_with("*-1 *2 2 2"),
+        replies.contains("+QUEUED -CROSSSLOT") && replies.ends_with("*2 2 2"),
         "{replies}"
     );
 
@@ -144,7 +145,7 @@ fn with_the_flag_writes_span_slots() {
         line.ask("WATCH a;MULTI;INCR b;INCR a;EXEC")
             .ends_with("*2 :4 :3")
     );
-    assert!(line.ask("MSETNX c 1 d 1").starts_with("-CROSSSLOT"));
+    assert_eq!(line.ask("MSETNX c 1 d 1"), ":1");
 }
 
 #[test]

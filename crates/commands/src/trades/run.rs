@@ -1,0 +1,160 @@
+//! One run of a trade's commands on the copies of its keys. If that takes long, it is a job like any other.
+
+use super::BATCH_BYTES;
+use super::order::Order;
+use crate::arguments::Args;
+use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused, too_large};
+use crate::pubsub::Publication;
+use crate::receipts;
+use crate::request::{Call, RESERVED_NAME};
+use crate::view::{Summary, View};
+use crate::written::Named;
+use scatterback_keyspace::borrowed::{Borrowed, MARK};
+use scatterback_log::{KEY_BYTES_MAX, Kind, WriteList};
+use scatterback_protocol::Slot;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+/// What a run needs, on either thread, and where it leaves what it has found.
+pub struct Run {
+    pub(super) borrowed: Arc<Borrowed>,
+    pub(super) marks: BTreeMap<Vec<u8>, u64>,
+    /// For each slot that has lent, the ids that its new collections may have.
+    pub(super) new_ids: BTreeMap<Slot, Range<u64>>,
+    /// The client and the number that `ONCE` has given.
+    pub(super) receipt: Option<(Vec<u8>, u64)>,
+    pub(super) finding: Mutex<Option<Finding>>,
+}
+
+pub enum Finding {
+    /// These keys are yet to be borrowed.
+    Lacks(BTreeMap<Slot, Vec<Vec<u8>>>),
+    /// It needs so many ids for new collections.
+    LacksIds(u32),
+    /// With each slot's writes, in parts that fit a message.
+    Ran(Box<Ran>, BTreeMap<Slot, VecDeque<WriteList>>),
+}
+
+/// What counts once the trade does.
+pub struct Ran {
+    pub reply: Vec<u8>,
+    /// What stands for that in its receipt, if it is too long.
+    pub in_receipt: Option<[u8; 2]>,
+    pub summary: Summary,
+    pub publications: Vec<Publication>,
+    pub named: Named,
+}
+
+impl Run {
+    /// It never takes effect by itself, and is held for [`Cause::Trading`] if it has a finding.
+    pub fn perform<'a>(&self, call: &mut Call<'a, '_>, args: Args<'a>) -> Outcome {
+        let order = Order::parse(args, Some(call.role))?;
+        let finding = self.find(call, &order)?;
+        *self.finding.lock().expect("nothing panics under it") = Some(finding);
+        Err(Stop::Held(order.home, Cause::Trading))
+    }
+
+    pub(super) fn take_finding(&self) -> Option<Finding> {
+        self.finding.lock().ok()?.take()
+    }
+
+    fn find<'a>(&self, call: &mut Call<'a, '_>, order: &Order<'a>) -> Outcome<Finding> {
+        let most = call.keys.value_bytes_max();
+        let lacks = |keys: &mut dyn Iterator<Item = &[u8]>| {
+            let mut wanted = BTreeMap::<_, Vec<_>>::new();
+            for (slot, key) in keys.map(|it| self.borrowed.place_of(it)) {
+                if wanted.entry(slot).or_default().push_mut(key).len() > KEY_BYTES_MAX {
+                    return Err(too_large(most));
+                }
+            }
+            if !self.new_ids.contains_key(&order.home) {
+                wanted.entry(order.home).or_default();
+            }
+            for keys in wanted.values_mut() {
+                keys.sort_unstable();
+                keys.dedup();
+            }
+            Ok((!wanted.is_empty()).then_some(Finding::Lacks(wanted)))
+        };
+        if order.keys().any(|it| it.starts_with(&MARK)) {
+            return Err(RESERVED_NAME);
+        } else if let Some(lack) = lacks(&mut order.keys().filter(|it| !self.borrowed.has(it)))? {
+            return Ok(lack);
+        }
+        let across = View::across(&call.keys, self.borrowed.clone());
+        let own = std::mem::replace(&mut call.keys, across);
+        let outcome = order.run(call, |key| self.marks.get(key).copied());
+        let mut keys = std::mem::replace(&mut call.keys, own);
+        let outcome = outcome.and_then(|()| keys.charge(0));
+        call.keys.count_work(keys.work());
+        let (reply, has_overflowed) = (call.reply.written().to_vec(), call.reply.overflowed());
+        call.reply.rewind(0);
+        // A script may write keys that it has neither named nor read.
+        let written = keys.writes().iter().map(|it| it.key);
+        let unread = written.filter(|it| !it.starts_with(&MARK) && !self.borrowed.has(it));
+        let mut unread = Vec::from_iter(unread).into_iter();
+        match outcome {
+            Err(Stop::Held(..)) => {
+                let lack = lacks(&mut unread.chain(keys.into_effects().awaited))?;
+                return Ok(lack.expect("a view is held only for keys that it lacks"));
+            }
+            Err(stop) => return Err(stop),
+            Ok(()) if has_overflowed => return Err(TOO_MUCH),
+            Ok(()) if keys.writes().iter().any(|it| it.value.len() > most) => {
+                return Err(too_large(most));
+            }
+            Ok(()) if let Some(lack) = lacks(&mut unread)? => return Ok(lack),
+            Ok(()) => {}
+        }
+        let is_foreign = |it: &Publication| it.is_sharded() && Slot::of(it.channel()) != order.home;
+        if call.publications.iter().any(is_foreign) {
+            return Err(refused(
+                "ERR across slots, SPUBLISH needs a channel in the slot of the first key",
+            ));
+        }
+        keys.set_aside(
+            2 * keys
+                .writes()
+                .iter()
+                .map(|it| it.encoded_bytes())
+                .sum::<usize>(),
+        )?;
+        let mut left = BTreeMap::new();
+        let new_id = |slot| {
+            left.entry(slot)
+                .or_insert(self.new_ids.get(&slot)?.clone())
+                .next()
+        };
+        let Some(mut shares) = self.borrowed.share_out(keys.writes(), new_id) else {
+            let anchors = keys.writes().iter().filter(|it| it.kind == Kind::Anchor);
+            return Ok(Finding::LacksIds(anchors.count() as u32));
+        };
+        let mut in_receipt = None;
+        if let Some((client, seq)) = &self.receipt {
+            in_receipt = receipts::save_in_parts(&mut call.keys, (client, *seq), &reply)?;
+            for &part in call.keys.writes() {
+                shares.entry(order.home).or_default().push(part);
+            }
+        }
+        let ran = Ran {
+            reply,
+            in_receipt,
+            summary: keys.into_summary(),
+            publications: std::mem::take(&mut call.publications),
+            named: call.written.take_named(),
+        };
+        let part_bytes = BATCH_BYTES.min(most);
+        let shares = shares
+            .into_iter()
+            .map(|(slot, it)| (slot, in_parts(it, part_bytes)));
+        Ok(Finding::Ran(ran.into(), shares.collect()))
+    }
+}
+
+fn in_parts(writes: WriteList, part_bytes: usize) -> VecDeque<WriteList> {
+    if writes.bytes() <= part_bytes {
+        return [writes].into();
+    }
+    scatterback_keyspace::plan::in_parts(writes.iter(), part_bytes)
+}

@@ -1,0 +1,136 @@
+//! Requests whose keys are on several masters, through a proxy with no flags.
+
+use super::rig::Proxy;
+use crate::fixture::Fixture;
+use scatterback::local::Settings;
+use std::time::UNIX_EPOCH;
+
+/// Also returns what puts two masters' hash tags in place of `@` and `%`.
+fn start() -> (Fixture, Proxy, impl Fn(&str) -> String) {
+    let fixture = Fixture::start_with_fixed_slots(Settings::default());
+    let proxy = Proxy::start(&fixture, "");
+    let [one, other] = ["node-1", "node-2"].map(|it| format!("{{{}}}", fixture.key_on(it).0));
+    (fixture, proxy, move |it: &str| {
+        it.replace('@', &one).replace('%', &other)
+    })
+}
+
+#[test]
+fn commands_transactions_and_scripts_span_masters() {
+    let (_fixture, proxy, spread) = start();
+    let mut line = proxy.connect();
+    for (commands, end) in [
+        ("MSET @a 1 %a 2;MGET %a @a @none", "+OK *3 2 1 $-1"),
+        ("MSETNX @n 1 %a 3;MGET @n %a", ":0 *2 $-1 2"),
+        (
+            "COPY @a %b;RENAME %b @b;EXISTS @b %b;RENAMENX @b %a",
+            ":1 +OK :1 :0",
+        ),
+        (
+            "HSET @h f v;RENAME @h %h;HGET %h f;DEL @h %h @b",
+            ":1 +OK v :2",
+        ),
+        (
+            "RPUSH @l x y;LMOVE @l %l LEFT LEFT;BRPOPLPUSH @l %l 1;LRANGE %l 0 -1",
+            ":2 x y *2 y x",
+        ),
+        (
+            "SADD @s 1 2;SADD %s 2 3;SMOVE @s %s 1;SINTER @s %s",
+            ":1 *1 2",
+        ),
+        (
+            "SUNIONSTORE @u @s %s;ZUNIONSTORE %z 2 @u %s;ZSCORE %z 3",
+            ":3 :3 2",
+        ),
+        ("MULTI;INCR @a;PING;MGET @a %a;EXEC", "*3 :2 +PONG *2 2 2"),
+        (
+            "MULTI;INCR @a;INCR %a;NOSUCH;EXEC;GET @a",
+            "previous errors. 2",
+        ),
+        (
+            "EVAL \"redis.call('incr', KEYS[1]) return redis.call('decr', KEYS[2])\" 2 @a %a;GET @a",
+            ":1 3",
+        ),
+        (
+            "SET %a 7;MGET @a %a;SET %a 8;MSET @a 9 %a 9;GET %a",
+            "+OK *2 3 7 +OK +OK 9",
+        ),
+        (
+            "EVAL \"redis.call('incr', KEYS[1]) return redis.call('incr', ARGV[1])\" 1 @a %a",
+            ":10",
+        ),
+        (
+            "EVAL \"redis.call('incr', KEYS[1]) return redis.call('incr', ARGV[1])\" 1 @a %a;MGET @a %a",
+            ":11 *2 11 11",
+        ),
+        (
+            "EVAL_RO \"return redis.pcall('mget', ARGV[1], ARGV[2])\" 0 @a %a",
+            "*2 11 11",
+        ),
+        (
+            "MULTI;INCR @a;EVAL \"return redis.call('incr', ARGV[1])\" 0 %a;EXEC",
+            "*2 :12 :12",
+        ),
+        ("BZPOPMAX @none %z 1", " 3 2"),
+        (
+            "BLMPOP 0.01 2 @none %none LEFT;XREAD BLOCK 10 STREAMS @x %x $ $",
+            "*-1 *-1",
+        ),
+    ] {
+        let replies = line.ask(&spread(commands));
+        assert!(replies.ends_with(end), "{commands} got {replies}");
+    }
+}
+
+#[test]
+fn a_change_of_any_watched_key_stops_a_transaction() {
+    let (_fixture, proxy, spread) = start();
+    let (mut line, mut other) = (proxy.connect(), proxy.connect());
+    for watch in ["WATCH @a %a", "WATCH %a;WATCH @b;WATCH @a"] {
+        for transaction in ["INCR @n;INCR %n", "INCR @n", "INCR elsewhere", "PING"] {
+            for (changed, is_stopped) in [("@a", true), ("%a", true), ("%b", false)] {
+                line.ask(&spread(watch));
+                other.ask(&spread(&format!("INCR {changed}")));
+                let replies = line.ask(&spread(&format!("MULTI;{transaction};EXEC")));
+                let is_right = replies.ends_with("*-1") == is_stopped && !replies.contains(" -");
+                assert!(is_right, "{watch}, {changed}, {transaction} got {replies}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_clients_own_once_runs_a_trade_once_although_its_home_dies() {
+    let (mut fixture, proxy, spread) = start();
+    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis();
+    let trade = spread(&format!(
+        "MULTI;DECR @a;INCR %a;ONCE me 1 0 {now_ms} EXEC;MGET @a %a"
+    ));
+    assert!(proxy.connect().ask(&trade).ends_with("*2 :-1 :1 *2 -1 1"));
+    fixture.cluster.kill(&["node-1"]).unwrap();
+    assert!(proxy.connect().ask(&trade).ends_with("*2 :-1 :1 *2 -1 1"));
+}
+
+#[test]
+fn the_messages_of_a_trade_come_in_order_and_after_its_writes() {
+    let (_fixture, proxy, spread) = start();
+    let [mut line, mut reader, mut listener] = [(); 3].map(|()| proxy.connect());
+    listener.ask(&spread("SUBSCRIBE news;SSUBSCRIBE @news;SSUBSCRIBE %news"));
+    let script = "EVAL \"return redis.call('pub' .. 'lish', 'news', ARGV[1])\" 1";
+    let cases = [
+        format!("PUBLISH news 1;{script} %a 2"),
+        format!("{script} @a 1;{script} %a 2"),
+        format!("{script} %a 1;PUBLISH news 2"),
+        "SPUBLISH %news 1;SPUBLISH %news 2".into(),
+        "SPUBLISH %news 1;SPUBLISH %news 2;SPUBLISH @other 3".into(),
+    ];
+    for (count, messages) in (1..).zip(cases) {
+        let commands = spread(&format!("WATCH @a;MULTI;INCR @a;{messages};INCR %a;EXEC"));
+        line.send(&commands);
+        assert!(listener.read(1).ends_with("news 1"), "{messages}");
+        let values = reader.ask(&spread("GET @a;GET %a"));
+        assert_eq!(values, format!("{count} {count}"));
+        assert!(listener.read(1).ends_with("news 2"), "{messages}");
+        assert!(!line.read(commands.split(';').count()).contains('-'));
+    }
+}
