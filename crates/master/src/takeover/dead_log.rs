@@ -20,6 +20,7 @@ use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::takeover::{Chunk, DirectoryRuns, Manifest, Read, ReadPart, Ticket};
 use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Seq, Slot, SlotRange};
 use scatterback_protocol::{Time, Timing};
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -29,6 +30,10 @@ use std::time::Duration;
 const DIRECTORIES_PER_BACKUP: usize = 32;
 /// A backup reads one segment while the one before is on its way.
 const CHUNKS_PER_BACKUP: usize = 2;
+/// Finding an entry's place in the index takes as long as replaying so many bytes.
+const ENTRY_COST_BYTES: usize = 256;
+/// The replay counts its entries after each so many bytes.
+const SLICE_BYTES: usize = 32 << 10;
 /// Busy backups are passed over only if they are at most one in this many.
 const BUSY_SHARE_MAX: usize = 6;
 
@@ -514,10 +519,12 @@ impl DeadLog {
             && let Some((position, mut chunk)) = self.take_next_chunk()
         {
             let counts_whole = !self.ignores_part_of(chunk.segment);
+            let entries = Cell::new(0);
             let wanted = |slot, epoch, seq| {
+                entries.update(|it| it + 1);
                 (counts_whole || seq <= self.highest_seq) && self.wants(slot, epoch)
             };
-            let outcome = log.replay_only(&chunk.entries, budget.bytes, wanted);
+            let outcome = log.replay_only(&chunk.entries, budget.bytes.min(SLICE_BYTES), wanted);
             if outcome == Err(ReplayError::Corrupt) {
                 tracing::warn!(source = %self.log, "a chunk was damaged on its way; asking again");
                 self.tally.waiting_bytes -= chunk.entries.len();
@@ -529,7 +536,7 @@ impl DeadLog {
             chunk.entries.advance(consumed);
             self.tally.waiting_bytes -= consumed;
             self.tally.replayed_bytes += consumed;
-            budget.spend_bytes(consumed);
+            budget.spend_bytes(consumed + entries.get() * ENTRY_COST_BYTES);
             if !chunk.entries.is_empty() {
                 self.waiting.push_front((position, chunk));
             } else if chunk.is_partial {
