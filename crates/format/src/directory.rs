@@ -409,7 +409,7 @@ impl Runs {
         parts[..count].iter().take_while(has_none).count()
     }
 
-    /// Tells of each cell's signature, and adds the runs' grains to `grains`.
+    /// Tells of each key's signature, and adds the runs' grains to `grains`.
     #[inline]
     pub fn signatures(&self, grains: &mut Grains, mut each: impl FnMut(Signature)) {
         let (rows, words) = self.sections();
@@ -425,8 +425,13 @@ impl Runs {
             let mut start = 0;
             for (bucket, end) in ends.enumerate() {
                 let part = ((bucket << grain) / buckets) as u32;
+                let mut last = None;
                 for &cell in &cells[std::mem::replace(&mut start, end)..end] {
-                    each(Signature::new(slot, grain, part, u32::from_le_bytes(cell)));
+                    let signature = Signature::new(slot, grain, part, u32::from_le_bytes(cell));
+                    // The cells of one key are neighbours.
+                    if last.replace(signature) != Some(signature) {
+                        each(signature);
+                    }
                 }
             }
         }

@@ -19,6 +19,9 @@ const TABLES: usize = 16;
 const CELLS_PER_PROBE: usize = 32;
 /// A line has room for 15 cells, and gets this many on average.
 const LINE_LOAD: usize = 12;
+/// A table names only the first so many segments that have a signature. A busy key is in them all,
+/// and its look-up hardly ever goes beyond the first.
+const NAMED_MAX: usize = 8;
 /// Clearing a line, with its share of a page fault, costs as much as merging so many cells.
 const LINE_COST: usize = 8;
 
@@ -137,8 +140,9 @@ impl Locator {
         // The cache misses overlap if nothing depends on them yet.
         let lines = probes().map(|(table, it)| black_box(table.lines[table.home(it)].count));
         let read = lines.fold(0, |read, _| read + 1);
-        let found = probes().flat_map(|(table, it)| table.find(it, self.position_mask));
-        (found.filter(|it| positions.contains(it)).min(), read)
+        let found =
+            probes().filter_map(|(table, it)| table.first(it, self.position_mask, positions.start));
+        (found.min().filter(|&it| it < positions.end), read)
     }
 
     /// Whether [`Self::merge`] has anything to do.
@@ -210,8 +214,13 @@ impl Table {
 
     #[inline]
     fn insert(&mut self, signature: Signature, position_mask: u32, position: usize) {
-        let mut index = self.home(signature);
+        let (mut index, mut earlier) = (self.home(signature), 0);
         while self.lines[index].is_full() {
+            let named = self.lines[index].positions(signature, position_mask);
+            earlier += named.filter(|&it| it < position).count();
+            if earlier >= NAMED_MAX {
+                return;
+            }
             index = (index + 1) % self.length;
         }
         let line = &mut self.lines[index];
@@ -219,17 +228,30 @@ impl Table {
         line.count += 1;
     }
 
-    fn find(&self, signature: Signature, position_mask: u32) -> impl Iterator<Item = usize> {
+    /// The first segment from this one on that may have the signature.
+    fn first(&self, signature: Signature, position_mask: u32, from: usize) -> Option<usize> {
         let next =
             |&index: &usize| (self.lines[index].is_full()).then(|| (index + 1) % self.length);
-        std::iter::successors(Some(self.home(signature)), next)
-            .flat_map(|index| &self.lines[index].cells[..self.lines[index].count as usize])
-            .filter(move |&cell| (cell ^ signature.0 as u32) & !position_mask == 0)
-            .map(move |cell| (cell & position_mask) as usize)
+        let lines = std::iter::successors(Some(self.home(signature)), next);
+        let named = lines.flat_map(|index| self.lines[index].positions(signature, position_mask));
+        let mut earlier = 0;
+        let named = named.inspect(|&it| earlier += usize::from(it < from));
+        let first = named.filter(|&it| it >= from).min();
+        match earlier < NAMED_MAX {
+            true => first,
+            false => Some(from.max(self.positions.start)),
+        }
     }
 }
 
 impl Line {
+    #[inline]
+    fn positions(&self, Signature(bits): Signature, mask: u32) -> impl Iterator<Item = usize> {
+        let cells = self.cells[..self.count as usize].iter();
+        let matches = cells.filter(move |&cell| (cell ^ bits as u32) & !mask == 0);
+        matches.map(move |cell| (cell & mask) as usize)
+    }
+
     #[inline]
     fn is_full(&self) -> bool {
         self.count as usize >= self.cells.len()
@@ -255,7 +277,7 @@ mod tests {
         KeyHash::new(LOG, slot_of(key), &key.to_le_bytes())
     }
 
-    fn runs_of(keys: Range<usize>) -> Runs {
+    fn runs_of(keys: impl Iterator<Item = usize>) -> Runs {
         let mut bytes = Vec::new();
         for key in keys {
             let (start, name) = (bytes.len(), key.to_le_bytes());
@@ -325,6 +347,19 @@ mod tests {
             assert!(searches.iter().all(|&(_, lines)| lines <= TABLES + 1));
             assert!(searches.iter().filter(|it| it.0.is_some()).count() < 300);
             assert!(locator.bytes() < segments * 50 * 7);
+        }
+    }
+
+    /// Their cells would otherwise pile up, and each insertion would walk the whole pile.
+    #[test]
+    fn keys_that_are_in_every_segment_many_times_take_few_cells_and_are_found_in_each() {
+        let all = vec![runs_of((0..20).cycle().take(400)); 2000];
+        let locator = merged(&all);
+        let lines = locator.tables.iter().flat_map(|it| &it.lines);
+        assert!(lines.map(|it| it.count as usize).sum::<usize>() < 20 * all.len() / 3);
+        for position in 0..all.len() {
+            let (first, _) = locator.first(hash_of(position % 20), position..all.len());
+            assert_eq!(first, Some(position));
         }
     }
 
