@@ -96,6 +96,8 @@ master's keys waited until its whole log had been replayed.
 - [rust-client.md](rust-client.md): where a request waits during a recovery, and how `WATCH` survives a lost reply
 - [commits.md](commits.md): writes that take many records, and commands on millions of items
 - [long-strings.md](long-strings.md): strings of 64 MiB as collections of chunks
+- [consumer-groups.md](consumer-groups.md): a group's state as further items of its stream
+- [uniques-and-places.md](uniques-and-places.md): HyperLogLogs and the geo commands
 - [scripts.md](scripts.md): why Lua scripts run in an interpreter of our own
 - [publishing.md](publishing.md): how a message finds its subscribers without going to every node
 - [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis

@@ -28,3 +28,24 @@ pub fn unknown_subcommand(args: Args) -> Stop {
         "ERR unknown subcommand or wrong number of arguments for '{subcommand}'. Try {command} HELP."
     ))
 }
+
+/// Which of these subcommands is called. Each comes with its arity, which counts as a command's does.
+pub fn subcommand(args: Args, known: &[(&'static str, i8)]) -> Outcome<&'static str> {
+    let (command, given) = (Keyword::new(args[0]), Keyword::new(args[1]));
+    let Some(&(name, arity)) = known.iter().find(|it| it.0 == given.as_str()) else {
+        let (command, given) = (command.as_str().to_uppercase(), excerpt(args[1]));
+        return Err(error_from(format!(
+            "ERR unknown subcommand '{given}'. Try {command} HELP."
+        )));
+    };
+    match fits_arity(args.len(), arity) {
+        true => Ok(name),
+        false => Err(wrong_arity(&format!("{}|{name}", command.as_str()))),
+    }
+}
+
+/// A negative arity allows more arguments than that many.
+pub fn fits_arity(count: usize, arity: i8) -> bool {
+    let needed = usize::from(arity.unsigned_abs());
+    count == needed || arity < 0 && count > needed
+}

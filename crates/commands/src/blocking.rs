@@ -6,6 +6,7 @@
 //! receipt on each run, and a slot that has moved gets it `-MOVED`.
 
 use crate::arguments::{Args, parse_integer};
+use crate::families::streams::deliveries;
 use crate::host::{Access, Host};
 use crate::jobs::{self, Task};
 use crate::outcome::{Blocked, Outcome, Stop, error};
@@ -16,12 +17,15 @@ use crate::session::Session;
 use crate::table::Command;
 use crate::view::LOOKUP_WORK;
 use scatterback_keyspace::collection::{Collection, Type};
-use scatterback_keyspace::stream::StreamId;
+use scatterback_keyspace::stream::{self, StreamId};
 use scatterback_log::{Kind, Log, Write};
 use scatterback_probes::Mark;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{AssignmentId, Slot, Time};
+use scatterback_resp::shape::{Keys, stream_option};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How often the slots of blocked clients are checked for having left.
@@ -50,6 +54,7 @@ pub struct Wait {
     until: Time,
     ends_with_error: bool,
     blocked: Box<Blocked>,
+    group: Option<Arc<[u8]>>,
     /// The memory that it takes, here and in [`Waiters`].
     pub footprint: usize,
 }
@@ -65,13 +70,20 @@ pub struct Waiters {
     /// The keys that were written and are being offered to their clients.
     written: VecDeque<Vec<u8>>,
     /// The tickets of waits that have ended, with the keys in whose lines they still are.
-    ended: Vec<(u64, Vec<Vec<u8>>)>,
+    ended: Vec<(Ticket, Vec<Vec<u8>>)>,
     last_ticket: u64,
     next_slot_check: Time,
 }
 
+/// A client's place in its lines. The consumers of one group stand together, behind all other clients.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Ticket {
+    group: Option<Arc<[u8]>>,
+    number: u64,
+}
+
 struct Waiter {
-    ticket: u64,
+    ticket: Ticket,
     place: (Slot, Option<AssignmentId>),
     until: Time,
     keys: Vec<Vec<u8>>,
@@ -81,9 +93,11 @@ struct Waiter {
 
 #[derive(Default)]
 struct Line {
-    clients: BTreeMap<u64, ClientId>,
-    /// While the key is among the written ones: the first ticket that it has not been offered to.
-    next_offer: Option<u64>,
+    clients: BTreeMap<Ticket, ClientId>,
+    /// While the key is among the written ones: where the tickets begin that it has not been offered to.
+    next_offer: Option<Bound<Ticket>>,
+    /// What [`stream::news_of`] said of the key's last write.
+    news: Option<u64>,
 }
 
 /// Runs a command that may block, with an id if it came in `ONCE`.
@@ -106,7 +120,18 @@ pub fn run<'a>(
     };
     let outcome = jobs::perform(request, slot, id, Task::Command(command, args, attempt));
     if let Err(Stop::Blocked(blocked)) = &outcome {
+        // That is the finding of a job which began before the time was up, and nothing will wake it again.
+        if !attempt.may_block {
+            return Err(Stop::Unfinished);
+        }
         Mark::ClientBlocked.hit();
+        let group = (command.keys == Keys::Streams).then(|| stream_option(args, "group"));
+        let group = group.flatten().map(|at| args[at]);
+        match (group, attempt.is_resumed) {
+            (None, _) => {}
+            (_, true) => (request.shared.waiters).pass_group_of(request.session.origin.client),
+            (_, false) => enrol(request, args, slot),
+        }
         let slot = slot.unwrap_or_default();
         let timeout = blocked.timeout.filter(|&timeout| timeout < TIMEOUT_MAX);
         let wait = request.session.wait.get_or_insert_with(|| {
@@ -116,14 +141,28 @@ pub fn run<'a>(
                 until: timeout.map_or(Time::NEVER, |timeout| now + timeout),
                 ends_with_error: false,
                 blocked: blocked.clone(),
+                group: group.map(Arc::from),
                 footprint: (blocked.keys.iter())
                     .map(|key| KEY_OVERHEAD_BYTES + 3 * key.len())
+                    .chain(group.map(<[u8]>::len))
                     .sum(),
             })
         });
         wait.assignment = request.host.log().assignment(slot);
     }
     outcome
+}
+
+/// Creates the consumer of an `XREADGROUP` that begins to wait. If that cannot be done now, the command
+/// does it when its wait ends.
+fn enrol<'a>(request: &mut Request<'a>, args: Args<'a>, slot: Option<Slot>) {
+    // No reply waits for this write, so it must not pass for a confirmation of the lease.
+    let freshness = std::mem::take(&mut request.session.freshness);
+    drop(request.on_slot_uncounted(slot, |call| {
+        call.args = args;
+        deliveries::enrol_waiting(call)
+    }));
+    request.session.freshness = freshness;
 }
 
 /// Makes the next run of the connection's blocked request its last.
@@ -236,7 +275,10 @@ impl Waiters {
         self.remove(client);
         self.last_ticket += 1;
         let waiter = Waiter {
-            ticket: self.last_ticket,
+            ticket: Ticket {
+                group: wait.group.clone(),
+                number: self.last_ticket,
+            },
             place,
             until: wait.until,
             keys: wait.blocked.keys.clone(),
@@ -244,7 +286,7 @@ impl Waiters {
         };
         for key in &waiter.keys {
             let line = self.by_key.entry(key.clone()).or_default();
-            line.clients.insert(waiter.ticket, client);
+            line.clients.insert(waiter.ticket.clone(), client);
         }
         self.by_deadline.insert((waiter.until, client));
         self.by_slot.entry(place).or_default().insert(client);
@@ -290,8 +332,17 @@ impl Waiters {
 
     /// Looks among a record's writes for keys that clients wait for.
     pub fn note(&mut self, writes: &[Write]) {
-        for write in writes.iter().filter(|write| write.kind.is_key()) {
-            self.offer(write.key);
+        for write in writes
+            .iter()
+            .filter(|it| it.kind.is_key() || it.kind == Kind::Tombstone)
+        {
+            let Some(line) = self.by_key.get_mut(write.key) else {
+                continue;
+            };
+            let news = stream::news_of(write.kind, write.value);
+            if std::mem::replace(&mut line.news, news) != news || news.is_none() {
+                self.offer(write.key);
+            }
         }
     }
 
@@ -303,9 +354,22 @@ impl Waiters {
     /// Offers a key to its line, from the first client on.
     fn offer(&mut self, key: &[u8]) {
         if let Some(line) = self.by_key.get_mut(key)
-            && line.next_offer.replace(0).is_none()
+            && line.next_offer.replace(Bound::Unbounded).is_none()
         {
             self.written.push_back(key.to_vec());
+        }
+    }
+
+    /// A consumer has found nothing. If that was in answer to an offer, nor would the rest of its group.
+    fn pass_group_of(&mut self, client: ClientId) {
+        if let Some(line) = self
+            .written
+            .front()
+            .and_then(|key| self.by_key.get_mut(key))
+            && let Some(Bound::Excluded(last)) = &mut line.next_offer
+            && line.clients.get(last) == Some(&client)
+        {
+            last.number = u64::MAX;
         }
     }
 
@@ -335,23 +399,38 @@ impl Waiters {
     }
 
     /// The next client for which a written key may have something. A key is offered to one client
-    /// after another for as long as it exists, so a single push wakes a single worker.
+    /// after another for as long as it exists, so a single push wakes a single worker. The consumers
+    /// of groups are also told that it is gone.
     pub fn next_offer(&mut self, log: &Log) -> Option<ClientId> {
-        let still_waits = |(ticket, client): &(&u64, &ClientId)| {
+        let still_waits = |(ticket, client): &(&Ticket, &ClientId)| {
             self.by_client
                 .get(client)
                 .is_some_and(|it| it.ticket == **ticket)
+        };
+        let exists = |key: &[u8]| {
+            let entry = log.get(Slot::of(key), key);
+            entry.is_some_and(|entry| entry.kind != Kind::Tombstone)
+        };
+        let among_groups = |from| match from {
+            Bound::Excluded(Ticket { group: Some(_), .. }) => from,
+            _ => Bound::Excluded(Ticket {
+                group: None,
+                number: u64::MAX,
+            }),
         };
         loop {
             let key = self.written.front()?;
             if let Some(line) = self.by_key.get_mut(key)
                 && let Some(from) = line.next_offer.take()
-                && let Some((&ticket, &client)) = line.clients.range(from..).find(still_waits)
-                && log
-                    .get(Slot::of(key), key)
-                    .is_some_and(|entry| entry.kind != Kind::Tombstone)
+                && let from = if exists(key) {
+                    from
+                } else {
+                    among_groups(from)
+                }
+                && let Some((ticket, &client)) =
+                    (line.clients.range((from, Bound::Unbounded))).find(still_waits)
             {
-                line.next_offer = Some(ticket + 1);
+                line.next_offer = Some(Bound::Excluded(ticket.clone()));
                 return Some(client);
             }
             self.written.pop_front();

@@ -41,12 +41,18 @@ pub fn guess(text: &[u8]) -> Option<f64> {
 /// A double in RESP3, and a string in RESP2.
 #[inline]
 pub fn reply_with_score(reply: &mut Reply, score: f64) {
-    with_text(score, |text| match reply.resp3 {
+    with_text(score, |text| reply_with_double(reply, text));
+}
+
+/// The same for a number that has been printed.
+#[inline]
+pub fn reply_with_double(reply: &mut Reply, text: &[u8]) {
+    match reply.resp3 {
         true => [b",", text, b"\r\n"]
             .iter()
             .for_each(|part| reply.encoded(part)),
         false => reply.bulk(text),
-    });
+    }
 }
 
 /// The shortest text that reads back as the same double.

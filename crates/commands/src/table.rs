@@ -1,10 +1,11 @@
 //! Every command: the one table behind dispatch, `COMMAND`, the proxy and `docs/commands.md`.
 
-use crate::arguments::{Args, Keyword, excerpt};
+use crate::arguments::{Args, Keyword, excerpt, fits_arity};
+use crate::families::streams::{deliveries, groups, reports};
 use crate::families::{
-    algebra, auth, bits, capture, channels, client, cluster, dump, expiry, field_expiry, hashes,
-    info, keys, lcs, listing, lists, once, ranges, scans, scripts, server, session, sets, slowlog,
-    sort, sorted_sets, streams, strings, transactions,
+    algebra, auth, bits, capture, channels, client, cluster, dump, expiry, field_expiry, geo,
+    hashes, hyperloglog, info, keys, lcs, listing, lists, once, ranges, scans, scripts, server,
+    session, sets, slowlog, sort, sorted_sets, streams, strings, transactions,
 };
 use crate::outcome::{CROSS_SLOT, Outcome, Stop, error_from, wrong_arity};
 use crate::request::{Call, Request};
@@ -248,6 +249,41 @@ static FAMILIES: &[(&str, &[Command])] = &[
         write(-3, First, streams::xsetid, "XSETID key id [ENTRIESADDED count] [MAXDELETEDID id]"),
         write(-4, First, streams::xtrim, "XTRIM key <MAXLEN | MINID> [= | ~] threshold [LIMIT count]"),
     ]),
+    ("Consumer groups", &[
+        write(-4, First, deliveries::xack, "XACK key group id [id ...]"),
+        write(-6, First, deliveries::xautoclaim, "XAUTOCLAIM key group consumer idle-ms id [COUNT count] [JUSTID]"),
+        write(-6, First, deliveries::xclaim,
+            "XCLAIM key group consumer idle-ms id [id ...] [IDLE ms] [TIME unix-ms] [RETRYCOUNT count] [FORCE] [JUSTID] [LASTID id]"),
+        write(-2, Keys::Second, groups::xgroup,
+            "XGROUP CREATE key group <id | $> [MKSTREAM] [ENTRIESREAD count] | SETID key group <id | $> [ENTRIESREAD count] | DESTROY key group | CREATECONSUMER key group consumer | DELCONSUMER key group consumer"),
+        read(-2, Keys::Second, reports::xinfo, "XINFO STREAM key [FULL [COUNT count]] | GROUPS key | CONSUMERS key group"),
+        read(-3, First, reports::xpending, "XPENDING key group [[IDLE idle-ms] start end count [consumer]]"),
+        write(-7, Keys::Streams, deliveries::xreadgroup,
+            "XREADGROUP GROUP group consumer [COUNT count] [BLOCK ms] [NOACK] STREAMS key [key ...] id [id ...]").blocking(Timeout::BlockOptionMs),
+    ]),
+    ("HyperLogLog", &[
+        write(-2, First, hyperloglog::pfadd, "PFADD key [element ...]"),
+        read(-2, All, hyperloglog::pfcount, "PFCOUNT key [key ...]"),
+        write(-2, All, hyperloglog::pfmerge, "PFMERGE destination [key ...]"),
+    ]),
+    ("Geo", &[
+        write(-5, First, geo::geoadd, "GEOADD key [NX | XX] [CH] longitude latitude member [longitude latitude member ...]"),
+        read(-4, First, geo::geodist, "GEODIST key member member [M | KM | FT | MI]"),
+        read(-2, First, geo::geohash, "GEOHASH key [member ...]"),
+        read(-2, First, geo::geopos, "GEOPOS key [member ...]"),
+        write(-6, Keys::FirstAndStoreFrom(6), geo::search::georadius,
+            "GEORADIUS key longitude latitude radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC] [STORE destination | STOREDIST destination]"),
+        read(-6, First, geo::search::georadius_ro,
+            "GEORADIUS_RO key longitude latitude radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC]"),
+        write(-5, Keys::FirstAndStoreFrom(5), geo::search::georadiusbymember,
+            "GEORADIUSBYMEMBER key member radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC] [STORE destination | STOREDIST destination]"),
+        read(-5, First, geo::search::georadiusbymember_ro,
+            "GEORADIUSBYMEMBER_RO key member radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC]"),
+        read(-7, First, geo::search::geosearch,
+            "GEOSEARCH key <<FROMMEMBER member | FROMLONLAT longitude latitude> <BYRADIUS radius | BYBOX width height> <M | KM | FT | MI> | BYPOLYGON count longitude latitude [longitude latitude ...]> [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC]"),
+        write(-8, FirstTwo, geo::search::geosearchstore,
+            "GEOSEARCHSTORE destination source <<FROMMEMBER member | FROMLONLAT longitude latitude> <BYRADIUS radius | BYBOX width height> <M | KM | FT | MI> | BYPOLYGON count longitude latitude [longitude latitude ...]> [COUNT count [ANY]] [ASC | DESC] [STOREDIST]"),
+    ]),
     ("Keys", &[
         write(-3, FirstTwo, keys::copy, "COPY source destination [DB 0] [REPLACE]"),
         write(-2, All, keys::del, "DEL key [key ...]").split(Split::Sum),
@@ -416,8 +452,7 @@ impl Command {
 
     /// Whether it may have so many arguments, its name among them.
     pub fn takes(&self, count: usize) -> bool {
-        let needed = usize::from(self.arity.unsigned_abs());
-        count == needed || self.arity < 0 && count > needed
+        fits_arity(count, self.arity)
     }
 
     /// The first word of its usage, in lower case.

@@ -7,7 +7,7 @@ use crate::item::Item;
 use crate::outcome::{CORRUPT, Outcome};
 use crate::pages::parse_key;
 use crate::sorted_set::Score;
-use crate::stream::{History, StreamEntry, StreamId};
+use crate::stream::{History, StreamEntry, rows};
 use crate::string::Layout;
 use crate::tree::Branch;
 use crate::view::Value;
@@ -44,12 +44,13 @@ impl CapturedPages {
         };
         let mut items = leaves.into_iter().flat_map(Item::decode_all).peekable();
         Ok(Some(match of {
-            Type::Stream => {
-                let entries = items.map(|item| StreamEntry {
-                    id: StreamId::decode(item.name),
-                    fields: Item::decode_all(item.value).collect(),
-                });
-                Contents::Stream(entries.collect(), History::decode(collection.metadata()))
+            Type::Stream | Type::GroupedStream => {
+                let rows = Vec::from_iter(std::iter::from_fn(|| items.next_if(rows::is_row)));
+                let (entries, history) = (
+                    items.map(StreamEntry::decode),
+                    History::decode(collection.metadata()),
+                );
+                Contents::Stream(entries.collect(), history, rows::whole_groups(&rows)?)
             }
             Type::Chunks => {
                 Contents::String(Layout::decode(collection.metadata())?.join(items).into())

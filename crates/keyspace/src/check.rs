@@ -363,7 +363,9 @@ impl Walk {
             sums: Sums::default(),
             first_sums: None,
             deadlines: header.deadlines.count,
-            last_id: (of == Type::Stream).then(|| History::decode(header.metadata).last_id),
+            last_id: of
+                .is_stream()
+                .then(|| History::decode(header.metadata).last_id),
             is_torn: false,
         };
         walk.begin_tree();

@@ -4,7 +4,7 @@ use crate::collection::{Collection, Hash, Type};
 use crate::item::Item;
 use crate::outcome::{Outcome, error};
 use crate::sorted_set::{Score, SortedSet};
-use crate::stream::{History, Stream, StreamEntry};
+use crate::stream::{History, Stream, StreamEntry, WholeGroup};
 use crate::string::{self, Layout};
 use crate::view::View;
 use std::borrow::Cow;
@@ -24,8 +24,8 @@ pub enum Contents<'v> {
     List(Vec<&'v [u8]>),
     /// Read in the order of ranks, and written in any.
     SortedSet(Vec<(&'v [u8], f64)>),
-    /// The entries by ascending id, and what the stream remembers of those that are gone.
-    Stream(Vec<StreamEntry<'v>>, History),
+    /// The entries by ascending id, what the stream remembers of those that are gone, and its groups.
+    Stream(Vec<StreamEntry<'v>>, History, Vec<WholeGroup<'v>>),
 }
 
 impl<'v> Contents<'v> {
@@ -45,7 +45,7 @@ impl<'v> Contents<'v> {
             Contents::ExpiringHash(fields) => fields.iter().map(|it| of_items(&[it.0])).sum(),
             Contents::Set(names) | Contents::List(names) => names.iter().map(|it| it.len()).sum(),
             Contents::SortedSet(members) => members.iter().map(|it| it.0.len()).sum(),
-            Contents::Stream(entries, _) => entries.iter().map(|it| of_items(&it.fields)).sum(),
+            Contents::Stream(entries, ..) => entries.iter().map(|it| of_items(&it.fields)).sum(),
         }
     }
 }
@@ -72,9 +72,14 @@ pub fn read<'a, 'log>(keys: &mut View<'a, 'log>, key: &'a [u8]) -> Outcome<Optio
             let members = items.all(keys)?.into_iter();
             Contents::SortedSet(members.map(|item| (item.name, Score::of(item))).collect())
         }
-        Type::Stream => {
+        Type::Stream | Type::GroupedStream => {
             let stream = Stream { items };
-            Contents::Stream(stream.entries(keys, 0..u64::MAX)?, stream.history())
+            let groups = stream.whole_groups(keys);
+            Contents::Stream(
+                stream.entries(keys, 0..u64::MAX)?,
+                stream.history(),
+                groups?,
+            )
         }
     }))
 }
@@ -108,10 +113,18 @@ pub fn write<'a>(
             let items = blank(Type::SortedSet);
             SortedSet { items }.replace_all(keys, members)
         }
-        Contents::Stream(entries, history) => {
+        Contents::Stream(entries, history, groups) => {
             let ends_in_time = entries.last().is_none_or(|last| last.id <= history.last_id);
             if !entries.is_sorted_by(|a, b| a.id < b.id) || !ends_in_time {
                 return Err(error("ERR a stream's ids are out of order"));
+            }
+            if !groups.is_empty() {
+                return Stream::build(
+                    keys,
+                    blank(Type::GroupedStream),
+                    (entries, *history),
+                    groups,
+                );
             }
             let items = blank(Type::Stream);
             let mut stream = Stream { items };

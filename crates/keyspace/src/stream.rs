@@ -1,18 +1,26 @@
-//! Streams: collections whose items are entries, named by their ascending ids.
+//! Streams: collections whose items are entries, named by their ascending ids. The state of
+//! consumer groups is in further items, which come before those.
 
-use crate::collection::{Collection, Type};
+pub(crate) mod groups;
+pub(crate) mod rows;
+
+use crate::collection::{Collection, Type, cost::OPEN_WORK};
 use crate::item::Item;
 use crate::order::Order;
-use crate::outcome::Outcome;
+use crate::outcome::{Outcome, WRONG_TYPE};
 use crate::view::View;
 use std::fmt;
 use std::ops::{Range, RangeInclusive};
 
+pub use groups::news_of;
+pub use rows::{Consumer, Group, Pending, Update, WholeGroup};
+
 pub(crate) const METADATA_BYTES: usize = 40;
+pub(crate) const GROUPED_METADATA_BYTES: usize = METADATA_BYTES + groups::Extension::BYTES;
 
 /// A [`Collection`] that is ranked by id, with a [`History`] as its metadata.
 pub struct Stream<'a, 'log> {
-    /// For all that needs no ids.
+    /// Its length and its ranks include the rows of groups.
     pub items: Collection<'a, 'log>,
 }
 
@@ -53,6 +61,8 @@ impl StreamId {
         ms: u64::MAX,
         seq: u64::MAX,
     };
+    /// Every id.
+    pub const ALL: RangeInclusive<StreamId> = StreamId::MIN..=StreamId::MAX;
 
     /// The lowest id above this one, unless this is [`Self::MAX`].
     pub fn next(self) -> Option<StreamId> {
@@ -89,10 +99,34 @@ impl History {
         History {
             last_id: StreamId::decode(metadata),
             max_deleted_id: StreamId::decode(&metadata[16..]),
-            entries_added: metadata
-                .last_chunk()
+            entries_added: metadata[32..]
+                .first_chunk()
                 .map_or(0, |&it| u64::from_be_bytes(it)),
         }
+    }
+
+    fn encode(self) -> Vec<u8> {
+        let ids = [self.last_id.encode(), self.max_deleted_id.encode()];
+        [ids.as_flattened(), &self.entries_added.to_be_bytes()].concat()
+    }
+}
+
+impl<'v> StreamEntry<'v> {
+    /// Whether it only stands for an entry that is gone. Any other has a field.
+    pub fn is_deleted(&self) -> bool {
+        self.fields.is_empty()
+    }
+
+    pub(crate) fn decode(item: Item<'v>) -> Self {
+        StreamEntry {
+            id: StreamId::decode(item.name),
+            fields: Item::decode_all(item.value).collect(),
+        }
+    }
+
+    fn read(keys: &mut View, item: Item<'v>) -> Outcome<Self> {
+        let entry = StreamEntry::decode(item);
+        keys.charge(256 + 128 * entry.fields.len()).map(|()| entry)
     }
 }
 
@@ -105,7 +139,27 @@ impl fmt::Display for StreamId {
 impl<'a: 'log, 'log> Stream<'a, 'log> {
     /// A missing key is an empty stream, and a key of another type is an error.
     pub fn open(keys: &mut View<'a, 'log>, key: &'a [u8]) -> Outcome<Self> {
-        Collection::open(keys, key, Type::Stream).map(|items| Stream { items })
+        keys.count_work(OPEN_WORK);
+        let items = match keys.get(key)? {
+            Some(value) => Collection::of_value(keys, key, value)?,
+            None => Some(Collection::blank(key, Type::Stream, None)),
+        };
+        let items = items
+            .filter(|it| it.type_of().is_stream())
+            .ok_or(WRONG_TYPE)?;
+        Ok(Stream { items })
+    }
+
+    /// The number of entries.
+    #[expect(clippy::len_without_is_empty, reason = "no command asks that")]
+    pub fn len(&self) -> u64 {
+        self.items.len().saturating_sub(self.extension().rows)
+    }
+
+    /// About how many leaves its tree has.
+    pub fn leaves(&self) -> u64 {
+        let leaf_bytes = self.items.type_of().ranked().leaf_bytes_max;
+        self.items.stored_bytes().div_ceil(leaf_bytes as u64)
     }
 
     /// It is all zeros for a stream that does not exist.
@@ -115,32 +169,24 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
 
     /// This creates the stream if it does not exist.
     pub fn set_history(&mut self, keys: &mut View<'a, 'log>, history: History) {
-        let ids = [history.last_id.encode(), history.max_deleted_id.encode()];
-        let metadata = [ids.as_flattened(), &history.entries_added.to_be_bytes()].concat();
+        let mut metadata = history.encode();
+        metadata.extend_from_slice(&self.items.metadata()[METADATA_BYTES..]);
         self.items.set_metadata(keys, &metadata);
     }
 
     /// The entries' ids must ascend from above the last one's.
     pub fn append(&mut self, keys: &mut View<'a, 'log>, entries: &[StreamEntry]) -> Outcome {
-        let encode = |entry: &StreamEntry| {
-            (
-                entry.id.encode(),
-                Item::encode_all(entry.fields.iter().copied()),
-            )
-        };
-        let encoded: Vec<_> = entries.iter().map(encode).collect();
-        let items: Vec<_> = encoded
-            .iter()
-            .map(|(name, value)| Item { name, value })
-            .collect();
         let old = self.history();
         let history = History {
             last_id: entries.last().map_or(old.last_id, |entry| entry.id),
             entries_added: old.entries_added.saturating_add(entries.len() as u64),
             ..old
         };
-        self.items.insert_at(keys, self.items.len(), &items)?;
+        with_items(entries, |it| {
+            self.items.insert_at(keys, self.items.len(), it)
+        })?;
         self.set_history(keys, history);
+        self.announce(keys);
         Ok(())
     }
 
@@ -151,12 +197,17 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
             return Ok(false);
         }
         keys.removing(|keys| {
-            self.items.remove_range(keys, ranks)?;
+            self.remove_range(keys, ranks)?;
             let mut history = self.history();
             history.max_deleted_id = history.max_deleted_id.max(id);
             self.set_history(keys, history);
             Ok(true)
         })
+    }
+
+    /// Removes the entries with these ranks, as a trim does.
+    pub fn remove_range(&mut self, keys: &mut View<'a, 'log>, ranks: Range<u64>) -> Outcome {
+        self.items.remove_range(keys, self.among_items(ranks))
     }
 
     /// The ranks of the entries with these ids.
@@ -169,8 +220,9 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
             Some(StreamId::MIN) => Ok(0),
             Some(id) if id <= self.history().last_id => self
                 .items
-                .rank(keys, Order::Name.key(Item::named(&id.encode()))),
-            _ => Ok(self.items.len()),
+                .rank(keys, Order::Name.key(Item::named(&id.encode())))
+                .map(|rank| rank.saturating_sub(self.extension().rows)),
+            _ => Ok(self.len()),
         };
         let (start, end) = (rank(Some(*ids.start())), rank(ids.end().next()));
         let start = start?;
@@ -183,13 +235,44 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
         keys: &mut View<'a, 'log>,
         ranks: Range<u64>,
     ) -> Outcome<Vec<StreamEntry<'log>>> {
-        let items = self.items.range(keys, ranks)?;
-        let decode = |item: Item<'log>| {
-            let fields: Vec<_> = Item::decode_all(item.value).collect();
-            keys.charge(256 + 128 * fields.len())?;
-            let id = StreamId::decode(item.name);
-            Ok(StreamEntry { id, fields })
-        };
-        items.into_iter().map(decode).collect()
+        let items = self.items.range(keys, self.among_items(ranks))?.into_iter();
+        items.map(|item| StreamEntry::read(keys, item)).collect()
     }
+
+    /// The entry with each of these ids. One that is not there has no fields.
+    pub fn entries_at(
+        &self,
+        keys: &mut View<'a, 'log>,
+        ids: &[StreamId],
+    ) -> Outcome<Vec<StreamEntry<'log>>> {
+        let mut found = Vec::with_capacity(ids.len());
+        keys.gather(ids, |keys, &id| {
+            let value = self.items.get(keys, &id.encode())?.unwrap_or_default();
+            let entry = StreamEntry::read(keys, Item { name: &[], value })?;
+            found.push(StreamEntry { id, ..entry });
+            Ok(())
+        })?;
+        Ok(found)
+    }
+
+    /// Every group, with all that belongs to it.
+    pub(crate) fn whole_groups(&self, keys: &mut View<'a, 'log>) -> Outcome<Vec<WholeGroup<'log>>> {
+        let rows = self.items.range(keys, 0..self.extension().rows)?;
+        keys.charge(256 * rows.len())?;
+        rows::whole_groups(&rows)
+    }
+
+    fn among_items(&self, ranks: Range<u64>) -> Range<u64> {
+        let rows = self.extension().rows;
+        ranks.start.saturating_add(rows)..ranks.end.saturating_add(rows)
+    }
+}
+
+/// Calls `body` with these entries as items, which borrow their encoded ids and fields.
+fn with_items<T>(entries: &[StreamEntry], body: impl FnOnce(&[Item]) -> T) -> T {
+    let encode = |it: &StreamEntry| (it.id.encode(), Item::encode_all(it.fields.iter().copied()));
+    let encoded = Vec::from_iter(entries.iter().map(encode));
+    body(&Vec::from_iter(
+        encoded.iter().map(|(name, value)| Item { name, value }),
+    ))
 }

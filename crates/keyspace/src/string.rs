@@ -77,7 +77,7 @@ pub fn put<'a>(
 ) -> Outcome {
     if bytes.len() > keys.value_bytes_max() && keys.may_chunk && !keys.is_past(expires_at_ms) {
         check_length(keys, bytes.len())?;
-        return cut_into_chunks(keys, key, expires_at_ms, bytes).map(drop);
+        return cut_into_chunks(keys, key, expires_at_ms, bytes, CHUNK_BYTES_MAX).map(drop);
     }
     keys.put(key, Kind::String, expires_at_ms, bytes);
     Ok(())
@@ -183,7 +183,7 @@ impl<'a: 'log, 'log> Text<'a, 'log> {
                 self.form = Form::Whole(bytes);
                 return keys.charge(0);
             }
-            self.form = cut_into_chunks(keys, self.key, self.expires_at_ms, old)?;
+            self.form = cut_into_chunks(keys, self.key, self.expires_at_ms, old, CHUNK_BYTES_MAX)?;
         }
         let Form::Chunked(chunks, layout) = &mut self.form else {
             unreachable!("it has just been cut")
@@ -220,6 +220,36 @@ impl<'a: 'log, 'log> Text<'a, 'log> {
         }
         chunks.set_metadata(keys, &layout.encode());
         Ok(())
+    }
+
+    /// Replaces all its bytes, and keeps its expiry.
+    pub fn rewrite(self, keys: &mut View<'a, 'log>, new: &[u8]) -> Outcome {
+        let new = keys.keep(new);
+        put(keys, self.key, self.expires_at_ms, new)
+    }
+
+    /// The same for a string of which each change touches little. It is kept in chunks of this size,
+    /// and only those that differ are written.
+    pub fn rewrite_in_chunks(
+        mut self,
+        keys: &mut View<'a, 'log>,
+        new: &[u8],
+        chunk_bytes: usize,
+    ) -> Outcome {
+        let size = match self.form {
+            Form::Chunked(_, layout) if layout.len == new.len() => layout.chunk_bytes,
+            _ => {
+                return cut_into_chunks(keys, self.key, self.expires_at_ms, new, chunk_bytes)
+                    .map(drop);
+            }
+        };
+        let old = self.read(keys, 0..new.len())?;
+        let pairs = old.chunks(size).zip(new.chunks(size)).enumerate();
+        for (rank, (_, new)) in pairs.filter(|(_, (old, new))| old != new) {
+            self.patch(keys, rank * size, new)?;
+        }
+        // It counts as a write even if nothing differs.
+        self.patch(keys, 0, &[])
     }
 
     fn clamp(&self, range: Range<usize>) -> Range<usize> {
@@ -281,10 +311,11 @@ fn cut_into_chunks<'a, 'log>(
     key: &'a [u8],
     expires_at_ms: Option<u64>,
     bytes: &[u8],
+    chunk_bytes: usize,
 ) -> Outcome<Form<'a, 'log>> {
     let layout = Layout {
         len: bytes.len(),
-        chunk_bytes: CHUNK_BYTES_MAX.min(keys.value_bytes_max() / 4),
+        chunk_bytes: chunk_bytes.min(keys.value_bytes_max() / 4),
     };
     keys.charge(bytes.len())?;
     let mut chunks = Collection::blank(key, Type::Chunks, expires_at_ms);

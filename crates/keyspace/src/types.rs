@@ -24,16 +24,19 @@ pub enum Type {
     Stream = 4,
     /// The pieces of a long string. It needs feature level 6.
     Chunks = 5,
+    /// A stream that has had a consumer group. It needs feature level 7.
+    GroupedStream = 6,
 }
 
 impl Type {
-    const ALL: [Type; 6] = [
+    const ALL: [Type; 7] = [
         Type::Hash,
         Type::Set,
         Type::List,
         Type::SortedSet,
         Type::Stream,
         Type::Chunks,
+        Type::GroupedStream,
     ];
 
     /// None for a string of one entry, and for what is no key.
@@ -56,11 +59,16 @@ impl Type {
             Some(Type::Set) => "set",
             Some(Type::List) => "list",
             Some(Type::SortedSet) => "zset",
-            Some(Type::Stream) => "stream",
+            Some(Type::Stream | Type::GroupedStream) => "stream",
         }
     }
 
-    /// The first tree gives the ranks. The last finds an item by its name, if it is sorted by hash.
+    /// Whether it is a stream, with groups or without.
+    pub fn is_stream(self) -> bool {
+        matches!(self, Type::Stream | Type::GroupedStream)
+    }
+
+    /// The first tree gives the ranks. The last finds an item by its name, unless it goes by position.
     ///
     /// A change appends a whole leaf, and each leaf takes about 45 bytes of memory besides its
     /// items. A new score changes three leaves, so a sorted set's are the smallest.
@@ -77,6 +85,7 @@ impl Type {
             Type::List | Type::Chunks => const { &[tree(0, Order::Position, 1024)] },
             Type::SortedSet => const { &[tree(0, Order::Value, 176), tree(1, Order::Hash, 176)] },
             Type::Stream => const { &[tree(0, Order::Name, 1024)] },
+            Type::GroupedStream => const { &[tree(0, Order::Name, 512)] },
         }
     }
 
@@ -98,7 +107,7 @@ impl Type {
 
     pub(crate) fn by_name(self) -> Tree {
         let tree = self.trees()[self.trees().len() - 1];
-        assert_eq!(tree.order, Order::Hash, "{self:?} has no named items");
+        assert_ne!(tree.order, Order::Position, "{self:?} has no named items");
         tree
     }
 
@@ -112,6 +121,7 @@ impl Type {
     pub(crate) fn blank_metadata(self) -> &'static [u8] {
         match self {
             Type::Stream => &[0; stream::METADATA_BYTES],
+            Type::GroupedStream => &[0; stream::GROUPED_METADATA_BYTES],
             Type::Chunks => &[0; string::METADATA_BYTES],
             _ => &[],
         }

@@ -1,5 +1,5 @@
 //! What requests cost without a network or backups: `cargo bench -p scatterback-port`. An argument
-//! picks one group: `strings`, `hashes`, `board`, `queue` or `time-limit`.
+//! picks one group: `strings`, `hashes`, `board`, `queue`, `groups`, `uniques`, `places` or `time-limit`.
 
 #[expect(dead_code, reason = "the tests use more of it")]
 #[path = "../tests/port/rig.rs"]
@@ -30,6 +30,9 @@ fn main() {
         ("hashes", hashes),
         ("board", board),
         ("queue", queue),
+        ("groups", groups),
+        ("uniques", uniques),
+        ("places", places),
         ("time-limit", time_limit),
     ] {
         if only.as_ref().is_none_or(|only| only == name) {
@@ -188,6 +191,77 @@ fn queue() {
         KEYS,
         16,
         |_| format!("XADD x * job {job}"),
+    );
+}
+
+fn groups() {
+    const COUNT: usize = 20_000;
+    for pending in [0, KEYS] {
+        let (mut rig, job) = (Rig::new(), "j".repeat(20));
+        let mut each = |title: &str, count, request: &dyn Fn(usize) -> String| {
+            run(
+                &mut rig,
+                &format!("{title}, {pending} pending"),
+                count,
+                1,
+                request,
+            )
+        };
+        let read = |count| format!("XREADGROUP GROUP g c COUNT {count} STREAMS x >");
+        let id = |number| format!("{START_MS}-{}", pending + 100 + number);
+        each("XGROUP CREATE", 1, &|_| {
+            "XGROUP CREATE x g 0 MKSTREAM".into()
+        });
+        each("XADD", pending + 100 + 11 * COUNT, &|_| {
+            format!("XADD x {START_MS}-* job {job}")
+        });
+        each("XREADGROUP of 100", pending / 100 + 1, &|_| read(100));
+        each("XREADGROUP of 1", COUNT, &|_| read(1));
+        each("XACK of 1", COUNT, &|at| format!("XACK x g {}", id(at)));
+        each("XREADGROUP of 10", COUNT, &|_| read(10));
+        each("XACK of 10", COUNT, &|at| {
+            format!(
+                "XACK x g {}",
+                Vec::from_iter((0..10).map(|it| id(COUNT + 10 * at + it))).join(" ")
+            )
+        });
+        println!(
+            "{:<44} {:>25}",
+            "all entries",
+            rig.host.log.slot_sizes()[0].1.bytes
+        );
+    }
+}
+
+fn uniques() {
+    for size in [1000, 100_000, KEYS] {
+        let mut rig = Rig::new();
+        run(&mut rig, &format!("PFADD up to {size}"), size, 16, |it| {
+            format!("PFADD h player:{it}")
+        });
+        run(&mut rig, &format!("PFCOUNT of {size}"), 5000, 16, |_| {
+            "PFCOUNT h".into()
+        });
+    }
+}
+
+fn places() {
+    let (mut rig, mut random) = (Rig::new(), Rng::with_seed(1));
+    let mut place = || format!("{:.6} {:.6}", random.f64(), 50.0 + random.f64());
+    run(&mut rig, "GEOADD up to a million", KEYS, 16, |it| {
+        format!("GEOADD z {} player:{it}", place())
+    });
+    run(
+        &mut rig,
+        "GEOSEARCH for the nearest 10 of 100",
+        20_000,
+        16,
+        |_| {
+            format!(
+                "GEOSEARCH z FROMLONLAT {} BYRADIUS 500 m COUNT 10 WITHDIST",
+                place()
+            )
+        },
     );
 }
 

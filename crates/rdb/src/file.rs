@@ -170,12 +170,8 @@ impl<'v> FileReader<'v> {
         let key = reader.string()?;
         let value = match reader.value(tag) {
             Ok(value) => Ok(value),
-            Err(Error::Unsupported(what)) => {
-                // A stream is read to its end before it is refused.
-                if tag == tag::MODULE {
-                    skip_module(reader)?;
-                }
-                Err(what)
+            Err(Error::Unsupported(what)) if tag == tag::MODULE => {
+                skip_module(reader).map(|()| Err(what))?
             }
             Err(why) => {
                 *failed_key = Some(key);

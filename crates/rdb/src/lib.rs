@@ -2,7 +2,7 @@
 //!
 //! [`Reader`] takes every encoding that Redis and Valkey have used for the six types that we store.
 //! It trusts nothing in its input, and allocates only within a budget. [`Writer`] uses the plainest
-//! encodings, which every version since Redis 5 reads, except that a stream needs Redis 7, and a hash
+//! encodings, which every version since Redis 5 reads, except that a stream needs Redis 7 (7.2 with groups), and a hash
 //! whose fields expire needs Valkey 9.
 //!
 //! A file has each value's type, then its key, then the value. A payload of `DUMP` is:
@@ -20,7 +20,7 @@ mod writer;
 
 pub use hash::ExpiringField;
 pub use reader::Reader;
-pub use stream::{Stream, StreamEntry, StreamId};
+pub use stream::{Consumer, Group, Pending, Stream, StreamEntry, StreamId};
 pub use writer::Writer;
 
 use std::borrow::Cow;
@@ -91,7 +91,8 @@ impl Value<'_> {
             Value::SortedSet(_) => tag::SORTED_SET,
             Value::Hash(_) => tag::HASH,
             Value::ExpiringHash(_) => tag::EXPIRING_HASH,
-            Value::Stream(_) => tag::STREAM_2,
+            Value::Stream(stream) if stream.groups.is_empty() => tag::STREAM_2,
+            Value::Stream(_) => tag::STREAM_3,
         }
     }
 
@@ -99,7 +100,7 @@ impl Value<'_> {
     pub fn version(&self) -> u16 {
         match self {
             Value::ExpiringHash(_) => VALKEY_VERSION,
-            Value::Stream(_) => 10,
+            Value::Stream(stream) => 10 + u16::from(!stream.groups.is_empty()),
             _ => 9,
         }
     }

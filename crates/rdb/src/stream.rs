@@ -5,6 +5,10 @@
 //! entry: flags | ms - node's | seq - node's | values, or count and fields | its number of elements
 //! ```
 
+mod groups;
+
+pub use groups::{Consumer, Group, Pending};
+
 use crate::packed::{self, ListpackBuilder};
 use crate::{Blob, Error, Reader, Writer, tag};
 
@@ -19,6 +23,7 @@ pub struct Stream<'v> {
     pub last_id: StreamId,
     pub max_deleted_id: StreamId,
     pub entries_added: u64,
+    pub groups: Vec<Group<'v>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,36 +67,20 @@ pub fn read<'v>(reader: &mut Reader<'v, '_>, tag: u8) -> Result<Stream<'v>, Erro
         let _first_id = id(reader)?;
         (max_deleted_id, entries_added) = (id(reader)?, reader.length()?);
     }
-    if !reader.counted(|it| skip_group(it, tag))?.is_empty() {
-        return Err(Error::Unsupported("consumer groups"));
-    }
     let is_sound = entries.len() as u64 == length
         && entries.is_sorted_by(|a, b| a.id < b.id)
         && entries
             .iter()
             .all(|it| ((0, 1)..=last_id).contains(&it.id) && !it.fields.is_empty());
-    let stream = Stream {
+    let mut stream = Stream {
         entries,
         last_id,
         max_deleted_id,
         entries_added,
+        groups: Vec::new(),
     };
+    stream.groups = groups::read(reader, tag, &stream)?;
     is_sound.then_some(stream).ok_or(Error::Malformed)
-}
-
-/// Reads past a consumer group, so that the rest of a file can be read.
-fn skip_group(reader: &mut Reader, tag: u8) -> Result<(), Error> {
-    let _name_and_last_id = (reader.string()?, reader.length()?, reader.length()?);
-    if tag != tag::STREAM_1 {
-        let _entries_read = reader.length()?;
-    }
-    let _pending = reader.counted(|it| it.element(16 + 8).and_then(|_| it.length().map(drop)))?;
-    let _consumers = reader.counted(|it| {
-        let times = if tag == tag::STREAM_3 { 2 } else { 1 };
-        let _name_and_times = (it.string()?, it.bytes(8 * times)?);
-        it.counted(|it| it.element(16).map(drop)).map(drop)
-    })?;
-    Ok(())
 }
 
 fn read_node<'v>(reader: &mut Reader<'v, '_>) -> Result<Vec<StreamEntry<'v>>, Error> {
@@ -137,8 +126,7 @@ pub fn write(writer: &mut Writer, stream: &Stream) {
         writer.length(seq);
     }
     writer.length(stream.entries_added);
-    // No consumer groups.
-    writer.length(0);
+    groups::write(writer, &stream.groups);
 }
 
 fn pack_node(entries: &[StreamEntry]) -> Vec<u8> {

@@ -71,6 +71,7 @@ fn a_stream_value_of_16378_bytes_is_read_in_both_forms_and_written_as_valkey_doe
         last_id: (1, 1),
         max_deleted_id: (0, 0),
         entries_added: 1,
+        groups: Vec::new(),
     });
     let forms: [(_, &[u8]); 2] = [
         (dump(&value), b"vv\x7f\xff\x81b"),

@@ -32,6 +32,8 @@ pub enum Keys {
     Streams,
     /// The first argument, and the one after `STORE`, as in `SORT`.
     FirstAndStore,
+    /// The same where the options begin at this position, and `STOREDIST` counts too, as in `GEORADIUS`.
+    FirstAndStoreFrom(u8),
     /// The first key of the command that `ONCE` wraps.
     Wrapped,
 }
@@ -93,7 +95,8 @@ impl Keys {
             Keys::NumKeys(at) => (false, counted(at.into(), 1).unwrap_or_default(), 1),
             Keys::FirstAndNumKeys => (true, counted(2, 1).unwrap_or_default(), 1),
             Keys::Streams => (false, streams(args), 1),
-            Keys::FirstAndStore => (true, store(args), 1),
+            Keys::FirstAndStore => (true, store(args, 2), 1),
+            Keys::FirstAndStoreFrom(at) => (true, store(args, at.into()), 1),
             Keys::Wrapped => (false, ONCE_PREFIX_ARGS + 1..ONCE_PREFIX_ARGS + 2, 1),
         };
         let first = (has_first && end > 1).then_some(1);
@@ -107,7 +110,10 @@ impl Keys {
     pub fn positions(self) -> [i8; 3] {
         match self {
             Keys::None | Keys::Counted | Keys::NumKeys(_) | Keys::Streams => [0, 0, 0],
-            Keys::First | Keys::FirstAndNumKeys | Keys::FirstAndStore => [1, 1, 1],
+            Keys::First
+            | Keys::FirstAndNumKeys
+            | Keys::FirstAndStore
+            | Keys::FirstAndStoreFrom(_) => [1, 1, 1],
             Keys::FirstTwo => [1, 2, 1],
             Keys::All => [1, -1, 1],
             Keys::AllButLast => [1, -2, 1],
@@ -127,6 +133,7 @@ impl Keys {
                 | Keys::FirstAndNumKeys
                 | Keys::Streams
                 | Keys::FirstAndStore
+                | Keys::FirstAndStoreFrom(_)
         )
     }
 }
@@ -137,32 +144,41 @@ impl Timeout {
         let position = match self {
             Timeout::LastSeconds => args.len().checked_sub(1)?,
             Timeout::FirstSeconds => 1,
-            Timeout::BlockOptionMs => {
-                let options = (1..streams(args).start.saturating_sub(1)).step_by(2);
-                options.rev().find(|&at| is(args[at], "block"))? + 1
-            }
+            Timeout::BlockOptionMs => stream_option(args, "block")?,
         };
         (position < args.len()).then_some(position)
     }
 }
 
-/// Each option before `STREAMS` has one value.
+/// The position of the value that the last such option of `XREAD` or `XREADGROUP` has.
+pub fn stream_option(args: Args, name: &str) -> Option<usize> {
+    let last = stream_options(args).filter(|&at| is(args[at], name)).last();
+    last.map(|at| at + 1).filter(|&at| at < args.len())
+}
+
+/// The positions of the options, of which `STREAMS` is the last.
+fn stream_options(args: Args) -> impl Iterator<Item = usize> {
+    let next = |&at: &usize| match Keyword::new(args.get(at)?).as_str() {
+        "streams" => None,
+        "noack" => Some(at + 1),
+        "group" => Some(at + 3),
+        _ => Some(at + 2),
+    };
+    std::iter::successors(Some(1), next).take_while(|&at| at < args.len())
+}
+
 fn streams(args: Args) -> Range<usize> {
-    let mut options = (1..args.len()).step_by(2);
-    match options.find(|&at| is(args[at], "streams")) {
-        Some(at) => at + 1..at + 1 + (args.len() - at - 1) / 2,
-        None => 0..0,
-    }
+    stream_option(args, "streams").map_or(0..0, |at| at..at + (args.len() - at) / 2)
 }
 
 /// The last `STORE` counts. The values of other options are skipped, as they may be that word.
-fn store(args: Args) -> Range<usize> {
-    let (mut at, mut destination) = (2, 0..0);
+fn store(args: Args, mut at: usize) -> Range<usize> {
+    let mut destination = 0..0;
     while let Some(option) = args.get(at) {
         at += match Keyword::new(option).as_str() {
             "limit" => 3,
             "by" | "get" => 2,
-            "store" => {
+            "store" | "storedist" => {
                 destination = at + 1..at + 2;
                 2
             }
@@ -197,6 +213,16 @@ mod tests {
             (Keys::Streams, "XREAD COUNT 1 STREAMS a b 0 0", "a b"),
             (Keys::FirstAndStore, "SORT a BY store STORE d", "a d"),
             (Keys::FirstAndStore, "SORT a STORE", "a"),
+            (
+                Keys::FirstAndStoreFrom(5),
+                "GEORADIUSBYMEMBER a store 1 m STOREDIST d",
+                "a d",
+            ),
+            (
+                Keys::Streams,
+                "XREADGROUP GROUP block streams NOACK STREAMS a >",
+                "a",
+            ),
             (Keys::Second, "MEMORY DOCTOR", ""),
         ] {
             let args = words(line);

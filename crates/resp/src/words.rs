@@ -7,10 +7,13 @@ pub type Args<'a> = &'a [&'a [u8]];
 #[derive(Clone, Copy)]
 pub struct Keyword([u8; 16]);
 
+/// The only longer names. Each is held as a byte that no text has, and its position here.
+const LONG_NAMES: [&str; 2] = ["georadiusbymember", "georadiusbymember_ro"];
+
 impl Keyword {
     pub fn new(word: &[u8]) -> Keyword {
         if word.is_empty() || word.len() > 16 || word.contains(&0) {
-            return Keyword([0; 16]);
+            return Keyword::long(word);
         }
         // Gathered in registers: reading back as one number what was stored bytewise stalls the
         // processor.
@@ -21,7 +24,21 @@ impl Keyword {
     }
 
     pub fn as_str(&self) -> &str {
-        str::from_utf8(&self.0).map_or("", |word| word.trim_end_matches('\0'))
+        match (str::from_utf8(&self.0), self.0) {
+            (Ok(word), _) => word.trim_end_matches('\0'),
+            (_, [0, u8::MAX, position, ..]) => LONG_NAMES[usize::from(position)],
+            _ => "",
+        }
+    }
+
+    #[cold]
+    fn long(word: &[u8]) -> Keyword {
+        let mut bytes = [0; 16];
+        let is_same = |name: &&str| word.eq_ignore_ascii_case(name.as_bytes());
+        if let Some(position) = LONG_NAMES.iter().position(is_same) {
+            (bytes[1], bytes[2]) = (u8::MAX, position as u8);
+        }
+        Keyword(bytes)
     }
 
     /// Sorts as the word does.

@@ -1,6 +1,7 @@
 //! `DUMP` and `RESTORE`, in Redis's format, and `MEMORY USAGE`. They take a value of any type as a
 //! whole.
 
+use super::streams;
 use crate::arguments::{Args, Keyword, integer, unknown_subcommand};
 use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from, wrong_arity};
 use crate::parser::ARGUMENTS_MAX;
@@ -8,7 +9,6 @@ use crate::request::Call;
 use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::{Collection, ENTRY_OVERHEAD_BYTES};
 use scatterback_keyspace::contents::{self, Contents};
-use scatterback_keyspace::stream::{History, StreamEntry, StreamId};
 use scatterback_rdb::{self as rdb, Blob, DECODING_WORK, Value};
 
 const BAD_DATA: Stop = error("ERR Bad data format");
@@ -138,7 +138,6 @@ pub fn to_rdb(contents: Contents) -> Value {
             .map(|item| (item.name.into(), item.value.into()))
             .collect()
     }
-    let id = |id: StreamId| (id.ms, id.seq);
     match contents {
         Contents::String(bytes) => Value::String(bytes),
         Contents::List(elements) => Value::List(blobs(elements)),
@@ -158,18 +157,9 @@ pub fn to_rdb(contents: Contents) -> Value {
                 .map(|(name, score)| (name.into(), score))
                 .collect(),
         ),
-        Contents::Stream(entries, history) => Value::Stream(rdb::Stream {
-            entries: entries
-                .into_iter()
-                .map(|entry| rdb::StreamEntry {
-                    id: id(entry.id),
-                    fields: pairs(entry.fields),
-                })
-                .collect(),
-            last_id: id(history.last_id),
-            max_deleted_id: id(history.max_deleted_id),
-            entries_added: history.entries_added,
-        }),
+        Contents::Stream(entries, history, groups) => {
+            Value::Stream(streams::rdb::convert(entries, history, groups))
+        }
     }
 }
 
@@ -181,7 +171,6 @@ fn from_rdb<'v>(value: &'v Value) -> Contents<'v> {
             .map(|(name, value)| Item { name, value })
             .collect()
     };
-    let id = |(ms, seq)| StreamId { ms, seq };
     match value {
         Value::String(bytes) => Contents::String(Blob::from(&**bytes)),
         Value::List(elements) => Contents::List(slices(elements)),
@@ -199,17 +188,6 @@ fn from_rdb<'v>(value: &'v Value) -> Contents<'v> {
                 .map(|(name, score)| (&**name, *score))
                 .collect(),
         ),
-        Value::Stream(stream) => {
-            let entry = |it: &'v rdb::StreamEntry| StreamEntry {
-                id: id(it.id),
-                fields: items(&it.fields),
-            };
-            let history = History {
-                last_id: id(stream.last_id),
-                max_deleted_id: id(stream.max_deleted_id),
-                entries_added: stream.entries_added,
-            };
-            Contents::Stream(stream.entries.iter().map(entry).collect(), history)
-        }
+        Value::Stream(stream) => streams::rdb::contents(stream),
     }
 }

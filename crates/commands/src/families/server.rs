@@ -143,6 +143,27 @@ pub fn command(request: &mut Request) -> Outcome {
     Ok(())
 }
 
+/// The subcommand `HELP`: the command's usage, with a line for each subcommand.
+pub fn help(args: Args, reply: &mut Reply) -> Outcome {
+    let (name, forms) = Command::find(args)?
+        .usage
+        .split_once(' ')
+        .unwrap_or_default();
+    let mut depth = 0;
+    let is_between_forms = |letter| {
+        depth += i32::from(matches!(letter, '[' | '<')) - i32::from(matches!(letter, ']' | '>'));
+        letter == '|' && depth == 0
+    };
+    let lines = Vec::from_iter(
+        forms
+            .split(is_between_forms)
+            .map(|it| format!("{name} {}", it.trim())),
+    );
+    reply.array(lines.len());
+    lines.iter().for_each(|line| reply.status(line));
+    Ok(())
+}
+
 fn keys_of(args: Args<'_>) -> Outcome<Vec<&[u8]>> {
     Command::named(args[0]).ok_or(error("ERR Invalid command specified"))?;
     let command = Command::find(args)

@@ -1,7 +1,7 @@
 //! Sorted sets. Their ranges are in `ranges`, and their unions and the like in `algebra`.
 
 use super::collections::{self, End, MultiPop, first_filled};
-use crate::arguments::Keyword;
+use crate::arguments::{Args, Keyword};
 use crate::blocking;
 use crate::outcome::{Outcome, SYNTAX, error};
 use crate::request::Call;
@@ -131,7 +131,20 @@ fn add(call: &mut Call, mut options: Options) -> Outcome {
     let members = pairs
         .iter()
         .map(|&[score, name]| Ok((name, score::score(&mut call.keys, score)?)));
-    let (members, mut set) = (members.collect::<Outcome<Vec<_>>>()?, open(call)?);
+    let members = members.collect::<Outcome<_>>()?;
+    add_members(call, options, members)
+}
+
+/// `ZADD` with these options, which must fit together, and these members and scores.
+pub fn add_scored(call: &mut Call, words: Args, members: Vec<(&[u8], f64)>) -> Outcome {
+    let mut options = Options::default();
+    options.take(words);
+    add_members(call, options, members)
+}
+
+#[inline]
+fn add_members(call: &mut Call, options: Options, members: Vec<(&[u8], f64)>) -> Outcome {
+    let mut set = open(call)?;
     if options == Options::default() {
         let added = set.put_all(&mut call.keys, &members)?;
         call.reply.integer(added);
@@ -156,8 +169,8 @@ fn add(call: &mut Call, mut options: Options) -> Outcome {
 }
 
 impl Options {
-    /// Returns the pairs of score and member that follow the options.
-    fn parse<'a>(&mut self, mut args: &'a [&'a [u8]]) -> Outcome<&'a [[&'a [u8]; 2]]> {
+    /// Returns what follows the options.
+    fn take<'a>(&mut self, mut args: Args<'a>) -> Args<'a> {
         while let [option, rest @ ..] = args {
             match Keyword::new(option).as_str() {
                 "nx" => self.only_new = true,
@@ -170,7 +183,12 @@ impl Options {
             }
             args = rest;
         }
-        let (pairs @ [_, ..], []) = args.as_chunks() else {
+        args
+    }
+
+    /// Returns the pairs of score and member that follow the options.
+    fn parse<'a>(&mut self, args: Args<'a>) -> Outcome<&'a [[&'a [u8]; 2]]> {
+        let (pairs @ [_, ..], []) = self.take(args).as_chunks() else {
             return Err(SYNTAX);
         };
         let conditions = [self.only_new, self.only_higher, self.only_lower];

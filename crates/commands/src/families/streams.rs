@@ -1,14 +1,21 @@
-//! Streams, without consumer groups.
+//! Streams. The commands of their consumer groups are in the modules below.
+
+pub mod deliveries;
+pub mod groups;
+pub mod rdb;
+pub mod reports;
 
 use super::collections::{self, End};
 use crate::arguments::{Args, Keyword, integer, parse_integer};
 use crate::blocking;
 use crate::outcome::{Outcome, SYNTAX, Stop, error, error_from};
+use crate::reply::Reply;
 use crate::request::Call;
 use crate::view::REQUEST_WORK_MAX;
 use scatterback_keyspace::Item;
-use scatterback_keyspace::collection::Type;
+use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::stream::{History, Stream, StreamEntry, StreamId};
+use std::time::Duration;
 
 const INVALID_ID: Stop = error("ERR Invalid stream ID specified as stream command argument");
 const ID_TOO_SMALL: Stop =
@@ -40,6 +47,17 @@ enum NewId {
     Exactly(StreamId),
 }
 
+/// The arguments of `XREAD` and `XREADGROUP`.
+struct Reading<'a> {
+    keys: Args<'a>,
+    ids: Args<'a>,
+    count: u64,
+    /// It is given if the command blocks, and is then None for ever.
+    timeout: Option<Option<Duration>>,
+    group_and_consumer: Option<[&'a [u8]; 2]>,
+    needs_acks: bool,
+}
+
 pub fn xadd(call: &mut Call) -> Outcome {
     let mut args = &call.args[2..];
     let options = Options::parse(&mut args, true)?;
@@ -68,7 +86,7 @@ pub fn xadd(call: &mut Call) -> Outcome {
         .collect();
     stream.append(&mut call.keys, &[StreamEntry { id, fields }])?;
     options.trim(call, &mut stream)?;
-    call.reply.bulk(id.to_string());
+    reply_with_id(call.reply, id);
     Ok(())
 }
 
@@ -120,7 +138,7 @@ pub fn xsetid(call: &mut Call) -> Outcome {
         }
     }
     let mut stream = open(call)?;
-    let (old, length) = (stream.history(), stream.items.len());
+    let (old, length) = (stream.history(), stream.len());
     if !stream.items.exists() {
         return Err(error("ERR no such key"));
     }
@@ -146,7 +164,9 @@ pub fn xsetid(call: &mut Call) -> Outcome {
 }
 
 pub fn xlen(call: &mut Call) -> Outcome {
-    collections::reply_with_length(call, Type::Stream)
+    let length = open(call)?.len();
+    call.reply.integer(length);
+    Ok(())
 }
 
 pub fn xrange(call: &mut Call) -> Outcome {
@@ -158,33 +178,16 @@ pub fn xrevrange(call: &mut Call) -> Outcome {
 }
 
 pub fn xread(call: &mut Call) -> Outcome {
-    let (mut args, mut count, mut timeout) = (&call.args[1..], u64::MAX, None);
-    loop {
-        let [option, rest @ ..] = args else {
-            return Err(SYNTAX);
-        };
-        match (Keyword::new(option).as_str(), rest) {
-            ("streams", [_, ..]) => break args = rest,
-            ("block", [ms, ..]) => timeout = Some(blocking::timeout_in_ms(call, ms)?),
-            ("count", [it, ..]) => {
-                count = Some(integer(it)?)
-                    .filter(|&it| it > 0)
-                    .map_or(u64::MAX, |it| it as u64)
-            }
-            _ => return Err(SYNTAX),
-        }
-        args = &rest[1..];
-    }
-    if args.len() % 2 == 1 {
-        return Err(error(
-            "ERR Unbalanced 'xread' list of streams: for each stream key an ID or '$' must be specified.",
-        ));
-    }
-    let (keys, ids) = args.split_at(args.len() / 2);
+    let reading = Reading::parse(call, false)?;
     let (mut found, mut last_ids) = (Vec::new(), Vec::new());
-    for (position, (&key, id)) in keys.iter().zip(ids).enumerate() {
-        let items = blocking::open(call, key, Type::Stream)?;
-        let stream = Stream { items };
+    for (position, (&key, id)) in reading.keys.iter().zip(reading.ids).enumerate() {
+        let stream = match Stream::open(&mut call.keys, key) {
+            // It goes on waiting while the key has a value of another type.
+            Err(Stop::Error(_)) if call.attempt.is_resumed => Stream {
+                items: Collection::blank(key, Type::Stream, None),
+            },
+            stream => stream?,
+        };
         let after = match call.attempt.last_ids.get(position) {
             Some(&noted) => noted,
             None => last_seen_id(&stream, id)?,
@@ -193,26 +196,14 @@ pub fn xread(call: &mut Call) -> Outcome {
         let Some(first) = after.next() else { continue };
         let ranks = stream.ranks(&mut call.keys, first..=StreamId::MAX)?;
         if !ranks.is_empty() {
-            found.push((
-                key,
-                stream.entries(&mut call.keys, End::Front.select(ranks, 0, count))?,
-            ));
+            let ranks = End::Front.select(ranks, 0, reading.count);
+            found.push((key, stream.entries(&mut call.keys, ranks)?));
         }
     }
-    match timeout {
-        Some(timeout) if found.is_empty() => return blocking::block(call, keys, timeout, last_ids),
-        None if found.is_empty() => call.reply.null_array(),
-        _ if call.reply.resp3 => call.reply.map(found.len()),
-        _ => call.reply.array(found.len()),
+    match reading.timeout {
+        Some(it) if found.is_empty() => blocking::block(call, reading.keys, it, last_ids),
+        _ => Reading::reply(call, &found),
     }
-    for (key, entries) in found {
-        if !call.reply.resp3 {
-            call.reply.array(2);
-        }
-        call.reply.bulk(key);
-        reply_with_entries(call, &entries);
-    }
-    Ok(())
 }
 
 fn open<'a, 'log>(call: &mut Call<'a, 'log>) -> Outcome<Stream<'a, 'log>> {
@@ -257,15 +248,24 @@ fn range(call: &mut Call, low: &[u8], high: &[u8], from: End) -> Outcome {
 
 fn reply_with_entries(call: &mut Call, entries: &[StreamEntry]) {
     call.reply.array(entries.len());
-    for entry in entries {
-        call.reply.array(2);
-        call.reply.bulk(entry.id.to_string());
-        call.reply.array(2 * entry.fields.len());
-        for field in &entry.fields {
-            call.reply.bulk(field.name);
-            call.reply.bulk(field.value);
-        }
+    (entries.iter()).for_each(|it| reply_with_entry(call.reply, it));
+}
+
+fn reply_with_entry(reply: &mut Reply, entry: &StreamEntry) {
+    reply.array(2);
+    reply_with_id(reply, entry.id);
+    match entry.is_deleted() {
+        true => reply.null_array(),
+        false => reply.array(2 * entry.fields.len()),
     }
+    for field in &entry.fields {
+        reply.bulk(field.name);
+        reply.bulk(field.value);
+    }
+}
+
+fn reply_with_id(reply: &mut Reply, id: StreamId) {
+    reply.bulk(id.to_string());
 }
 
 fn parse_number(digits: &[u8]) -> Outcome<u64> {
@@ -296,6 +296,76 @@ fn parse_bound(text: &[u8], side: End) -> Outcome<StreamId> {
             .ok_or(error("ERR invalid end ID for the interval")),
         (id, End::Front) => parse_id(id, 0),
         (id, End::Back) => parse_id(id, u64::MAX),
+    }
+}
+
+impl<'a> Reading<'a> {
+    fn parse(call: &Call<'a, '_>, is_of_group: bool) -> Outcome<Self> {
+        let only_of_group = |option: &str| match is_of_group {
+            true => Ok(()),
+            false => Err(error_from(format!(
+                "ERR The {option} option is only supported by XREADGROUP. You called XREAD instead."
+            ))),
+        };
+        let (mut args, mut count, mut timeout) = (&call.args[1..], 0, None);
+        let (mut group_and_consumer, mut needs_acks) = (None, true);
+        loop {
+            let option = Keyword::new(args.split_off_first().ok_or(SYNTAX)?);
+            match (option.as_str(), args) {
+                ("streams", [_, ..]) => break,
+                ("count", [it, rest @ ..]) => (count, args) = (integer(it)?, rest),
+                ("block", [ms, rest @ ..]) => {
+                    (timeout, args) = (Some(blocking::timeout_in_ms(call, ms)?), rest)
+                }
+                ("group", &[group, consumer, ref rest @ ..]) => {
+                    only_of_group("GROUP")?;
+                    (group_and_consumer, args) = (Some([group, consumer]), rest);
+                }
+                ("noack", _) => needs_acks = only_of_group("NOACK").map(|()| false)?,
+                _ => return Err(SYNTAX),
+            }
+        }
+        if args.len() % 2 == 1 {
+            let (name, sign) = (
+                Keyword::new(call.args[0]),
+                if is_of_group { '>' } else { '$' },
+            );
+            return Err(error_from(format!(
+                "ERR Unbalanced '{}' list of streams: for each stream key an ID or '{sign}' must be specified.",
+                name.as_str()
+            )));
+        }
+        let (keys, ids) = args.split_at(args.len() / 2);
+        Ok(Reading {
+            keys,
+            ids,
+            count: if count > 0 { count as u64 } else { u64::MAX },
+            timeout,
+            group_and_consumer,
+            needs_acks,
+        })
+    }
+
+    /// The names of the group and the consumer.
+    fn member(&self) -> Outcome<[&'a [u8]; 2]> {
+        (self.group_and_consumer).ok_or(error("ERR Missing GROUP option for XREADGROUP"))
+    }
+
+    /// Replies with these entries of each key.
+    fn reply(call: &mut Call, found: &[(&[u8], Vec<StreamEntry>)]) -> Outcome {
+        match found.len() {
+            0 => call.reply.null_array(),
+            count if call.reply.resp3 => call.reply.map(count),
+            count => call.reply.array(count),
+        }
+        for (key, entries) in found {
+            if !call.reply.resp3 {
+                call.reply.array(2);
+            }
+            call.reply.bulk(key);
+            reply_with_entries(call, entries);
+        }
+        Ok(())
     }
 }
 
@@ -389,7 +459,7 @@ impl Options {
         call: &mut Call<'a, 'log>,
         stream: &mut Stream<'a, 'log>,
     ) -> Outcome<u64> {
-        let len = stream.items.len();
+        let len = stream.len();
         let mut excess = match self.threshold {
             None => 0,
             Some(Threshold::MaxLen(most)) => len.saturating_sub(most),
@@ -407,16 +477,16 @@ impl Options {
                 excess = excess.saturating_sub((gone + excess) % TRIM_STEP);
             }
         }
-        let (keys, items) = (&mut call.keys, &mut stream.items);
+        let (keys, items) = (&mut call.keys, &stream.items);
         let may_stop_early = self.is_approximate && self.limit != Some(0) && excess > TRIM_STEP;
-        if !may_stop_early || items.is_cheap_to_keep(len - excess) {
-            return items.remove_range(keys, 0..excess).map(|()| excess);
+        if !may_stop_early || items.is_cheap_to_keep(items.len() - excess) {
+            return stream.remove_range(keys, 0..excess).map(|()| excess);
         }
         // What this request cannot afford is left to the next. Each step ends where a trim may.
         let mut removed = 0;
         while removed < excess && keys.work() < REQUEST_WORK_MAX / 2 {
             let step = (excess - removed - 1) % TRIM_STEP + 1;
-            items.remove_range(keys, 0..step)?;
+            stream.remove_range(keys, 0..step)?;
             removed += step;
         }
         Ok(removed)

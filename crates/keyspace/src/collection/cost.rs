@@ -47,7 +47,10 @@ impl Size {
     fn is_cheaper_to_build(self, edits: u64, kept: u64) -> bool {
         let kept_bytes = kept * self.average_item_bytes().max(16);
         let has_names = !matches!(self.of, Type::List | Type::Stream);
-        let each = match has_names && kept_bytes > SMALL_BYTES_MAX {
+        // The rows that one command of a group changes lie side by side, and share even more.
+        let is_batched =
+            self.of == Type::GroupedStream || has_names && kept_bytes > SMALL_BYTES_MAX;
+        let each = match is_batched {
             true => BATCHED_EDIT_IN_BYTES_BUILT,
             false => EDIT_IN_BYTES_BUILT,
         };

@@ -4,7 +4,7 @@
 //! a `Tree` of pages for each order that its type needs, and its key keeps only a header. The key's
 //! entry is written on every change, so watching the key is enough to notice any.
 
-mod cost;
+pub(crate) mod cost;
 pub(crate) mod deadlines;
 mod hash;
 pub(crate) mod header;
@@ -131,7 +131,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             }
             Shape::Paged(paged) => {
                 keys.charge(HASH_BYTE_WORK * name.len())?;
-                let key = Order::Hash.key(Item::named(name));
+                let key = self.of.by_name().order.key(Item::named(name));
                 // A page is deleted in the record that takes it out of its tree. So any leaf that
                 // has the name has its value, however that leaf was found.
                 if let Some(number) = keys.hinted_page(paged.pages.id, key.head)
@@ -514,6 +514,9 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// Stores a copy under another key, with the same expiry.
     pub fn copy_to(&self, keys: &mut View<'a, 'log>, key: &'a [u8]) -> Outcome {
         let mut copy = Collection { key, ..*self };
+        if self.of == Type::GroupedStream {
+            copy.metadata = keys.keep(&crate::stream::groups::with_news(keys, self.metadata));
+        }
         // Only one that is built from its items gets the sum that the original lacks.
         if matches!(self.shape, Shape::Paged(paged) if paged.pages.sum.is_none())
             || !self.is_paged()
@@ -548,6 +551,12 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         self.store(keys);
     }
 
+    /// Changes it to a type whose trees have the same order, and so keeps its pages.
+    pub(crate) fn set_type(&mut self, keys: &mut View<'a, 'log>, of: Type, metadata: &[u8]) {
+        (self.of, self.metadata) = (of, of.blank_metadata());
+        self.set_metadata(keys, metadata);
+    }
+
     /// As [`Self::replace_all`], for items whose names all differ.
     fn rebuild(&mut self, keys: &mut View<'a, 'log>, mut items: Vec<Item>) -> Outcome {
         let bytes: usize = items.iter().map(|item| item.encoded_bytes()).sum();
@@ -556,6 +565,10 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         if self.of.ranked().order == Order::Value {
             keys.charge(items.len() * BUILD_WORK + 4 * bytes)?;
             items.sort_unstable_by_key(|&item| Order::Value.key(item));
+        } else if self.of == Type::GroupedStream {
+            // They come in a few sorted runs, which this sort only merges.
+            keys.charge(items.len() * BUILD_WORK + 4 * bytes)?;
+            items.sort_by_key(|item| item.name);
         }
         if self.needs_pages(keys, bytes, items.len() > 1) {
             return self.set_paged(keys, &items, bytes);
@@ -578,7 +591,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         for item in items {
             keys.check_value_size(usize::from(is_put) * item.encoded_bytes())?;
             keys.charge(of.trees().len() * (2 * BUILD_WORK + 6 * item.encoded_bytes()))?;
-            changes.push(Change::new(Order::Hash, item, is_put));
+            changes.push(Change::new(of.by_name().order, item, is_put));
         }
         let (mut of_ranks, mut is_touched) = (Vec::new(), is_put && of.is_touched_by_any_put());
         let mut only_leaf =
@@ -624,18 +637,17 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             Shape::Paged(_) => Target::Key(by_name.order.key(Item::named(name))),
         };
         let path = self.path(keys, by_name, target)?;
-        let (found, end) = (find(path.leaf.items, name), path.leaf.items.len());
-        let old = found.as_ref().map(|&(_, item)| item);
+        let (place, old) = names::place_of(path.leaf.items, name, by_name.order);
         if old == new && (old.is_none() || !self.of.is_touched_by_any_put()) {
             return Ok(old.map(|it| it.value));
         }
         let encoded = Item::encode_all(new);
         let edit = Edit {
-            place: found.map_or(end..end, |(place, _)| place),
+            place,
             new: &encoded,
             gain: i64::from(new.is_some()) - i64::from(old.is_some()),
         };
-        if ranked.order == Order::Hash {
+        if ranked.root == by_name.root {
             let only_leaf = self.edit(keys, ranked, path, edit)?;
             return self
                 .finish_change(keys, only_leaf)

@@ -53,6 +53,26 @@ pub fn find<'v>(items: &'v [u8], name: &[u8]) -> Option<(Range<usize>, Item<'v>)
     Item::walk(items).find(|(_, item)| item.name.last() == name.last() && item.name == name)
 }
 
+/// The same, or else the empty place where a tree with this order of names would have it.
+#[inline]
+pub fn place_of<'v>(
+    items: &'v [u8],
+    name: &[u8],
+    order: Order,
+) -> (Range<usize>, Option<Item<'v>>) {
+    let found = match order {
+        Order::Name => Item::walk(items).find(|(_, item)| item.name >= name),
+        _ => find(items, name),
+    };
+    match found {
+        Some((next, item)) if order == Order::Name && item.name != name => {
+            (next.start..next.start, None)
+        }
+        Some((place, item)) => (place, Some(item)),
+        None => (items.len()..items.len(), None),
+    }
+}
+
 /// What [`remove_duplicates`] costs for these items.
 pub fn remove_duplicates_work(items: &[Item]) -> usize {
     let work = |item: &Item| BUILD_WORK + HASH_BYTE_WORK * item.name.len();

@@ -74,7 +74,7 @@ impl Tree {
         self.fill(keys, pages, sorted.chunks(64).flat_map(fetch))
     }
 
-    /// Makes changes to a tree that is sorted by hash or by value. No two are for the same place.
+    /// Makes changes to a tree that is sorted. No two are for the same place.
     /// Returns the tree's items if it has changed, and they now fit its root.
     pub fn change_all<'c, 'log>(
         self,
@@ -162,10 +162,13 @@ impl<'c, 'log> Changer<'_, 'c, 'log> {
             Page::Branch(branch) if branch.level < level_above => branch,
             Page::Branch(_) => return Err(CORRUPT),
         };
-        let is_by_hash = self.tree.order == Order::Hash;
+        let order = self.tree.order;
         let key_of = |it: &Change<'c>| SortKey {
             head: it.head,
-            rest: if is_by_hash { &[] } else { it.name },
+            rest: match order {
+                Order::Hash => &[],
+                _ => order.key(Item::named(it.name)).rest,
+            },
         };
         let shares = std::iter::from_fn(|| {
             let child = branch.child_with_key(key_of(changes.first()?));

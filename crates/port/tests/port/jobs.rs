@@ -466,3 +466,19 @@ fn a_late_job_is_not_taken_over_by_the_same_number_in_another_slot() {
     assert!(rig.read(1).starts_with("-LATE"));
     assert_eq!(rig.ask(&format!("ONCE me 1 0 {start} INCR other")), ":1");
 }
+
+#[test]
+fn a_wait_ends_although_its_time_ran_out_during_a_job_that_found_nothing() {
+    let rig = &mut rig();
+    let keys = Vec::from_iter((0..5000).map(|it| format!("{{t}}{it}")));
+    let (names, ids) = (keys.join(" "), " 5".repeat(keys.len()));
+    rig.send(1, &format!("XREAD BLOCK 10000 STREAMS {names}{ids}"));
+    finish_jobs(rig);
+    // Each run takes some 10 ms.
+    rig.wait_ms(9995);
+    rig.ask("XADD {t}7 1 f v");
+    assert_eq!((rig.clients.stats().jobs, rig.read(1)), (1, "".into()));
+    rig.wait_ms(50);
+    finish_jobs(rig);
+    assert_eq!(rig.read(1), "*-1");
+}

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 /// `K` is a key of the type, `V` an item, `V+` and `P+` many items or pairs of a number and an item,
 /// `I` an index, `N` a count, `E` an end of a list, and `X` an id.
-const CHANGES: [&str; 5] = [
+const CHANGES: [&str; 6] = [
     "RPUSH K V+;RPUSH K V+;LPUSH K V+;LPUSHX K V+;RPUSHX K V+;LPOP K;RPOP K;LPOP K N;RPOP K N;\
      LSET K I V;LINSERT K BEFORE V V;LINSERT K AFTER V V;LREM K I V;LTRIM K N -3;LTRIM K I I;\
      LMOVE K K E E;RPOPLPUSH K K;LMPOP 2 K K E COUNT N;BLPOP K 0.001;BRPOP K 0.001;\
@@ -24,6 +24,9 @@ const CHANGES: [&str; 5] = [
      ZINTERSTORE K 2 K K;ZDIFFSTORE K 2 K K;ZRANGESTORE K K 0 I",
     "XADD K 1-* P+;XADD K 1-* f V;XADD K 1-* f V;XADD K MAXLEN N 1-* f V;XDEL K X X X;\
      XTRIM K MAXLEN N;XTRIM K MINID X;XSETID K X",
+    "XADD K 1-* P+;XADD K 1-* f V;XADD K 1-* f V;XDEL K X X X;XTRIM K MAXLEN N;XGROUP CREATE K g 0 MKSTREAM;\
+     XGROUP CREATE K h 0;XREADGROUP GROUP g V COUNT N STREAMS K >;XACK K g X X;XCLAIM K g c 0 X X FORCE;\
+     XAUTOCLAIM K g c 0 X;XGROUP SETID K g X;XGROUP DELCONSUMER K g c;XGROUP DESTROY K h",
 ];
 const OF_ANY_TYPE: &str = "COPY K K REPLACE;PEXPIRE K 99999999;PERSIST K";
 

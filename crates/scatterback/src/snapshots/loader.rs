@@ -7,6 +7,8 @@
 //! No two attempts share a staging key, so nothing but a deletion can change one. A *marker*, whose
 //! name depends only on the key, names the latest attempt. The next finds there what to delete.
 
+mod groups;
+
 use super::quoted;
 use super::restore::cluster_time_ms;
 use anyhow::{Context, anyhow, bail, ensure};
@@ -88,7 +90,9 @@ impl Loader {
         value: &Value<'_>,
         expires_at_ms: Option<u64>,
     ) -> anyhow::Result<Option<Loaded>> {
-        if batch_from(value, 0, BATCH_ELEMENTS_MAX).end < length(value) {
+        if batch_from(value, 0, BATCH_ELEMENTS_MAX).end < length(value)
+            || matches!(value, Value::Stream(stream) if groups::are_large(stream))
+        {
             return Ok(None);
         }
         let restore = Command::write("RESTORE", key)
@@ -185,6 +189,18 @@ impl Loader {
     }
 
     async fn build(&self, staging: &str, value: &Value<'_>) -> anyhow::Result<()> {
+        let parts = match value {
+            Value::Stream(it) if !it.groups.is_empty() => groups::take_apart(staging, it.clone()),
+            _ => return self.add_elements(staging, value).await,
+        };
+        let restore = Command::write("RESTORE", staging).number(STAGING_LIFE_MS);
+        self.client.call(restore.arg(parts.groups)).await?;
+        self.add_elements(staging, &parts.entries).await?;
+        self.run_in_batches(&parts.commands, |it| Some(it.clone()))
+            .await
+    }
+
+    async fn add_elements(&self, staging: &str, value: &Value<'_>) -> anyhow::Result<()> {
         let (mut done, mut batch_max) = (0, BATCH_ELEMENTS_MAX);
         while done < length(value) {
             let batch = batch_from(value, done, batch_max);
@@ -235,10 +251,19 @@ impl Loader {
             let command = Command::write("HPEXPIREAT", staging).number((*deadline)? as i64);
             Some(command.arg("FIELDS").number(1).arg(name))
         };
-        let (mut left, mut batch_max) = (fields, BATCH_ELEMENTS_MAX / 16);
+        self.run_in_batches(fields, command).await
+    }
+
+    /// Runs the command for each of these that has one, in order.
+    async fn run_in_batches<T>(
+        &self,
+        mut left: &[T],
+        command: impl Fn(&T) -> Option<Command>,
+    ) -> anyhow::Result<()> {
+        let mut batch_max = BATCH_ELEMENTS_MAX / 16;
         while !left.is_empty() {
             let (batch, rest) = left.split_at(batch_max.min(left.len()));
-            let commands = Vec::from_iter(batch.iter().filter_map(command));
+            let commands = Vec::from_iter(batch.iter().filter_map(&command));
             if commands.is_empty() {
                 left = rest;
                 continue;

@@ -380,6 +380,7 @@ fn stream(fields: Vec<(Blob<'static>, Blob<'static>)>) -> Value<'static> {
         last_id: (1, 1),
         max_deleted_id: (0, 0),
         entries_added: 1,
+        groups: Vec::new(),
     })
 }
 

@@ -96,9 +96,6 @@ fn a_file_from_valkey_is_restored_without_overwriting_and_only_if_all_of_it_can_
     write_every_type(&mut valkey.connection);
     let (expected, target) = (valkey.read(), empty_cluster(5));
     for misfit in [
-        "XADD grouped 1-1 a b",
-        "XGROUP CREATE grouped group 0",
-        "XREADGROUP GROUP group reader STREAMS grouped >",
         "SETRANGE long 67108864 x",
         "SELECT 3",
         "SET elsewhere 1",
@@ -108,11 +105,7 @@ fn a_file_from_valkey_is_restored_without_overwriting_and_only_if_all_of_it_can_
     }
     let file = valkey.dir.path().join("dump.rdb");
     let (code, said) = run(restore(&target, &[]).arg(&file));
-    for named in [
-        "\"grouped\": consumer groups",
-        "\"long\"",
-        "\"elsewhere\": it is in database 3",
-    ] {
+    for named in ["\"long\"", "\"elsewhere\": it is in database 3"] {
         assert!(code == 1 && said.contains(named), "{said}");
     }
     assert!(read_cluster(&target).is_empty());
@@ -312,11 +305,33 @@ fn write_every_type(client: &mut impl ConnectionLike) {
         for bit in [size, 1000 * size] {
             send(cmd("SETBIT").arg(key("bitmap")).arg(bit).arg(1));
         }
+        for line in [
+            "XGROUP CREATE KEY workers 0",
+            "XGROUP CREATE KEY idle $ ENTRIESREAD 3",
+            "XGROUP CREATECONSUMER KEY idle nobody",
+            "XREADGROUP GROUP workers first COUNT 5 STREAMS KEY >",
+            "XREADGROUP GROUP workers second COUNT 700 STREAMS KEY >",
+            "XDEL KEY 3-1",
+        ] {
+            let line = line.replace("KEY", &key("stream"));
+            send(redis::Cmd::new().arg(Vec::from_iter(line.split(' '))));
+        }
+        send(
+            cmd("PFADD")
+                .arg(key("uniques"))
+                .arg(Vec::from_iter(0..size)),
+        );
         send(cmd("SET").arg(key("number")).arg(-(size as i64)));
         for name in ["hash", "numbers", "stream", "number"] {
             send(cmd("PEXPIREAT").arg(key(name)).arg(FAR_FUTURE_MS + size));
         }
     }
+    // More is pending than one request restores, and some of that has been trimmed or deleted.
+    let backlog = "local k = KEYS[1] redis.call('XGROUP', 'CREATE', k, 'g', 0, 'MKSTREAM')
+        for i = 1, 52000 do redis.call('XADD', k, i, 'f', '') end
+        redis.call('XREADGROUP', 'GROUP', 'g', 'c', 'STREAMS', k, '>')
+        redis.call('XTRIM', k, 'MAXLEN', 900) redis.call('XDEL', k, 51500, 52000)";
+    send(cmd("EVAL").arg((backlog, 1, "stream:backlog")));
     send(cmd("SET").arg(b"\xff\0binary").arg(""));
     send(cmd("XADD").arg(&["stream:empty", "MAXLEN", "0", "5-5", "a", "b"]));
 }
@@ -439,6 +454,22 @@ fn read(client: &mut impl ConnectionLike, keys: Vec<Vec<u8>>) -> Data {
                 *field += &format!(" until {at_ms}");
             }
         }
+        if kind == "stream" {
+            let all = words_of(
+                cmd("XINFO")
+                    .arg(("STREAM", key, "FULL", "COUNT", 0))
+                    .query(client)?,
+            );
+            // A restore that claims entries for a consumer makes that look active.
+            let may_differ = |name: &str| {
+                name.starts_with("radix") || key == b"stream:backlog" && name.ends_with("-time")
+            };
+            elements.extend(
+                all.windows(2)
+                    .filter(|it| !may_differ(&it[0]))
+                    .map(|it| it[1].clone()),
+            );
+        }
         Ok((kind, cmd("PEXPIRETIME").arg(key).query(client)?, elements))
     };
     keys.into_iter()
@@ -450,6 +481,7 @@ fn words_of(reply: Value) -> Vec<String> {
     match reply {
         Value::BulkString(bytes) => vec![bytes.escape_ascii().to_string()],
         Value::Array(items) => items.into_iter().flat_map(words_of).collect(),
+        Value::Int(_) | Value::Nil => vec![format!("{reply:?}")],
         other => panic!("unexpected reply: {other:?}"),
     }
 }

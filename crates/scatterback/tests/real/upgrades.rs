@@ -519,6 +519,21 @@ fn samples(level: u16) -> Vec<(String, String)> {
         let write = |it| format!("HSETEX expiring:{size} PXAT 410244480{it:04} FIELDS 1 f{it} v");
         let read = format!("HPEXPIRETIME expiring:{size} FIELDS 2 f2 f1999");
         samples.extend((0..size).map(|it| (write(it), read.clone())));
+        let deliveries = [
+            format!("XGROUP CREATE stream:{size} g 0"),
+            format!(
+                "XREADGROUP GROUP g c COUNT {} STREAMS stream:{size} >",
+                size / 2
+            ),
+        ];
+        samples
+            .extend(deliveries.map(|it| (it, format!("XINFO STREAM stream:{size} FULL COUNT 2"))));
+        samples.extend((0..size).map(|it| {
+            (
+                format!("PFADD uniques:{size} {it}"),
+                format!("PFCOUNT uniques:{size}"),
+            )
+        }));
     }
     samples
 }

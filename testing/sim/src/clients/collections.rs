@@ -7,7 +7,9 @@
 //!
 //! A *queue* is a list that clients push to, and pop from with a `BLPOP` in `ONCE` which they
 //! repeat until it is answered. Its length is checked as a counter, so a pop that happens twice
-//! shows.
+//! shows. Each push also adds a *job* to a stream, which a consumer group delivers in the same way. The
+//! jobs that have not been delivered are a second counter, and all others must be pending, since a job
+//! is deleted together with its acknowledgement.
 
 use super::resp::{Reply, encode};
 use crate::dice::Dice;
@@ -18,6 +20,10 @@ use std::collections::BTreeMap;
 const MEMBERS: u8 = 20;
 const CHANGES_KEPT: usize = 6;
 const ELEMENT: &str = "an-element-of-the-queue";
+const FINISH: &str = "redis.pcall('XGROUP', 'CREATE', KEYS[1], 'g', 0)
+    local claimed = redis.pcall('XAUTOCLAIM', KEYS[1], 'g', 'heir', 0, 0, 'COUNT', 1)[2]
+    local job = claimed and claimed[1]
+    return job and redis.call('XACK', KEYS[1], 'g', job[1]) + redis.call('XDEL', KEYS[1], job[1])";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CollectionCommand {
@@ -31,7 +37,10 @@ pub enum CollectionCommand {
     /// The client wraps it in `ONCE`.
     Pop {
         timeout_ms: u64,
+        is_of_job: bool,
     },
+    /// Creates the group if it may. Claims a pending job, if there is one, acknowledges it and deletes it.
+    Finish,
     ReadQueue,
 }
 
@@ -55,10 +64,14 @@ impl CollectionCommand {
 
     pub fn random_on_queue(rng: &mut Rng, timeout_ms_max: u64) -> Self {
         let timeout_ms = rng.u64(1..=timeout_ms_max);
-        match rng.u8(..5) {
-            0 => CollectionCommand::ReadQueue,
-            1 | 2 => CollectionCommand::Push,
-            _ => CollectionCommand::Pop { timeout_ms },
+        match rng.u8(..12) {
+            0 | 1 => CollectionCommand::ReadQueue,
+            2..5 => CollectionCommand::Push,
+            5 => CollectionCommand::Finish,
+            choice => CollectionCommand::Pop {
+                timeout_ms,
+                is_of_job: choice > 8,
+            },
         }
     }
 
@@ -72,7 +85,10 @@ impl CollectionCommand {
         }
         for line in &lines {
             let line = format!("{prefix} {}", line.replace("KEY", key));
-            let words: Vec<_> = line.split_whitespace().map(str::as_bytes).collect();
+            let words: Vec<_> = line
+                .split_whitespace()
+                .map(|it| if it == "FINISH" { FINISH } else { it }.as_bytes())
+                .collect();
             encode(&words, out);
         }
         lines.len()
@@ -85,9 +101,9 @@ impl CollectionCommand {
             Self::Score(member, score) => vec![maybe(member, Action::Set(score))],
             Self::Remove(member) => vec![maybe(member, Action::Delete)],
             Self::DeleteBoard => (0..MEMBERS).map(|it| maybe(it, Action::Delete)).collect(),
-            Self::Push => vec![maybe(0, Action::Add(1))],
-            Self::Pop { .. } => vec![maybe(0, Action::Add(-1))],
-            Self::ReadMember(_) | Self::ReadBoard | Self::ReadQueue => Vec::new(),
+            Self::Push => vec![maybe(0, Action::Add(1)), maybe(1, Action::Add(1))],
+            Self::Pop { is_of_job, .. } => vec![maybe(is_of_job.into(), Action::Add(-1))],
+            Self::Finish | Self::ReadMember(_) | Self::ReadBoard | Self::ReadQueue => Vec::new(),
         }
     }
 
@@ -135,21 +151,61 @@ impl CollectionCommand {
                         .collect(),
                 );
             }
-            (Self::Push, _, [Integer(length), _]) => {
-                (0, Action::Add(1), Outcome::Value(Some(*length)))
+            (Self::Push, _, [Integer(length), _, Bulk(_)]) => {
+                let of_list = (0, Action::Add(1), Outcome::Value(Some(*length)));
+                return Some(vec![of_list, (1, Action::Add(1), Outcome::Done)]);
             }
-            (Self::Pop { .. }, Nil, _) => return Some(Vec::new()),
+            (Self::Pop { .. } | Self::Finish, Nil, _) | (Self::Finish, Integer(2), _) => {
+                return Some(Vec::new());
+            }
+            (
+                Self::Pop {
+                    is_of_job: true, ..
+                },
+                ..,
+            ) if reply.is_error("NOGROUP") => return Some(Vec::new()),
+            (Self::Finish, ..) if reply.is_error("ERR consumer groups need feature level") => {
+                return Some(Vec::new());
+            }
+            (
+                Self::Pop {
+                    is_of_job: true, ..
+                },
+                _,
+                [Array(_)],
+            ) => (1, Action::Add(-1), Outcome::Done),
             (Self::Pop { .. }, _, [_, element]) if text(element)? == ELEMENT => {
                 (0, Action::Add(-1), Outcome::Done)
             }
-            (Self::ReadQueue, _, [Integer(length), Array(elements), Integer(is_used)])
-                if elements.len() as i64 == *length && (*is_used == 1 || *length == 0) =>
+            (
+                Self::ReadQueue,
+                _,
+                [
+                    Integer(length),
+                    Array(elements),
+                    Integer(is_used),
+                    Array(jobs),
+                    pending,
+                ],
+            ) if elements.len() as i64 == *length
+                && (*is_used == 1 || *length == 0 && jobs.is_empty()) =>
             {
-                (
-                    0,
-                    Action::Get,
-                    Outcome::Value((*is_used == 1).then_some(*length)),
-                )
+                let pending = if pending.is_error("NOGROUP") {
+                    &[]
+                } else {
+                    items(pending)?
+                };
+                let (delivered, waiting) = jobs.split_at_checked(pending.len())?;
+                let id = |entry| items(entry)?.first();
+                let read = |register, count| {
+                    (
+                        register,
+                        Action::Get,
+                        Outcome::Value((*is_used == 1).then_some(count)),
+                    )
+                };
+                return (delivered.iter().map(id).eq(pending.iter().map(id)))
+                    .then(|| vec![read(0, *length), read(1, waiting.len() as i64)]);
             }
             _ => return None,
         };
@@ -179,9 +235,18 @@ impl CollectionCommand {
             }
             Self::DeleteBoard => "DEL KEY KEY:set KEY:list KEY:stream".into(),
             // A counter that was never written differs from one that is back at 0.
-            Self::Push => format!("RPUSH KEY {ELEMENT}; SET KEY:used 1"),
-            Self::Pop { timeout_ms } => format!("BLPOP KEY {}", timeout_ms as f64 / 1000.0),
-            Self::ReadQueue => "LLEN KEY; LRANGE KEY 0 -1; EXISTS KEY:used".into(),
+            Self::Push => format!("RPUSH KEY {ELEMENT}; SET KEY:used 1; XADD KEY:jobs * f v"),
+            Self::Pop {
+                timeout_ms,
+                is_of_job: true,
+            } => {
+                format!("XREADGROUP GROUP g worker COUNT 1 BLOCK {timeout_ms} STREAMS KEY:jobs >")
+            }
+            Self::Pop { timeout_ms, .. } => format!("BLPOP KEY {}", timeout_ms as f64 / 1000.0),
+            Self::Finish => "EVAL FINISH 1 KEY:jobs".into(),
+            Self::ReadQueue => "LLEN KEY; LRANGE KEY 0 -1; EXISTS KEY:used; XRANGE KEY:jobs - +; \
+                XPENDING KEY:jobs g - + 1000000"
+                .into(),
         };
         text.split(';').map(str::to_owned).collect()
     }

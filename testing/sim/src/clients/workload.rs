@@ -610,7 +610,7 @@ impl Request {
     pub fn blocks_for(self) -> std::time::Duration {
         std::time::Duration::from_millis(match self.command {
             Command::CollectionOnce {
-                command: CollectionCommand::Pop { timeout_ms },
+                command: CollectionCommand::Pop { timeout_ms, .. },
                 ..
             } => timeout_ms,
             _ => 0,

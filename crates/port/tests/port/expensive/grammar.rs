@@ -243,7 +243,7 @@ impl Usage {
             &mut choose,
             &mut |name| match is_key(name) {
                 true => Word::Key(key),
-                false => Word::Serial(0),
+                false => fixed_word(name).unwrap_or(Word::Serial(0)),
             },
         );
         let is_spelled = |(is_repeated, _): &&mut (bool, _)| !is_repeated || repeats > 0;
@@ -452,8 +452,18 @@ fn fitting_word(name: &str, key: Word, prefix: usize) -> Word {
         _ if is_key(name) => key,
         "count" | "numkeys" => Word::Count,
         "timeout" | "ms" | "id" | "cursor" => Word::Text(Text("0", "", 0, "")),
-        _ => Word::Serial(prefix),
+        _ => fixed_word(name).unwrap_or(Word::Serial(prefix)),
     }
+}
+
+/// For the placeholders at which almost any other argument would end the command.
+fn fixed_word(name: &str) -> Option<Word> {
+    let text = match name {
+        "group" | "idle-ms" | "longitude" | "latitude" => "0",
+        "radius" | "width" | "height" => "1e8",
+        _ => return None,
+    };
+    Some(Word::Text(Text(text, "", 0, "")))
 }
 
 fn is_key(name: &str) -> bool {
@@ -471,6 +481,7 @@ fn random_word(name: &str, rng: &mut Rng) -> Word {
         0..8 if is_key(name) => Word::Key(rng.choice(KEYS).unwrap()),
         _ if is_key(name) => Word::SerialKey(prefix),
         0..9 if name == "script" => Word::Text(*rng.choice(SCRIPTS).unwrap()),
+        0..8 if let Some(word) = fixed_word(name) => word,
         0..5 if name == "count" || name.starts_with("num") => Word::Count,
         0..3 => short(rng.choice(SMALL)),
         3..5 => short(rng.choice(SHORT)),

@@ -11,6 +11,7 @@
 //!
 //! `COMMANDS=GET,SET` narrows it.
 
+mod families;
 mod grammar;
 mod states;
 
@@ -551,6 +552,14 @@ fn make_data(usages: &[Usage]) -> Vec<Data> {
         };
         let description = format!("{requests} x {count} fields of {name_bytes} bytes for {ms} ms");
         add(description, "Hashes", &mut (0..2 * requests).map(request));
+    }
+    for (description, family, lines) in families::data() {
+        let request = |line: String| encode(&Vec::from_iter(line.split(' ')));
+        add(
+            description.to_owned(),
+            family,
+            &mut lines.into_iter().map(request),
+        );
     }
     for usage in makers(usages) {
         for (requests, repeats, padded) in [

@@ -69,7 +69,11 @@ impl Pair {
 
     /// Each server restores what the other has dumped, and they must still agree.
     pub fn swap_dumps(&mut self) {
-        for key in script::keys() {
+        self.swap_dumps_of(script::keys());
+    }
+
+    pub fn swap_dumps_of(&mut self, keys: impl Iterator<Item = String>) {
+        for key in keys {
             let [ours, valkeys] =
                 [&mut self.ours, &mut self.valkey].map(|it| it.dump(&key).unwrap());
             assert_eq!(ours.is_some(), valkeys.is_some());

@@ -2,6 +2,7 @@
 
 mod channels;
 mod compare;
+mod families;
 mod lua;
 mod script;
 mod wire;
@@ -21,7 +22,7 @@ const EPISODES: usize = 10_000;
 /// These speak of the server itself, so the two are meant to differ.
 const NOT_COMPARED: &[&str] = &[
     "auth", "capture", "client", "cluster", "command", "config", "hello", "info", "inslots",
-    "quit", "reset", "slowlog", "time", "wait", "waitaof", "memory",
+    "quit", "reset", "slowlog", "time", "wait", "waitaof", "memory", "across",
 ];
 
 #[test]
@@ -67,6 +68,7 @@ fn every_reply_is_valkeys_in_both_protocols_and_across_recoveries() {
             pair.swap_dumps();
             pair.run_on_collections(EPISODES / 2);
             pair.swap_dumps();
+            families::compare(&mut pair, EPISODES / 2);
         }
         if recoveries < 2 {
             let commands = script::large_hash(&mut pair.random);
@@ -88,6 +90,7 @@ fn assert_all_are_scripted(ours: &mut Wire) {
         // Each server has its own cursors, and ends its steps at other keys.
         &["CLUSTERSCAN"],
         channels::COMMANDS,
+        families::COMMANDS,
         NOT_COMPARED,
     ];
     let scripted: Vec<_> = templates
