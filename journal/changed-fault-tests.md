@@ -693,3 +693,4 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## The changes for release 0.4.0
 
 - [crowded-proxy.md](changed-fault-tests/crowded-proxy.md)
+- [cuts.md](changed-fault-tests/cuts.md)

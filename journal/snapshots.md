@@ -25,7 +25,7 @@ We built only the last, and ruled out the others by argument.
 
 One step of the scan is at most 64 entries or 16 kB, since a client's read may have to wait for a step. Entries travel
 with the checksums that they were written with. We do not offer one instant for all slots, because every master would
-have to begin together, and to keep copies for the whole snapshot.
+have to begin together, and to keep copies for the whole snapshot. [cuts.md](cuts.md) tells how the slots were later made to agree.
 
 ## What it costs
 

@@ -366,6 +366,11 @@ impl<'a> Request<'a> {
         if (self.shared.trades).has_doubt(slot, self.session.began.unwrap_or(self.clock.now)) {
             return Err(self.unless_blocked(Stop::Held(slot, Cause::Locked)));
         }
+        self.show_whole_log(slot)
+    }
+
+    /// The reply waits for every write so far. The slot must have been admitted.
+    pub fn show_whole_log(&mut self, slot: Slot) -> Outcome {
         self.confirm(Some(slot))?;
         self.tally.work += STEP_WORK / 4;
         self.tally.shown = self.tally.shown.max(self.host.log().last_seq());

@@ -32,6 +32,7 @@
 #![warn(missing_docs)]
 
 mod cleaner;
+mod cut;
 mod disk_log;
 #[cfg(test)]
 mod fixture;
@@ -47,6 +48,7 @@ mod sweeper;
 mod tail;
 mod turn;
 
+pub use cut::{Cut, Cutter, Patch};
 pub use disk_log::{Revision, RevisionId, SideBuffer};
 pub use locks::Locks;
 pub use log::{Config, Gap, Log, Prefix, RunningCommit};

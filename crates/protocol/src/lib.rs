@@ -36,6 +36,7 @@ pub mod takeover;
 pub mod time;
 mod timeouts;
 pub mod trade;
+pub mod trail;
 
 pub use average::{Average, Peak};
 pub use build::Build;

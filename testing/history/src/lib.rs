@@ -3,7 +3,7 @@
 //! A key is a register that starts absent and holds a number. To check strings, put a number in
 //! each one, and never write the same number to a key twice: that makes the check both strict and
 //! fast. To check a hash, treat each field as a key. A command that was refused without effect is
-//! left out.
+//! left out. [`check_transactions`] checks requests on several keys.
 //!
 //! ```
 //! use scatterback_history::{Action, History, Operation, Outcome};
@@ -19,8 +19,10 @@
 mod model;
 mod problem;
 mod search;
+mod transactions;
 
 pub use model::{Action, Operation, Outcome};
+pub use transactions::{Transaction, Version, check_transactions};
 
 use std::collections::BTreeMap;
 use std::fmt;

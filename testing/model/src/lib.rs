@@ -11,10 +11,11 @@
 //! [`jury`] adds a head's spares to both, and has leases of two lengths.
 //!
 //! [`late`] does the same for the write of a client that has given up, and [`commits`] for a request
-//! whose writes take several records.
+//! whose writes take several records. [`cuts`] shows that a snapshot holds no half of a request across slots.
 
 pub mod clocks;
 pub mod commits;
+pub mod cuts;
 pub mod fencing;
 pub mod jury;
 pub mod late;

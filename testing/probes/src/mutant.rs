@@ -361,6 +361,12 @@ listed_enum! {
         RunningCountsAsAborted,
         /// A reader takes a promised intent to be undecided (rule: trades-lock-first).
         ReadPastPromise,
+        /// A snapshot ends each slot where its first round has found it (rule: snapshots-cut-no-trade).
+        CutIgnoresTrades,
+        /// A snapshot makes no second round (rule: snapshots-cut-no-trade).
+        CutAfterOneRound,
+        /// A snapshot keeps the copy of a slot that has had another owner since (rule: snapshots-cut-no-trade).
+        CutIgnoresMoves,
         /// Large collections are served unchecked after an accepted loss.
         KeepTornCollections,
         /// Part of a log is given up before all of its new owners have heard of that.

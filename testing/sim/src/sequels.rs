@@ -6,9 +6,10 @@ use crate::clients::{Command, Key, KeyKind, Request};
 use crate::dice::Dice;
 use crate::failure::Promise;
 use crate::nemesis::Nemesis;
-use crate::proxies::storm_through_proxies;
+use crate::proxies::{storm_of_trades_through_proxies, storm_through_proxies};
 use crate::run::{add_clients, storms};
 use crate::setup::{FULL_NODES, Setup};
+use crate::traders::storm_of_trades;
 use crate::world::World;
 use crate::world::disk::DiskTrouble;
 use scatterback_log::Usage;
@@ -53,6 +54,12 @@ pub fn of(seed: u64) -> Option<Sequel> {
                 ..Setup::with_spare_machines(seed)
             },
             storm_through_proxies,
+        )),
+        0 | 6 | 12 | 18 => Some(("with trades", Setup::for_trades(seed), storm_of_trades)),
+        11 | 22 => Some((
+            "with trades through proxies",
+            Setup::for_proxied_trades(seed),
+            storm_of_trades_through_proxies,
         )),
         4 | 16 => Some((
             "with long requests",

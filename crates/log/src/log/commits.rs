@@ -17,6 +17,7 @@ use crate::store::{PLACE_STEP, SlotState};
 use scatterback_format::entry::{Encoded, Entry, Kind, Write};
 use scatterback_format::intent::{Intent, WriteList};
 use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::trail::Changes;
 use scatterback_protocol::{Seq, Slot, SlotRange};
 use std::sync::Arc;
 
@@ -146,9 +147,10 @@ impl Log {
 
     /// Takes the first step through a slot as it is now, or returns `None` if too many captures are
     /// open. All of the slot must be in memory. What is given out may be shown only once
-    /// [`Self::last_seq`], as of this call, is saved.
-    pub fn begin_capture(&mut self, slot: Slot, wall_ms: u64) -> Option<CaptureStep> {
-        let instant = (self.last_seq(), self.observers.commits.decided(slot));
+    /// [`Self::last_seq`], as of this call, is saved. A raw one is for a [`crate::Cutter`].
+    pub fn begin_capture(&mut self, slot: Slot, is_raw: bool, wall_ms: u64) -> Option<CaptureStep> {
+        let decided = (!is_raw).then(|| self.observers.commits.decided(slot));
+        let instant = (self.last_seq(), decided);
         (self.observers.captures).begin(&self.store, slot, instant, wall_ms)
     }
 
@@ -160,6 +162,13 @@ impl Log {
         wall_ms: u64,
     ) -> Option<CaptureStep> {
         (self.observers.captures).resume(&self.store, slot, cursor, wall_ms)
+    }
+
+    /// Some of what has been appended to these slots since `after`. The log keeps that only from the first such call
+    /// on. It may be shown only once it is saved.
+    pub fn read_trail(&mut self, slots: SlotRange, after: Seq, wall_ms: u64) -> Changes {
+        let span = (after, self.last_seq());
+        self.observers.captures.read_trail(slots, span, wall_ms)
     }
 
     /// Counts expired keys too, until they are reclaimed.

@@ -421,6 +421,9 @@ impl Log {
         (self.tail).append(store, observers, (slot, assignment), (writes, record.bytes));
         (self.budget).note_growth(memory.store.value_bytes(), store.footprint().value_bytes());
         self.disk_log.note_appended(record.bytes);
+        if let Some(trail) = &mut observers.captures.trail {
+            trail.add(slot, assignment, self.tail.last_seq(), writes);
+        }
         for _ in writes.iter().filter(|write| write.kind == Kind::Tombstone) {
             self.sweeper.note_tombstone_written();
         }

@@ -7,11 +7,14 @@
 //! A write never waits for a capture. If the copies take too much memory, or nobody comes for them,
 //! the capture is dropped, and its reader starts again.
 
+use super::trail::{self, Trail};
+use crate::cut::is_shown;
 use crate::store::damage::Verify;
 use crate::store::{KeyHash, Observer, Store};
-use scatterback_format::entry::{Encoded, Kind, Ties, Write};
+use scatterback_format::entry::{Encoded, Kind, Write};
 use scatterback_format::intent::Intent;
-use scatterback_protocol::{Seq, Slot};
+use scatterback_protocol::trail::Changes;
+use scatterback_protocol::{Seq, Slot, SlotRange};
 use std::borrow::Cow;
 use std::collections::VecDeque;
 
@@ -39,14 +42,15 @@ pub struct CaptureStep {
 pub(crate) struct Captures {
     open: Vec<Capture>,
     steps: u32,
+    pub trail: Option<Box<Trail>>,
 }
 
 struct Capture {
     slot: Slot,
     /// The instant: entries with higher numbers came later.
     last_seq: Seq,
-    /// The commits that were decided by then.
-    decided: Vec<u64>,
+    /// The commits that were decided by then. Without them it is *raw*, and leaves intents to its reader.
+    decided: Option<Vec<u64>>,
     /// The lowest hash that the scan has yet to visit. None once it has ended.
     unscanned: Option<u32>,
     /// The copies are kept in chunks of about [`STEP_BYTES`].
@@ -62,7 +66,7 @@ impl Captures {
         &mut self,
         store: &Store,
         slot: Slot,
-        (last_seq, decided): (Seq, Vec<u64>),
+        (last_seq, decided): (Seq, Option<Vec<u64>>),
         wall_ms: u64,
     ) -> Option<CaptureStep> {
         let capture = Capture {
@@ -119,13 +123,27 @@ impl Captures {
         }
     }
 
+    pub fn read_trail(
+        &mut self,
+        slots: SlotRange,
+        (after, last_seq): (Seq, Seq),
+        wall_ms: u64,
+    ) -> Changes {
+        let trail = self
+            .trail
+            .get_or_insert_with(|| Trail::new(last_seq).into());
+        trail.used_at_ms = wall_ms;
+        trail.read(slots, after, last_seq)
+    }
+
     pub fn forget_slot(&mut self, slot: Slot) {
         self.open.retain(|capture| capture.slot != slot);
     }
 
     pub fn forget_idle(&mut self, wall_ms: u64) {
-        self.open
-            .retain(|capture| capture.used_at_ms.abs_diff(wall_ms) < IDLE_MS_MAX);
+        let is_idle = |used_at_ms: u64| used_at_ms.abs_diff(wall_ms) >= IDLE_MS_MAX;
+        self.open.retain(|capture| !is_idle(capture.used_at_ms));
+        self.trail.take_if(|trail| is_idle(trail.used_at_ms));
     }
 
     /// Copies `old`, which is about to be replaced, for each capture that has yet to give it out.
@@ -182,13 +200,14 @@ impl Capture {
 
     /// What it gives out for an entry. Of an intent, that is the version that counted at its instant.
     fn shown<'e>(&self, stored: Encoded<'e>) -> Option<Cow<'e, [u8]>> {
+        let Some(decided) = &self.decided else {
+            let is_included = stored.seq() <= self.last_seq && stored.kind() != Kind::Tombstone;
+            return (is_included && trail::is_wanted(stored.kind())).then(|| stored.bytes().into());
+        };
         let intent = Intent::of(&stored.decode());
-        let version = intent.map(|it| it.current(self.decided.contains(&it.commit)));
+        let version = intent.map(|it| it.current(decided.contains(&it.commit)));
         let entry = version.unwrap_or(stored.decode());
-        let is_included = entry.seq <= self.last_seq
-            && (entry.kind.is_key() || entry.kind == Kind::Page)
-            // A restore would serve it (rule: no-torn-transactions).
-            && entry.ties != Ties::Broken;
+        let is_included = entry.seq <= self.last_seq && is_shown(&entry);
         is_included.then(|| match version.map(Write::from) {
             None => Cow::Borrowed(stored.bytes()),
             Some(write) => {
@@ -246,7 +265,7 @@ mod tests {
         };
         (0..20_000).for_each(|_| change(&mut log, &mut model, 10_000));
         let (expected, mut found) = (model.clone(), BTreeMap::new());
-        let (mut step, mut was_preserved) = (log.begin_capture(SLOT, 0).unwrap(), false);
+        let (mut step, mut was_preserved) = (log.begin_capture(SLOT, false, 0).unwrap(), false);
         loop {
             for raw in entries(&step.entries) {
                 let entry = Encoded::checked(raw.unwrap().bytes).unwrap().decode();
@@ -273,7 +292,7 @@ mod tests {
                 log.adopt(SlotRange::ALL, AssignmentId(2), SlotState::Owned)
             }];
         for mishap in mishaps {
-            let cursor = log.begin_capture(SLOT, 0).unwrap().next.unwrap();
+            let cursor = log.begin_capture(SLOT, false, 0).unwrap().next.unwrap();
             mishap(&mut log);
             assert!(log.continue_capture(SLOT, cursor, 0).is_none());
         }

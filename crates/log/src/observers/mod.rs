@@ -5,6 +5,7 @@ mod commits;
 mod due;
 mod orphans;
 mod receipts;
+mod trail;
 
 pub use capture::CaptureStep;
 pub(crate) use commits::CommitKey;

@@ -445,7 +445,11 @@ fn a_withheld_key_can_only_be_replaced_deleted_or_released() {
         assert!(reply.starts_with("-TORN"), "{command}: {reply}");
     }
     assert!(rig.ask("MULTI;SET {t}z 1;INCR {t}0;EXEC").contains("-TORN"));
-    let capture = rig.host.log.begin_capture(Slot::of(b"t"), 0).unwrap();
+    let capture = rig
+        .host
+        .log
+        .begin_capture(Slot::of(b"t"), false, 0)
+        .unwrap();
     assert_eq!((capture.entries, capture.next), (vec![], None));
     rig.wait_ms(1000);
     assert_eq!(

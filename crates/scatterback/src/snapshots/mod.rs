@@ -3,29 +3,36 @@
 //!
 //! | file | concept |
 //! |---|---|
-//! | `take` | `snapshot`: dividing the slots among threads, and writing the file |
+//! | `take` | `snapshot`: its flags and its file |
+//! | `gather` | copying all slots, and following their changes until they agree |
 //! | `slot_reader` | reading one slot as it was at one instant |
+//! | `pile` | where those copies and changes wait |
+//! | `converter` | turning them into RDB |
 //! | `manifest` | what marks a snapshot as whole |
 //! | `restore` | `restore`: checking the files, and then going through them again |
 //! | `leftovers` | what else lies in the folders that `restore` is given |
 //! | `lanes` | how many keys of a slot are sent at once |
 //! | `loader` | writing one key, in several steps if it is large |
 
+mod converter;
+mod gather;
 mod lanes;
 mod leftovers;
 mod limits;
 mod loader;
 mod manifest;
+mod pile;
 pub mod restore;
 mod slot_reader;
 pub mod take;
 
 use crate::flags::{self, ClientAccess};
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use scatterback_client::{Client, Options};
 use scatterback_protocol::Addr;
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 
@@ -72,6 +79,26 @@ impl ClusterFlags {
 /// It is drawn only on a terminal.
 fn progress_bar(length: u64, template: &str) -> anyhow::Result<ProgressBar> {
     Ok(ProgressBar::new(length).with_style(ProgressStyle::with_template(template)?))
+}
+
+/// Runs `job` on so many new threads, and `own` on this one.
+fn on_threads(
+    count: u8,
+    job: impl Fn() -> anyhow::Result<()> + Sync,
+    own: impl FnOnce() -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    std::thread::scope(|scope| {
+        let jobs = Vec::from_iter((0..count).map(|_| scope.spawn(&job)));
+        let own = own();
+        let results = jobs
+            .into_iter()
+            .map(|it| it.join().map_err(|_| anyhow!("a job panicked"))?);
+        results.fold(own, Result::and)
+    })
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no job has panicked")
 }
 
 /// A key for a message: printable, and not too long.

@@ -1,29 +1,22 @@
-//! Reads one slot with `CAPTURE`, and turns its entries into the records of an RDB file.
-//!
-//! Entries come in no useful order. Most are whole keys, and are converted at once. The pages of
-//! large collections are kept in memory until the slot has ended.
+//! Reads one slot with `CAPTURE`.
 
-use super::{PATIENCE, quoted};
-use anyhow::{Context, anyhow, bail};
+use super::PATIENCE;
+use super::pile::{self, Pile};
+use anyhow::{Context, bail};
 use scatterback_client::{Client, Command, Error, Reply};
-use scatterback_commands::to_rdb;
-use scatterback_format::entry::{Encoded, Entry, Kind};
-use scatterback_keyspace::captured::CapturedPages;
 use scatterback_protocol::Slot;
-use scatterback_rdb::file::write_key;
-use std::io::Write;
-use std::path::{Path, PathBuf};
+use scatterback_protocol::message::decode;
+use scatterback_protocol::trail::CopiedAt;
+use std::path::Path;
 use std::time::{Duration, Instant};
-use tempfile::{SpooledTempFile, spooled_tempfile_in};
 use tokio::time::sleep;
 
-/// A slot's records go to a temporary file once they are larger than this.
-const IN_MEMORY_BYTES_MAX: usize = 64 << 20;
 /// A slot may be unavailable for a moment while its backups restart.
 const UNAVAILABLE_MAX: Duration = Duration::from_secs(5);
 const PAUSE_BEFORE_RETRY: Duration = Duration::from_millis(100);
-/// Each capture that is dropped halfway has cost a node some work, so there is a limit.
-const DROPPED_CAPTURES_MAX: u32 = 20;
+/// Each copy that is made in vain has cost a node some work, so there is a limit.
+pub const COPIES_MAX: u32 = 20;
+pub const TOO_RESTLESS: &str = "it keeps moving, or is overwritten faster than it can be read";
 /// A request counts for at least this much of the rate, so that small slots are paced too.
 const REQUEST_BYTES_MIN: usize = 4096;
 /// How far a reader may run ahead of its rate, or catch up with it.
@@ -34,85 +27,83 @@ pub struct SlotReader {
     bytes_per_second: u64,
     /// When the bytes read so far would have been read at that rate.
     due: Instant,
-    scratch_folder: PathBuf,
-}
-
-/// All keys of a slot, as an RDB file has them.
-pub struct SlotCopy {
-    pub records: SpooledTempFile,
-    pub keys: u64,
-    /// The RDB version that they need.
-    pub version: u16,
-}
-
-/// A [`SlotCopy`] in the making.
-struct Converter {
-    copy: SlotCopy,
-    pages: CapturedPages,
-    /// The entries of keys that wait for their pages.
-    roots: Vec<u8>,
-}
-
-/// A reply to `CAPTURE`.
-struct Step {
-    cursor: Vec<u8>,
-    /// The node is keeping copies for us, and can keep only so many.
-    is_urgent: bool,
-    entries: Vec<u8>,
 }
 
 impl SlotReader {
-    pub fn new(client: Client, bytes_per_second: u64, scratch_folder: &Path) -> SlotReader {
+    pub fn new(client: Client, bytes_per_second: u64) -> SlotReader {
         SlotReader {
             client,
             bytes_per_second,
             due: Instant::now(),
-            scratch_folder: scratch_folder.into(),
         }
     }
 
-    /// Starts again if the slot's master dies or the slot moves, and then at full speed.
-    pub async fn read(&mut self, slot: Slot) -> anyhow::Result<SlotCopy> {
-        let (mut dropped, mut unavailable_since) = (0, None);
-        loop {
-            let error = match self.try_to_read(slot, dropped == 0).await {
-                Ok(copy) => return Ok(copy),
-                Err(error) => error,
+    /// Starts again if the slot's master dies or the slot moves, and then at full speed. Only a raw copy says which
+    /// state it shows.
+    pub async fn read(
+        &mut self,
+        slot: Slot,
+        is_raw: bool,
+        path: &Path,
+        note: impl Fn(&[u8]),
+    ) -> anyhow::Result<(Pile, Option<CopiedAt>)> {
+        for dropped in 0..COPIES_MAX {
+            let mut pile = Pile::new(path.into());
+            let keep = |entries: &[u8]| {
+                pile::check(entries)?;
+                note(entries);
+                pile.add(entries)
+                    .with_context(|| format!("cannot write to {}", path.display()))
             };
-            match error.downcast_ref() {
-                Some(Error::Server(why)) if why.starts_with("NOCAPTURE") => {
-                    (dropped, unavailable_since) = (dropped + 1, None);
-                    if dropped == DROPPED_CAPTURES_MAX {
-                        bail!("it keeps moving, or is overwritten faster than it can be read");
-                    }
+            match self.try_to_read(slot, is_raw, dropped == 0, keep).await {
+                // This node may be the last to hear of a new feature level.
+                Err(error) if is_answer(&error, "NOCAPTURE") || lacks_trades(&error) => {
+                    sleep(PAUSE_BEFORE_RETRY).await
                 }
-                Some(Error::NoEffect(why)) if why.starts_with("UNAVAILABLE") => {
-                    if unavailable_since.get_or_insert_with(Instant::now).elapsed()
-                        > UNAVAILABLE_MAX
-                    {
-                        bail!("{why}");
-                    }
+                at => {
+                    pile.close();
+                    return Ok((pile, at?));
                 }
-                Some(Error::NoEffect(why)) => bail!("it was not served for {PATIENCE:?}: {why}"),
-                _ => return Err(error),
             }
-            sleep(PAUSE_BEFORE_RETRY).await;
         }
+        bail!(TOO_RESTLESS)
     }
 
-    async fn try_to_read(&mut self, slot: Slot, is_paced: bool) -> anyhow::Result<SlotCopy> {
-        let (mut converter, mut cursor) = (Converter::new(&self.scratch_folder), b"0".to_vec());
+    async fn try_to_read(
+        &mut self,
+        slot: Slot,
+        is_raw: bool,
+        is_paced: bool,
+        mut keep: impl FnMut(&[u8]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Option<CopiedAt>> {
+        let (mut words, mut copied_at) = (vec![b"0".to_vec()], None);
+        words.extend(is_raw.then(|| b"RAW".to_vec()));
         loop {
-            let command = Command::read("CAPTURE", slot.some_key()).arg(cursor);
-            let step = Step::parse(self.client.call(command).await?)?;
-            converter.add(&step.entries)?;
-            if is_paced && !step.is_urgent {
-                self.pace(step.entries.len()).await;
+            let parts = match capture(&self.client, slot, &words).await? {
+                Reply::Array(parts) => parts,
+                _ => Vec::new(),
+            };
+            let [
+                Reply::Bytes(cursor),
+                Reply::Integer(kept),
+                Reply::Bytes(entries),
+                rest @ ..,
+            ] = &parts[..]
+            else {
+                bail!("the reply to CAPTURE has an unknown form")
+            };
+            if let [Reply::Bytes(at)] = rest {
+                copied_at = Some(decode(at)?);
             }
-            if step.cursor == b"0" {
-                return converter.finish();
+            keep(entries)?;
+            // The node can keep only so many overwritten values for us.
+            if is_paced && *kept == 0 {
+                self.pace(entries.len()).await;
             }
-            cursor = step.cursor;
+            if cursor == b"0" {
+                return Ok(copied_at);
+            }
+            words[0].clone_from(cursor);
         }
     }
 
@@ -129,81 +120,33 @@ impl SlotReader {
     }
 }
 
-impl Step {
-    fn parse(reply: Reply) -> anyhow::Result<Step> {
-        if let Reply::Array(parts) = reply
-            && let Ok(
-                [
-                    Reply::Bytes(cursor),
-                    Reply::Integer(kept),
-                    Reply::Bytes(entries),
-                ],
-            ) = <[Reply; 3]>::try_from(parts)
-        {
-            return Ok(Step {
-                cursor,
-                is_urgent: kept > 0,
-                entries,
-            });
-        }
-        bail!("the reply to CAPTURE has an unknown form")
-    }
-}
-
-impl Converter {
-    fn new(scratch_folder: &Path) -> Converter {
-        let records = spooled_tempfile_in(IN_MEMORY_BYTES_MAX, scratch_folder);
-        Converter {
-            copy: SlotCopy {
-                records,
-                keys: 0,
-                version: 0,
-            },
-            pages: CapturedPages::default(),
-            roots: Vec::new(),
-        }
-    }
-
-    fn add(&mut self, mut entries: &[u8]) -> anyhow::Result<()> {
-        let mut records = Vec::new();
-        while let Some(entry) = take_entry(&mut entries)? {
-            match entry.kind() {
-                Kind::Page => self.pages.add(entry.decode()),
-                Kind::Root => self.roots.extend_from_slice(entry.bytes()),
-                _ => self.convert(entry.decode(), &mut records)?,
+/// Sends `CAPTURE` with these words after its key.
+pub async fn capture(
+    client: &Client,
+    slot: Slot,
+    words: &[impl AsRef<[u8]>],
+) -> anyhow::Result<Reply> {
+    let command = (words.iter()).fold(Command::read("CAPTURE", slot.some_key()), Command::arg);
+    let mut unavailable_since = None;
+    loop {
+        match client.call(command.clone()).await {
+            Err(Error::NoEffect(why)) if why.starts_with("UNAVAILABLE") => {
+                if unavailable_since.get_or_insert_with(Instant::now).elapsed() > UNAVAILABLE_MAX {
+                    bail!("{why}");
+                }
             }
+            Err(Error::NoEffect(why)) => bail!("it was not served for {PATIENCE:?}: {why}"),
+            reply => return Ok(reply?),
         }
-        Ok(self.copy.records.write_all(&records)?)
-    }
-
-    fn finish(mut self) -> anyhow::Result<SlotCopy> {
-        let mut roots = &std::mem::take(&mut self.roots)[..];
-        while let Some(root) = take_entry(&mut roots)? {
-            let mut record = Vec::new();
-            self.convert(root.decode(), &mut record)?;
-            self.copy.records.write_all(&record)?;
-        }
-        Ok(self.copy)
-    }
-
-    fn convert(&mut self, entry: Entry, records: &mut Vec<u8>) -> anyhow::Result<()> {
-        let unreadable = |_| anyhow!("the value of {} cannot be decoded", quoted(entry.key));
-        if let Some(contents) = self.pages.contents(entry).map_err(unreadable)? {
-            let value = to_rdb(contents);
-            write_key(records, entry.key, entry.expires_at_ms, &value);
-            self.copy.version = self.copy.version.max(value.version());
-            self.copy.keys += 1;
-        }
-        Ok(())
+        sleep(PAUSE_BEFORE_RETRY).await;
     }
 }
 
-/// The checksum is the one that the entry got when it was written, so it covers all of its way.
-fn take_entry<'e>(entries: &mut &'e [u8]) -> anyhow::Result<Option<Encoded<'e>>> {
-    if entries.is_empty() {
-        return Ok(None);
-    }
-    let entry = Encoded::checked(entries).context("it is damaged, or needs a newer program")?;
-    *entries = &entries[entry.len()..];
-    Ok(Some(entry))
+/// Whether the node knows only the plain form of `CAPTURE`, because of its feature level or its release.
+pub fn lacks_trades(error: &anyhow::Error) -> bool {
+    is_answer(error, "NOTRADES") || is_answer(error, "ERR wrong number of arguments")
+}
+
+fn is_answer(error: &anyhow::Error, start: &str) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Server(why)) if why.starts_with(start))
 }

@@ -1,15 +1,15 @@
 //! `scatterback snapshot`.
 
+use super::converter::convert;
+use super::gather::{Gathered, gather};
 use super::manifest::{Manifest, format_checksum, part_path};
-use super::slot_reader::SlotReader;
-use super::{ClusterFlags, progress_bar};
+use super::{ClusterFlags, lock, on_threads, progress_bar};
 use crate::flags;
 use crate::private::make_private_dir;
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use indicatif::ProgressBar;
-use scatterback_protocol::{Slot, SlotRange};
+use scatterback_protocol::SlotRange;
 use scatterback_rdb::file::FileWriter;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, Seek};
@@ -21,27 +21,19 @@ use std::time::SystemTime;
 #[derive(Args)]
 pub struct Flags {
     #[command(flatten)]
-    cluster: ClusterFlags,
+    pub(super) cluster: ClusterFlags,
     /// The folder to write to. It is made if it does not exist
     #[arg(long, value_name = "FOLDER")]
     to: PathBuf,
     /// Take only these slots, so that several machines can share the work
     #[arg(long, default_value = "0-16383", value_name = "FIRST-LAST", value_parser = slot_range)]
-    slots: SlotRange,
+    pub(super) slots: SlotRange,
     /// How many slots are read at once
     #[arg(long, default_value = "4", value_parser = clap::value_parser!(u8).range(1..=64))]
-    jobs: u8,
+    pub(super) jobs: u8,
     /// Bytes a second for each job. 0 is no limit
     #[arg(long, default_value = "50MB", value_name = "SIZE", value_parser = flags::size)]
-    rate: u64,
-}
-
-/// What the jobs share.
-struct Work {
-    /// Emptied by a job that fails, so that the others stop too.
-    slots_left: Mutex<Vec<Slot>>,
-    file: Mutex<FileWriter<BufWriter<File>>>,
-    progress: ProgressBar,
+    pub(super) rate: u64,
 }
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
@@ -103,56 +95,45 @@ fn create_part(flags: &Flags) -> anyhow::Result<File> {
 
 /// Also returns the number of keys.
 fn write_slots(flags: &Flags, file: File) -> anyhow::Result<(u64, FileWriter<BufWriter<File>>)> {
-    let mut slots: Vec<_> = flags.slots.iter().collect();
-    // Neighbouring slots share a node, and this order spreads the jobs over all nodes.
-    slots.sort_by_key(|slot| slot.index().reverse_bits());
-    let work = Work {
-        progress: progress_bar(
-            slots.len() as u64,
-            "{wide_bar} {pos}/{len} slots, {eta} left",
-        )?,
-        slots_left: Mutex::new(slots),
-        file: Mutex::new(FileWriter::new(BufWriter::with_capacity(1 << 20, file))?),
+    // What an interrupted run has left is removed. The lock on the file keeps other runs away.
+    let scratch = part_path(&flags.to, flags.slots, "piles.unfinished");
+    _ = fs::remove_dir_all(&scratch);
+    make_private_dir(&scratch)?;
+    let written = gather(flags, &scratch).and_then(|it| write_gathered(flags, it, file));
+    _ = fs::remove_dir_all(&scratch);
+    written
+}
+
+fn write_gathered(
+    flags: &Flags,
+    Gathered { cut, slots }: Gathered,
+    file: File,
+) -> anyhow::Result<(u64, FileWriter<BufWriter<File>>)> {
+    let progress = progress_bar(
+        slots.len() as u64,
+        "{wide_bar} {pos}/{len} slots written, {eta} left",
+    )?;
+    let out = Mutex::new((0, FileWriter::new(BufWriter::with_capacity(1 << 20, file))?));
+    let slots_left = Mutex::new(slots);
+    let write = |(slot, copy, changes)| {
+        let converted = convert(cut.patch(slot), copy, changes, &flags.to)
+            .with_context(|| format!("cannot write slot {slot}, so no snapshot was made"))?;
+        let mut records = converted.records.into_inner()?;
+        records.rewind()?;
+        let (keys, file) = &mut *lock(&out);
+        *keys += converted.keys;
+        file.version = file.version.max(converted.version);
+        io::copy(&mut records, file)
+            .with_context(|| format!("cannot write to {}", flags.to.display()))?;
+        Ok(())
     };
-    let keys = std::thread::scope(|scope| {
-        let job = || {
-            work.run_job(flags)
-                .inspect_err(|_| lock(&work.slots_left).clear())
-        };
-        let jobs: Vec<_> = (0..flags.jobs).map(|_| scope.spawn(job)).collect();
-        let results = jobs
-            .into_iter()
-            .map(|job| job.join().map_err(|_| anyhow!("a job panicked"))?);
-        results.sum::<anyhow::Result<u64>>()
-    });
-    work.progress.finish_and_clear();
-    Ok((keys?, work.file.into_inner().expect("no job has panicked")))
-}
-
-impl Work {
-    /// Returns how many keys it has written.
-    fn run_job(&self, flags: &Flags) -> anyhow::Result<u64> {
-        let (runtime, client) = flags.cluster.connect()?;
-        let (mut reader, mut keys) = (SlotReader::new(client, flags.rate, &flags.to), 0);
-        let next_slot = || lock(&self.slots_left).pop();
-        while let Some(slot) = next_slot() {
-            let mut copy = runtime
-                .block_on(reader.read(slot))
-                .with_context(|| format!("cannot read slot {slot}, so no snapshot was made"))?;
-            copy.records.rewind()?;
-            let mut file = lock(&self.file);
-            file.version = file.version.max(copy.version);
-            io::copy(&mut copy.records, &mut *file)
-                .with_context(|| format!("cannot write to {}", flags.to.display()))?;
-            keys += copy.keys;
-            self.progress.inc(1);
-        }
-        Ok(keys)
-    }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().expect("no job has panicked")
+    let job = || {
+        let written = std::iter::from_fn(|| lock(&slots_left).pop()).try_for_each(write);
+        written.inspect_err(|_| lock(&slots_left).clear())
+    };
+    let result = on_threads(flags.jobs - 1, job, job);
+    progress.finish_and_clear();
+    result.map(|()| out.into_inner().expect("no job has panicked"))
 }
 
 fn slot_range(text: &str) -> Result<SlotRange, &'static str> {

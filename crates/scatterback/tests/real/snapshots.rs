@@ -91,6 +91,46 @@ fn a_snapshot_under_load_and_across_a_crash_loads_into_valkey_and_into_a_smaller
 }
 
 #[test]
+fn a_snapshot_holds_no_half_of_a_trade_although_a_master_dies_and_slots_move() {
+    let mut source = Fixture::start(Settings::default());
+    let (addrs, folder) = (source.cluster.client_addrs(), tempfile::tempdir().unwrap());
+    let (trades, is_over) = (AtomicU64::new(0), AtomicBool::new(false));
+    let saved_before = std::thread::scope(|scope| {
+        let _stop = OnDrop(|| is_over.store(true, Relaxed));
+        scope.spawn(|| run_market(&addrs, &trades, &is_over));
+        let saved_before = eventually("the market is open", || {
+            Some(trades.load(Relaxed)).filter(|&it| it > 500).ok_or("")
+        });
+        let mut snapshot = tool("snapshot", &addrs, &["--rate", "3MB", "--to"]);
+        let mut snapshot = snapshot.arg(folder.path()).spawn().unwrap();
+        eventually("some of the victim's slots have been read", || {
+            let stats: String = source
+                .ask("node-0", cmd("INFO").arg("commandstats"))
+                .unwrap();
+            let calls = stats.split("cmdstat_capture:calls=").nth(1);
+            let calls = calls.and_then(|it| it.split(',').next()?.parse::<u32>().ok());
+            calls.filter(|&it| it > 300).ok_or(calls)
+        });
+        source.cluster.kill(&["node-0"]).unwrap();
+        // A clean stop moves the node's slots.
+        source.cluster.ask_to_stop("node-1").unwrap();
+        assert!(snapshot.try_wait().unwrap().is_none());
+        assert!(snapshot.wait().unwrap().success());
+        saved_before
+    });
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 2);
+    source.cluster.terminate("node-1").unwrap();
+
+    let target = empty_cluster(4);
+    succeed(restore(&target, &[]).arg(folder.path()));
+    let restored = read_cluster(&target);
+    let [paid, got, count] = ["purse:", "vault:", "trades:"].map(|it| sum(&restored, it));
+    assert_eq!((-paid, got), (count, count));
+    assert!(count > saved_before as i64);
+    target.check_data();
+}
+
+#[test]
 fn a_file_from_valkey_is_restored_without_overwriting_and_only_if_all_of_it_can_be_held() {
     let mut valkey = Valkey::start(None);
     write_every_type(&mut valkey.connection);
@@ -338,15 +378,7 @@ fn write_every_type(client: &mut impl ConnectionLike) {
 
 /// Each transaction moves a coin from a string to a large hash, and counts itself, all in one slot.
 fn run_bank(addrs: &[SocketAddr], transfers: &AtomicU64, is_over: &AtomicBool) {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build();
-    runtime.unwrap().block_on(async {
-        let options = Options {
-            timeout: Duration::from_secs(60),
-            ..Options::default()
-        };
-        let client = Client::connect(addrs, options).await.unwrap();
+    with_client(addrs, async |client| {
         let transfer = async |from: u64, to: u64| {
             let commands = [
                 Request::write("DECR", format!("{{bank}}account:{from}")),
@@ -367,17 +399,52 @@ fn run_bank(addrs: &[SocketAddr], transfers: &AtomicU64, is_over: &AtomicBool) {
     });
 }
 
+/// Each trade moves a coin from a string to a large hash, and counts itself, in three slots.
+fn run_market(addrs: &[SocketAddr], trades: &AtomicU64, is_over: &AtomicBool) {
+    with_client(addrs, async |client| {
+        let trader = async |name: u64| {
+            let mut random = fastrand::Rng::with_seed(name);
+            while !is_over.load(Relaxed) {
+                let (purse, vault) = (random.u64(..300), random.u8(..4));
+                let commands = [
+                    Request::write("DECR", format!("purse:{purse}")),
+                    Request::write("HINCRBY", format!("vault:{vault}"))
+                        .arg(format!("{purse:040}"))
+                        .number(1),
+                    Request::write("INCR", format!("trades:{name}")),
+                ];
+                client.transaction(&commands).await.unwrap();
+                trades.fetch_add(1, Relaxed);
+            }
+        };
+        futures_util::future::join_all((0..4).map(trader)).await;
+    });
+}
+
+fn with_client(addrs: &[SocketAddr], work: impl AsyncFnOnce(Client)) {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build();
+    let options = Options {
+        timeout: Duration::from_secs(60),
+        ..Options::default()
+    };
+    (runtime.unwrap())
+        .block_on(async { work(Client::connect(addrs, options).await.unwrap()).await });
+}
+
+/// Of the numbers in all strings and hashes whose keys begin so.
+fn sum(data: &Data, prefix: &str) -> i64 {
+    let values = (data.iter()).filter(|(key, _)| key.starts_with(prefix.as_bytes()));
+    let elements = values.flat_map(|(_, (_, _, elements))| elements);
+    elements
+        .map(|it| it.rsplit(' ').next().unwrap().parse::<i64>().unwrap())
+        .sum()
+}
+
 /// The books balance only if all of the slot is of one instant. Returns the number of transfers.
 fn audit_bank(bank: &Data) -> u64 {
-    let sum = |prefix: &str| -> i64 {
-        let values = bank
-            .iter()
-            .filter(|(key, _)| key.starts_with(prefix.as_bytes()));
-        let elements = values.flat_map(|(_, (_, _, elements))| elements);
-        elements
-            .map(|it| it.rsplit(' ').next().unwrap().parse::<i64>().unwrap())
-            .sum()
-    };
+    let sum = |prefix| sum(bank, prefix);
     let transfers = sum("{bank}transfers");
     assert_eq!(bank.len() as u64, ACCOUNTS + 2);
     assert_eq!(

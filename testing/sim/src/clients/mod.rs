@@ -4,7 +4,7 @@ mod client;
 mod collections;
 mod lifetimes;
 mod listener;
-mod resp;
+pub(crate) mod resp;
 mod values;
 mod workload;
 

@@ -25,6 +25,8 @@ pub(super) struct Application {
     /// The slot of its next pipeline. It stays after one that it has not seen answered.
     slot: Slot,
     timeout: Duration,
+    /// Its lone writes also write another slot.
+    is_trader: bool,
     /// The connection that it uses, and its proxy.
     open: Option<(usize, Rc<Pipeline<Connection>>)>,
     /// The proxy at which it has last closed without waiting.
@@ -47,12 +49,13 @@ struct Round {
 }
 
 impl Application {
-    pub fn new(cx: &mut Context, index: usize, slots: &[Slot]) -> Application {
+    pub fn new(cx: &mut Context, index: usize, slots: &[Slot], is_trader: bool) -> Application {
         Application {
             index,
             slots: slots.to_vec(),
             slot: slots[0],
             timeout: GRACE + cx.rng.spread(cx.timeout() / 32..cx.timeout() * 4),
+            is_trader,
             open: None,
             returns_to: None,
             round: None,
@@ -126,8 +129,18 @@ impl Application {
             if cx.rng.one_in(4) {
                 return Request::Read(key);
             }
+            let others = self
+                .slots
+                .iter()
+                .filter(|&&it| it != slot && self.is_trader && length == 1);
+            let far_slot = others.copied().min_by_key(|&it| it < slot);
+            let far_key =
+                far_slot.map(|it| ledger.key_for(cx.rng.bool().then_some(self.index), it));
+            // Whoever gives up a trade may go on in either slot.
+            self.slot = far_slot.filter(|_| cx.rng.bool()).unwrap_or(self.slot);
             ledger.writes.push(Write {
                 key,
+                far_key,
                 application: self.index,
                 proxy,
                 connection: pipeline.id(),

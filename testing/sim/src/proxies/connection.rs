@@ -3,7 +3,7 @@
 //! Room is counted in requests. The proxy's socket holds few, so that a close is often stuck behind the
 //! rest on the client's side, where only a reply's reset or reading on can find it.
 
-use super::ledger::{Answer, End, Ledger};
+use super::ledger::{Answer, End, Ledger, Write};
 use super::proxy::{Link, Surroundings};
 use scatterback_client::{Command, Error};
 use scatterback_probes::Mark;
@@ -211,10 +211,16 @@ impl Connection {
         while let Some(request) = Connection::next_request(pipeline) {
             let (key, command) = match request {
                 Request::Write(number) => {
-                    let key = &ledger.keys[ledger.writes[number].key];
+                    let Write { key, far_key, .. } = ledger.writes[number];
+                    let append = |key: usize| {
+                        Command::write("APPEND", &ledger.keys[key].name).arg(format!("{number},"))
+                    };
+                    let across = |far| {
+                        Command::across(ledger.keys[key].slot, &[], &[key, far].map(append), true)
+                    };
                     (
-                        key,
-                        Command::write("APPEND", &key.name).arg(format!("{number},")),
+                        &ledger.keys[key],
+                        far_key.map_or_else(|| append(key), across),
                     )
                 }
                 Request::Read(key) => (
@@ -305,6 +311,9 @@ fn note_answer(ledger: &mut Ledger, request: Request, result: &Reply, has_hung_u
             assert!(has_hung_up || write.end == End::Open);
             write.answer = match result {
                 Ok(reply) if frames::integer(reply).is_some() => Answer::Done,
+                Ok(reply) if write.far_key.is_some() && reply.starts_with(b"*2\r\n:") => {
+                    Answer::Done
+                }
                 Err(Error::Server(why)) if why.starts_with("LATE") => Answer::Late,
                 Err(Error::Unknown(_)) => Answer::InDoubt,
                 Ok(_) | Err(Error::Server(_) | Error::NoEffect(_)) => Answer::NoEffect,

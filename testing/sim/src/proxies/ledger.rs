@@ -27,6 +27,8 @@ pub(super) struct Key {
 #[derive(Debug)]
 pub(super) struct Write {
     pub key: usize,
+    /// A trade also appends to this key of another slot.
+    pub far_key: Option<usize>,
     pub application: usize,
     pub proxy: usize,
     pub connection: u64,
@@ -80,24 +82,26 @@ impl Ledger {
     }
 
     pub fn check(&self) {
-        let mut runs = vec![0; self.writes.len()];
-        for key in &self.keys {
+        let mut runs = vec![[0; 2]; self.writes.len()];
+        for (index, key) in self.keys.iter().enumerate() {
             let text = String::from_utf8_lossy(&key.value);
             let numbers = text.split_terminator(',').map(str::parse::<usize>);
             let order = Vec::from_iter(numbers.map(|it| it.expect("only numbers are appended")));
             for (position, &number) in order.iter().enumerate() {
-                runs[number] += 1;
-                (order[..position].iter()).for_each(|&ahead| self.check_pair(ahead, number));
+                runs[number][usize::from(self.writes[number].key != index)] += 1;
+                (order[..position].iter()).for_each(|&ahead| self.check_pair(index, ahead, number));
             }
         }
-        for (number, (write, runs)) in self.writes.iter().zip(runs).enumerate() {
+        for (number, (write, [runs, far_runs])) in self.writes.iter().zip(runs).enumerate() {
             let allowed = match write.answer {
                 Answer::Done => 1..=1,
                 Answer::InDoubt => 0..=1,
                 Answer::None | Answer::NoEffect | Answer::Late => 0..=0,
             };
-            if !allowed.contains(&runs) {
-                Promise::RightAnswers.fail(format!("write {number} ran {runs} times: {write:?}"));
+            if !allowed.contains(&runs) || write.far_key.is_some() && far_runs != runs {
+                Promise::RightAnswers.fail(format!(
+                    "write {number} ran {runs} and {far_runs} times: {write:?}"
+                ));
             }
             // A loader's close cannot be dated, so it may be misjudged after a long silence.
             if write.answer == Answer::Late
@@ -110,7 +114,7 @@ impl Ledger {
     }
 
     /// The write `ahead` has run before the one `behind`.
-    fn check_pair(&self, ahead: usize, behind: usize) {
+    fn check_pair(&self, key: usize, ahead: usize, behind: usize) {
         let (newer, older) = (&self.writes[ahead], &self.writes[behind]);
         if ahead < behind || newer.application != older.application {
             return;
@@ -119,6 +123,8 @@ impl Ledger {
         let broken = match older.end {
             _ if newer.connection == older.connection => is_settled.then_some("its connection's"),
             End::GaveUp(at) => (newer.sent >= at).then_some("its client's"),
+            // A trade's place among the writes to its other slots is kept by the session, which is not simulated.
+            End::ClosedAtOnce if newer.key != key || older.key != key => None,
             End::ClosedAtOnce if newer.proxy == older.proxy => is_settled.then_some("its proxy's"),
             _ => None,
         };

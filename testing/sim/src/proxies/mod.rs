@@ -36,6 +36,7 @@ pub(crate) struct Proxies {
     ledger: Ledger,
     /// Applications begin nothing more, and proxies meet no more faults.
     is_calm: bool,
+    has_trades: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -79,7 +80,8 @@ impl Proxies {
         let slots = Vec::from_iter((0..3).map(|_| keys[cx.rng.usize(..keys.len())].slot));
         self.proxies = Vec::from_iter((0..PROXIES).map(|index| Proxy::start(cx, index, &slots)));
         for index in 0..cx.rng.usize(3..8) {
-            self.applications.push(Application::new(cx, index, &slots));
+            self.applications
+                .push(Application::new(cx, index, &slots, self.has_trades));
             cx.schedule(Duration::ZERO, Event::Proxies(ProxyEvent::Wake));
         }
     }
@@ -96,6 +98,12 @@ pub fn storm_through_proxies(world: &mut World) {
         let duration = world.timeout() * world.rng.u32(8..24);
         nemesis.storm(world, duration);
     })
+}
+
+/// The same, with writes across slots among the others.
+pub fn storm_of_trades_through_proxies(world: &mut World) {
+    world.proxies.has_trades = true;
+    storm_through_proxies(world)
 }
 
 /// Beside these faults, proxies are paused and their links stall. Afterwards every request must end, and each

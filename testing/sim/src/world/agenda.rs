@@ -28,6 +28,7 @@ pub(crate) enum Event {
     Store(Option<Incarnation>, StoreRequest),
     Socket(usize, SocketEvent),
     Client(usize),
+    Trader(usize),
     Proxies(ProxyEvent),
 }
 

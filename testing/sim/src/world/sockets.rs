@@ -41,6 +41,7 @@ pub(crate) enum Caller {
     Client(usize),
     Listener(usize),
     Proxy(usize),
+    Trader(usize),
 }
 
 pub(crate) enum SocketEvent {

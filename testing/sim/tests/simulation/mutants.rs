@@ -3,9 +3,9 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
 use crate::{
-    clocks, commits, ends, events, exits, handovers, hidden_pauses, jobs, juries, late, limits,
-    losses, messages, old_stores, on_demand, pulses, racks, room, second_ends, stranded, torn,
-    trades, woken,
+    clocks, commits, cuts, ends, events, exits, handovers, hidden_pauses, jobs, juries, late,
+    limits, losses, messages, old_stores, on_demand, pulses, racks, room, second_ends, stranded,
+    torn, trades, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -150,6 +150,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         | RunningCountsAsAborted
         | ReadPastPromise => {
             return Some((trades::setup, trades::players_pay_each_other_amid_faults));
+        }
+        CutIgnoresTrades | CutAfterOneRound | CutIgnoresMoves => {
+            return Some((trades::setup, cuts::masters_leave_amid_trades_and_snapshots));
         }
         KeepTornCollections => torn::collection_is_torn,
         ServeTornTransactions => torn::transactions_are_scattered_and_torn,

@@ -1,0 +1,219 @@
+//! How a snapshot brings slots that it has copied at different times to states that agree, a *cut*
+//! (rule: snapshots-cut-no-trade). This is the client's side, and does no I/O.
+//!
+//! While it copies slots, it goes *round* the masters, and collects what each has appended. It is complete after
+//! two rounds that began with every slot copied, and in which no slot has left the log that it was copied from.
+//! The first puts every slot past all trades of which the copies show no trace. The second has the other halves
+//! of the trades that the first has run into.
+//!
+//! | file | concept |
+//! |---|---|
+//! | `traces` | how far beyond the first round each slot must go |
+//! | `patch` | making a slot's copy and its changes into one state |
+
+mod patch;
+mod traces;
+
+pub use patch::Patch;
+pub(crate) use patch::is_shown;
+
+use scatterback_format::entry::Encoded;
+use scatterback_probes::Mutant;
+use scatterback_protocol::trail::{Changes, CopiedAt};
+use scatterback_protocol::{AssignmentId, LogId, Seq, Slot};
+use std::collections::{BTreeMap, BTreeSet};
+use traces::{Counted, Traces};
+
+/// A cut in the making. Its owner copies the slots that it names, and asks its questions one at a time.
+pub struct Cutter {
+    slots: BTreeMap<Slot, Tracked>,
+    /// The next is last.
+    uncopied: Vec<Slot>,
+    /// For each log, the numbers between which all its changes have come.
+    logs: BTreeMap<LogId, (Seq, Seq)>,
+    traces: Traces,
+    /// The slots that no master has spoken for in this round.
+    unheard: BTreeSet<Slot>,
+    /// How many rounds in a row have begun with every slot copied, and have lost no copy.
+    good_rounds: u32,
+}
+
+#[derive(Default)]
+struct Tracked {
+    /// Whose master has last served it.
+    log: LogId,
+    state: State,
+    copies: u32,
+    /// Where its log was in the first good round.
+    reached: Seq,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum State {
+    #[default]
+    Uncopied,
+    Copying,
+    /// A cluster that has no trades yet does not say when.
+    Copied(Option<CopiedAt>),
+}
+
+/// For each slot, how many of its changes count. The default has none, and leaves each copy as it is.
+#[derive(Default)]
+pub struct Cut {
+    ends: BTreeMap<Slot, (CopiedAt, Seq)>,
+    counted: Counted,
+}
+
+impl Cutter {
+    /// The slots are copied in this order.
+    pub fn new(mut slots: Vec<Slot>) -> Cutter {
+        slots.reverse();
+        Cutter {
+            slots: slots.iter().map(|&it| (it, Tracked::default())).collect(),
+            unheard: slots.iter().copied().collect(),
+            uncopied: slots,
+            logs: BTreeMap::new(),
+            traces: Traces::default(),
+            good_rounds: 0,
+        }
+    }
+
+    /// Also says how often that slot has been copied in vain.
+    pub fn next_to_copy(&mut self) -> Option<(Slot, u32)> {
+        let slot = self.uncopied.pop()?;
+        let it = self.tracked(slot);
+        (it.state, it.copies) = (State::Copying, it.copies + 1);
+        Some((slot, it.copies - 1))
+    }
+
+    /// To be shown all entries of each copy.
+    pub fn note_entries(&mut self, entries: &[u8]) {
+        each_entry(entries).for_each(|it| self.traces.note(it));
+    }
+
+    /// Says that the slot's copy is whole.
+    pub fn note_copied(&mut self, slot: Slot, at: Option<CopiedAt>) {
+        self.tracked(slot).state = State::Copied(at);
+    }
+
+    /// How many slots have a copy that is good, as far as is known.
+    pub fn copied(&self) -> usize {
+        let is_copied = |it: &&Tracked| matches!(it.state, State::Copied(_));
+        self.slots.values().filter(is_copied).count()
+    }
+
+    /// Whether that is all of them.
+    fn has_all_copies(&self) -> bool {
+        self.copied() == self.slots.len()
+    }
+
+    /// The slot whose owner is to be asked next, and what follows `CAPTURE key`. None once the cut is complete.
+    pub fn question(&self) -> Option<(Slot, [String; 5])> {
+        let rounds = 2 - u32::from(Mutant::CutAfterOneRound.is_on());
+        let &slot = self
+            .unheard
+            .first()
+            .filter(|_| self.good_rounds <= rounds)?;
+        let log = self.slots[&slot].log;
+        let after = self.logs.get(&log).map_or(Seq(u64::MAX), |it| it.1);
+        let (first, last) = (self.slots.keys().next()?, self.slots.keys().next_back()?);
+        let words: [&dyn ToString; 5] = [&"CHANGES", &log, &after, first, last];
+        Some((slot, words.map(ToString::to_string)))
+    }
+
+    /// Takes the answer. Calls `keep` with each change that [`Patch::add_changes`] may need, and returns whether a
+    /// round has ended.
+    pub fn hear(&mut self, changes: &Changes, mut keep: impl FnMut(Slot, &[u8])) -> bool {
+        let asked = *self.unheard.first().expect("there was a question");
+        if std::mem::replace(&mut self.tracked(asked).log, changes.log) != changes.log {
+            return false;
+        }
+        let floor = match self.logs.get(&changes.log) {
+            Some(&(floor, through)) if through == changes.after => floor,
+            _ => changes.after,
+        };
+        self.logs.insert(changes.log, (floor, changes.through));
+        for entry in each_entry(&changes.entries) {
+            self.traces.note(entry);
+            if (self.slots.get(&entry.slot())).is_some_and(|it| it.state != State::Uncopied) {
+                keep(entry.slot(), entry.bytes());
+            }
+        }
+        // A master that writes faster than it can be followed never comes to speak for its slots.
+        if floor == changes.after {
+            let is_its = |it: &Tracked| matches!(it.state, State::Copied(Some(at)) if at.log == changes.log && at.seq < floor);
+            let stale = self.slots.iter().filter(|it| is_its(it.1));
+            Vec::from_iter(stale.map(|it| *it.0))
+                .into_iter()
+                .for_each(|it| self.drop_copy(it));
+        }
+        for &(slots, epoch) in &changes.served {
+            let heard = self.unheard.extract_if(slots.first..=slots.last, |_| true);
+            for slot in Vec::from_iter(heard) {
+                self.note_served(slot, (changes.log, epoch), (floor, changes.through));
+            }
+        }
+        if !self.unheard.is_empty() {
+            return false;
+        }
+        self.good_rounds += u32::from(self.has_all_copies());
+        self.unheard.extend(self.slots.keys());
+        self.traces.end_round();
+        true
+    }
+
+    /// There must be no question left.
+    pub fn finish(self) -> Cut {
+        assert!(self.question().is_none(), "a cut needs two good rounds");
+        let end = |(&slot, it): (&Slot, &Tracked)| match it.state {
+            State::Copied(Some(at)) => (slot, (at, it.reached)),
+            _ => unreachable!("a good round has a copy of every slot"),
+        };
+        let mut ends = self.slots.iter().map(end).collect();
+        let counted = self.traces.complete(&mut ends);
+        Cut { ends, counted }
+    }
+
+    fn note_served(
+        &mut self,
+        slot: Slot,
+        place: (LogId, AssignmentId),
+        (floor, through): (Seq, Seq),
+    ) {
+        let is_first_good = self.good_rounds == 1;
+        let it = self.tracked(slot);
+        it.log = place.0;
+        it.reached = if is_first_good { through } else { it.reached };
+        let is_followed = |at: CopiedAt| (at.log, at.epoch) == place && floor <= at.seq;
+        if let State::Copied(at) = it.state
+            && !at.is_some_and(|at| is_followed(at) || Mutant::CutIgnoresMoves.is_on())
+        {
+            self.drop_copy(slot);
+        }
+    }
+
+    fn drop_copy(&mut self, slot: Slot) {
+        (self.tracked(slot).state, self.good_rounds) = (State::Uncopied, 0);
+        self.uncopied.push(slot);
+    }
+
+    fn tracked(&mut self, slot: Slot) -> &mut Tracked {
+        self.slots.get_mut(&slot).expect("it is one of the cut's")
+    }
+}
+
+impl Cut {
+    /// What turns this slot's last copy into its state at the cut.
+    pub fn patch(&self, slot: Slot) -> Patch<'_> {
+        Patch::new(self.ends.get(&slot).copied(), &self.counted)
+    }
+}
+
+/// Their checksums are not looked at.
+pub(crate) fn each_entry(mut bytes: &[u8]) -> impl Iterator<Item = Encoded<'_>> {
+    std::iter::from_fn(move || {
+        let entry = Encoded::parse(bytes).ok()?;
+        bytes = &bytes[entry.len()..];
+        Some(entry)
+    })
+}

@@ -1,0 +1,72 @@
+//! Makes one state of a slot from its copy and its later changes.
+
+use super::each_entry;
+use super::traces::Counted;
+use crate::decision_key;
+use scatterback_format::entry::{Entry, Kind, Ties};
+use scatterback_format::intent::Intent;
+use scatterback_protocol::Seq;
+use scatterback_protocol::trail::CopiedAt;
+use std::collections::BTreeMap;
+
+/// It takes all of the changes first, and then the copy.
+pub struct Patch<'c> {
+    /// The changes that count lie between these.
+    span: Option<(CopiedAt, Seq)>,
+    counted: &'c Counted,
+    /// By their keys: the last changes, and the copy's decisions and promises.
+    kept: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+impl Patch<'_> {
+    pub(super) fn new(span: Option<(CopiedAt, Seq)>, counted: &Counted) -> Patch<'_> {
+        let kept = BTreeMap::new();
+        Patch {
+            span,
+            counted,
+            kept,
+        }
+    }
+
+    /// Takes whole entries, in the order in which they came.
+    pub fn add_changes(&mut self, entries: &[u8]) {
+        let Some((at, end)) = self.span else { return };
+        for entry in each_entry(entries) {
+            if entry.assignment() == at.epoch && at.seq < entry.seq() && entry.seq() <= end {
+                self.kept.insert(entry.key().into(), entry.bytes().into());
+            }
+        }
+    }
+
+    /// Takes all of the copy, and gives each key and page of the cut once.
+    pub fn apply<'e>(&'e mut self, copy: &'e [u8]) -> impl Iterator<Item = Entry<'e>> {
+        for entry in
+            each_entry(copy).filter(|it| matches!(it.kind(), Kind::Decision | Kind::Promise))
+        {
+            self.kept
+                .entry(entry.key().into())
+                .or_insert_with(|| entry.bytes().into());
+        }
+        let unchanged = each_entry(copy).filter(|it| !self.kept.contains_key(it.key()));
+        let all = unchanged.chain(self.kept.values().flat_map(|it| each_entry(it)));
+        (all.map(|it| self.current(it.decode()))).filter(is_shown)
+    }
+
+    fn current<'e>(&self, entry: Entry<'e>) -> Entry<'e> {
+        let Some(intent) = Intent::of(&entry) else {
+            return entry;
+        };
+        let decision = self.kept.get(&decision_key(entry.slot, intent.commit)[..]);
+        let decision = decision.and_then(|it| Some(each_entry(it).next()?.decode()));
+        intent.current(decision.is_some_and(|it| match it.kind {
+            Kind::Promise => self.counted.contains(it.value),
+            kind => kind == Kind::Decision,
+        }))
+    }
+}
+
+/// Whether a snapshot has this entry, which is no intent.
+pub(crate) fn is_shown(entry: &Entry) -> bool {
+    // A restore would serve a withheld key (rule: no-torn-transactions).
+    (entry.kind.is_key() || entry.kind == Kind::Page) && entry.ties != Ties::Broken
+}

@@ -1,0 +1,70 @@
+//! Turns a slot's entries into the records of an RDB file.
+//!
+//! Entries come in no useful order. Most are whole keys, and are converted at once. The pages of
+//! large collections are kept in memory until the slot has ended.
+
+use super::pile::Pile;
+use super::quoted;
+use anyhow::anyhow;
+use scatterback_commands::to_rdb;
+use scatterback_format::entry::{Entry, Kind};
+use scatterback_keyspace::captured::CapturedPages;
+use scatterback_log::Patch;
+use scatterback_rdb::file::write_key;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use tempfile::{SpooledTempFile, spooled_tempfile_in};
+
+/// A slot's records go to a temporary file once they are larger than this.
+const IN_MEMORY_BYTES_MAX: usize = 64 << 20;
+
+/// All keys of a slot, as an RDB file has them.
+pub struct Converted {
+    /// The RDB version that its records need.
+    pub version: u16,
+    pub records: BufWriter<SpooledTempFile>,
+    pub keys: u64,
+}
+
+pub fn convert(
+    mut patch: Patch,
+    copy: Pile,
+    changes: Option<Pile>,
+    scratch_folder: &Path,
+) -> anyhow::Result<Converted> {
+    changes.map_or(Ok(()), |it| it.read(|all| patch.add_changes(all)))?;
+    let records = BufWriter::new(spooled_tempfile_in(IN_MEMORY_BYTES_MAX, scratch_folder));
+    let mut converted = Converted {
+        version: 0,
+        records,
+        keys: 0,
+    };
+    copy.read(|copy| {
+        let (mut pages, mut roots) = (CapturedPages::default(), Vec::new());
+        for entry in patch.apply(copy) {
+            match entry.kind {
+                Kind::Page => pages.add(entry),
+                Kind::Root => roots.push(entry),
+                _ => converted.add(entry, &pages)?,
+            }
+        }
+        roots
+            .into_iter()
+            .try_for_each(|it| converted.add(it, &pages))
+    })??;
+    Ok(converted)
+}
+
+impl Converted {
+    fn add(&mut self, entry: Entry, pages: &CapturedPages) -> anyhow::Result<()> {
+        let unreadable = |_| anyhow!("the value of {} cannot be decoded", quoted(entry.key));
+        if let Some(contents) = pages.contents(entry).map_err(unreadable)? {
+            let (mut record, value) = (Vec::new(), to_rdb(contents));
+            write_key(&mut record, entry.key, entry.expires_at_ms, &value);
+            self.records.write_all(&record)?;
+            self.version = self.version.max(value.version());
+            self.keys += 1;
+        }
+        Ok(())
+    }
+}
