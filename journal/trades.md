@@ -49,8 +49,7 @@ Each client then made 206 to 210 trades, and no request waited over 50 ms. That 
 
 ## What is left
 
-- A snapshot shows each slot at its own instant, and so can hold half of a trade.
-- After an accepted loss, a trade that was still in doubt is withheld. A finished one can lose its half in the damaged slots unnoticed.
+- Snapshots and accepted losses are the subject of [cuts.md](cuts.md).
 - A trade cannot become a job. It has about 30 ms on the serving thread, a segment for each slot, and a round trip and another run for each level of a tree.
 - A read across slots takes two round trips and a confirmation of each lease, and holds up writers meanwhile.
 - Each slot gets messages of its own. An `MSET` of 20,000 keys at first failed after 34 s, because of timeouts that ignored its size and several quadratic searches. It now takes 0.4 s, and the `MGET` 0.7 s where splitting took 0.2 s. Beyond about 28,000 keys, either should meet the limit on work.

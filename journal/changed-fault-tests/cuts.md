@@ -6,6 +6,7 @@ No existing test lost a check, a seed or a fault.
 |---|---|---|
 | Random seeds | Six in 25 seeds, which had no second story, now have one with trades. | Their first stories are as before. |
 | The proxies' ledger | A write may have a second key, which must run as often as the first. On that key, the order of a client that closes at once is not checked. | The session keeps that order, and is not simulated. Stories without trades draw the same dice and get the same checks. |
+| `a_promised_key_is_withheld_if_its_verdict_may_have_been_given_up` | It also puts the loss in the map, and has a third case, a loss in another slot. | The map now says which slots were struck. |
 | `snapshots::` | Two helpers were split out for the new test. | |
 
 The traders' story was changed three times after it had failed, before it first reached main.

@@ -3,16 +3,22 @@
 //! Collections of different slots may have the same id, and a page's key does not say which slot it is
 //! in. So the view sees each collection under an *alias*, its position in a table.
 
+pub use crate::ties::tie_share;
+
 use crate::item::Varint;
-use scatterback_log::{Entry, Kind, Ties, Write, WriteList, hidden_tag};
+use crate::ties;
+use bumpalo::Bump;
+use scatterback_log::{Entry, FarTies, Kind, Log, Ties, Write, WriteList, hidden_tag};
+use scatterback_protocol::losses::Losses;
 use scatterback_protocol::{AssignmentId, Seq, Slot};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The copies, by the keys under which the view knows them.
 #[derive(Clone)]
 pub struct Borrowed {
     pub(crate) home: Slot,
     pub(crate) value_bytes_max: usize,
+    pub(crate) losses: Losses,
     entries: BTreeMap<Vec<u8>, WriteList>,
     /// The slot and the id of each alias.
     collections: Vec<(Slot, u64)>,
@@ -21,10 +27,11 @@ pub struct Borrowed {
 
 impl Borrowed {
     /// Nothing is borrowed yet.
-    pub fn new(home: Slot, value_bytes_max: usize) -> Borrowed {
+    pub fn new(home: Slot, log: &Log) -> Borrowed {
         Borrowed {
             home,
-            value_bytes_max,
+            value_bytes_max: log.value_bytes_max(),
+            losses: log.losses().clone(),
             entries: BTreeMap::new(),
             collections: Vec::new(),
             aliases: BTreeMap::new(),
@@ -75,14 +82,19 @@ impl Borrowed {
                 made.insert(alias, (slot, new_id(slot)?));
             }
         }
-        let mut shares = BTreeMap::<Slot, WriteList>::new();
-        for &write in writes {
-            let (slot, key) = self.place(write.key, &made);
-            // Its partners are in other slots (rule: no-torn-transactions).
-            let ties = if write.kind.is_key() {
-                Ties::Unlisted
-            } else {
-                Ties::None
+        let places = Vec::from_iter(writes.iter().map(|it| self.place(it.key, &made)));
+        // The home has the verdict, even if it has none of the writes.
+        let slots = BTreeSet::from_iter(places.iter().map(|it| it.0).chain([self.home]));
+        let (mut shares, arena) = (BTreeMap::<Slot, WriteList>::new(), Bump::new());
+        for (&write, (slot, key)) in writes.iter().zip(places) {
+            // (rule: no-torn-transactions)
+            let new = FarTies::new(
+                self.losses.count(),
+                slots.iter().copied().filter(|&it| it != slot),
+            );
+            let ties = match FarTies::split(write.ties) {
+                _ if !write.kind.is_key() => Ties::None,
+                (old, near) => ties::joined(Some(new.union(old.unwrap_or_default())), near, &arena),
             };
             let id_of = |alias| Some(self.collection(alias, &made)?.1);
             push_renamed(

@@ -9,6 +9,7 @@ use crate::reader::Reader;
 use bumpalo::Bump;
 use hashbrown::HashTable;
 use scatterback_log::{Denial, Entry, Gap, Log, Rank, Ties, hidden_tag};
+use scatterback_protocol::losses::Losses;
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 use scatterback_workers::{self as workers, Borrower, Lendable};
 use siphasher::sip::SipHasher13;
@@ -21,6 +22,7 @@ pub struct Loan {
     log: Borrower<Log>,
     pub(crate) terms: Terms,
     pub(crate) value_bytes_max: usize,
+    pub(crate) losses: Losses,
     /// Of the collections that it has made, in order.
     pub(crate) new_ids: Vec<u64>,
 }
@@ -61,6 +63,7 @@ impl Loan {
             log: log.borrower(),
             terms,
             value_bytes_max: log.value_bytes_max(),
+            losses: log.losses().clone(),
             new_ids: Vec::new(),
         };
         (loan, terms)

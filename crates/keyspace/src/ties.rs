@@ -8,7 +8,7 @@
 //! A deleted key cannot be withheld, so its tombstone's list serves to withhold the partners that have
 //! gone back. That list is the tombstone's value.
 //!
-//! A list is a run of ties. A partner's key is given by how it differs from the entry's own:
+//! Ties to other slots are [`FarTies`]. After those, a list is a run of ties. A partner's key is given by how it differs from the entry's own:
 //!
 //! ```text
 //! | flags and length | same at the start | same at the end | after: 7 bytes or 0 | the middle |
@@ -21,7 +21,7 @@ use crate::types::Type;
 use crate::view::{LOOKUP_WORK, STEP_WORK, check_work};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
-use scatterback_log::{Entry, Kind, Log, Ties, Write, hidden_tag};
+use scatterback_log::{Entry, FarTies, Kind, Log, Ties, Write, WriteList, hidden_tag};
 use scatterback_protocol::{Seq, Slot};
 
 /// This bounds what ties cost in memory.
@@ -70,8 +70,83 @@ pub(crate) fn pass<'v>(inherited: &mut ArenaVec<Inherited<'v>>, from: &[u8], to:
 
 /// Gives the writes of one request their ties. If it `may_tie`, the keys that it writes together
 /// become each other's partners. All of them will be numbered above `after`. If the log is given, ties
-/// never make the record too large for it. Returns the work that this took.
+/// within the slot never make the record too large for it. Returns the work that this took.
 pub(crate) fn tie<'a>(
+    writes: &mut [Write<'a>],
+    inherited: &mut ArenaVec<Inherited>,
+    may_tie: bool,
+    place: (Option<&Log>, Slot, Seq),
+    arena: &'a Bump,
+) -> usize {
+    let far_of = |it: &Inherited| FarTies::split(it.ties).0;
+    let Some(all) = inherited.iter().filter_map(far_of).reduce(FarTies::union) else {
+        return tie_near(writes, inherited, may_tie, place, arena);
+    };
+    // Among so many, `pass` has not looked for a value's origin.
+    let is_unknown = |it: &Inherited| inherited.len() > PARTNERS_MAX && it.ties == Ties::Unlisted;
+    let far = (inherited.iter())
+        .filter_map(|it| Some((it.by, far_of(it).or(is_unknown(it).then_some(all))?)));
+    let mut far = ArenaVec::from_iter_in(far, inherited.bump());
+    far.sort_unstable_by_key(|it| it.0);
+    let work = tie_near(writes, inherited, may_tie, place, arena);
+    for write in writes.iter_mut().filter(|it| it.kind.is_key()) {
+        let own = far[far.partition_point(|it| it.0 < write.key)..].iter();
+        if let Some(own) = own
+            .take_while(|it| it.0 == write.key)
+            .map(|it| it.1)
+            .reduce(FarTies::union)
+        {
+            write.ties = joined(Some(own), FarTies::split(write.ties).1, arena);
+        }
+    }
+    work + far.len() * STEP_WORK
+}
+
+/// Makes the keys that a trade writes in one slot each other's partners, just before they are appended or staged.
+pub fn tie_share(share: WriteList, is_whole: bool, log: &Log, slot: Slot) -> WriteList {
+    let visible = || {
+        share
+            .iter()
+            .filter(|it| !it.key.starts_with(&hidden_tag(slot)))
+    };
+    if is_whole && visible().nth(1).is_none() {
+        return share;
+    }
+    let (arena, mut writes) = (Bump::new(), Vec::from_iter(share.iter()));
+    // Tidying may yet write an intent's old value with a number that would pass for this trade's.
+    if is_whole && !visible().any(|it| log.is_intent(slot, it.key)) {
+        let inherited = visible().map(|it| Inherited {
+            by: it.key,
+            from: it.key,
+            ties: it.ties,
+        });
+        let mut inherited = ArenaVec::from_iter_in(inherited, &arena);
+        tie(
+            &mut writes,
+            &mut inherited,
+            true,
+            (Some(log), slot, log.last_seq()),
+            &arena,
+        );
+    } else {
+        (writes.iter_mut().filter(|it| it.kind.is_key()))
+            .for_each(|it| it.ties = unlisted(it.ties, &arena));
+    }
+    writes.into_iter().collect()
+}
+
+/// Only the ties within the slot become unlisted.
+pub(crate) fn unlisted<'a>(ties: Ties, arena: &'a Bump) -> Ties<'a> {
+    joined(FarTies::split(ties).0, Ties::Unlisted, arena)
+}
+
+pub(crate) fn joined<'a>(far: Option<FarTies>, near: Ties<'a>, arena: &'a Bump) -> Ties<'a> {
+    far.map_or(near, |it| {
+        Ties::Listed(ArenaVec::from_iter_in(it.encode(near), arena).into_bump_slice())
+    })
+}
+
+fn tie_near<'a>(
     writes: &mut [Write<'a>],
     inherited: &mut ArenaVec<Inherited>,
     may_tie: bool,
@@ -238,7 +313,7 @@ fn same_bytes<'v>(one: impl Iterator<Item = &'v u8>, other: impl Iterator<Item =
 
 /// The ties of the key `own`, unless they are not known.
 fn decode<'v>(own: &'v [u8], ties: Ties<'v>) -> Option<Vec<Tie<'v>>> {
-    let mut list = match ties {
+    let mut list = match FarTies::split(ties).1 {
         Ties::None => &[],
         Ties::Listed(list) => list,
         Ties::Unlisted | Ties::Broken => return None,

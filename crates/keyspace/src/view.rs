@@ -17,8 +17,9 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
 use scatterback_cost::Deadline;
-use scatterback_log::{Entry, FieldTimes, Gap, Kind, Log, Ties, Write, hidden_tag};
+use scatterback_log::{Entry, FarTies, FieldTimes, Gap, Kind, Log, Ties, Write, hidden_tag};
 use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::losses::Losses;
 use scatterback_protocol::{AssignmentId, FeatureLevel, Seq, Slot};
 use scatterback_workers as workers;
 use siphasher::sip::SipHasher13;
@@ -113,6 +114,16 @@ enum Source<'a, 'log> {
     Log(&'log Log),
     Loan(Box<(Loan, Copies<'a>)>),
     Borrowed(Box<(Arc<Borrowed>, Copies<'a>)>),
+}
+
+impl Source<'_, '_> {
+    fn losses(&self) -> &Losses {
+        match self {
+            Source::Log(log) => log.losses(),
+            Source::Loan(it) => &it.0.losses,
+            Source::Borrowed(it) => &it.0.losses,
+        }
+    }
 }
 
 /// Whether the keys that a request writes must survive a loss together.
@@ -673,11 +684,13 @@ impl<'a, 'log> View<'a, 'log> {
     #[inline]
     pub fn tie_writes(&mut self) {
         let writes = &mut self.effects.writes;
-        if let Source::Log(log) = self.source
-            && (writes.len() > 1 || !writes.is_empty() && !self.inherited.is_empty())
-        {
-            let place = (Some(log), self.slot, log.last_seq());
-            let may_tie = self.may_tie && self.togetherness == Togetherness::Needed;
+        if writes.len() > 1 || !writes.is_empty() && !self.inherited.is_empty() {
+            let (place, may_tie) = match self.source {
+                Source::Log(log) => ((Some(log), self.slot, log.last_seq()), self.may_tie),
+                // A trade's writes only inherit here. Each slot's owner adds the rest.
+                _ => ((None, self.slot, Seq(0)), false),
+            };
+            let may_tie = may_tie && self.togetherness == Togetherness::Needed;
             // It is too late to refuse the request for this, but it shortens the turn.
             self.effects.work += ties::tie(writes, &mut self.inherited, may_tie, place, self.arena);
         }
@@ -719,7 +732,7 @@ impl<'a, 'log> View<'a, 'log> {
             .iter_mut()
             .filter(|it| has_intent && it.ties != Ties::None)
         {
-            write.ties = Ties::Unlisted;
+            write.ties = ties::unlisted(write.ties, self.arena);
         }
         self.check_gap()?;
         let writes = &self.effects.writes;
@@ -834,7 +847,7 @@ impl<'a, 'log> View<'a, 'log> {
         };
         match entry.map_or(Ties::None, |entry| entry.ties) {
             Ties::None => {}
-            Ties::Broken => self.has_met_torn = true,
+            ties if FarTies::are_broken(ties, self.source.losses()) => self.has_met_torn = true,
             _ if Mutant::ChangeDropsTies.is_on() => {}
             _ if entry.is_some_and(|it| self.is_past(it.ends_at_ms())) => {}
             ties => self.inherited.push(Inherited {

@@ -34,6 +34,7 @@
 mod cleaner;
 mod cut;
 mod disk_log;
+mod far_ties;
 #[cfg(test)]
 mod fixture;
 mod locks;
@@ -50,6 +51,7 @@ mod turn;
 
 pub use cut::{Cut, Cutter, Patch};
 pub use disk_log::{Revision, RevisionId, SideBuffer};
+pub use far_ties::FarTies;
 pub use locks::Locks;
 pub use log::{Config, Gap, Log, Prefix, RunningCommit};
 pub use memory::{AppendError, Usage};

@@ -21,6 +21,7 @@ pub mod late;
 pub mod latency;
 pub mod lease;
 pub mod level;
+pub mod losses;
 pub mod machine;
 pub mod map;
 pub mod message;

@@ -4,6 +4,7 @@ pub mod copysets;
 pub mod site;
 pub mod spelling;
 
+use crate::losses::Losses;
 use crate::{Addr, AssignmentId, FeatureLevel, FeatureLevels, LogId, NodeId, Slot, SlotRange};
 use minicbor::{Decode, Encode};
 use serde::Serialize;
@@ -19,6 +20,7 @@ pub struct ClusterMap {
     pub members: BTreeMap<NodeId, Member>,
     /// A wall time that has passed for every node, whatever its own clock says.
     pub expiry_watermark_ms: u64,
+    pub losses: Losses,
     /// By first slot. Empty until the cluster has formed; from then on every slot is in exactly
     /// one.
     assignments: BTreeMap<Slot, Assignment>,
@@ -231,6 +233,9 @@ pub enum MapChange {
     },
     #[n(4)]
     FeatureLevel(#[n(0)] FeatureLevel),
+    /// See [`Losses::add`]. It needs feature level 7.
+    #[n(5)]
+    Losses(#[n(0)] u32, #[n(1)] Vec<SlotRange>),
 }
 
 impl Profile {
@@ -296,6 +301,7 @@ impl ClusterMap {
         match change {
             MapChange::Coordinator(leader) => self.coordinator = Some(leader),
             MapChange::FeatureLevel(level) => self.feature_level = level,
+            MapChange::Losses(after, slots) => self.losses.add(after, &slots),
             MapChange::Member(member) => drop(self.members.insert(member.id, member)),
             MapChange::Assignment(assignment) => self.assign(assignment),
             MapChange::ExpiryWatermark { wall_ms } => self.expiry_watermark_ms = wall_ms,
@@ -312,6 +318,10 @@ impl ClusterMap {
             .chain(coordinator)
             .chain(members)
             .chain(assignments)
+            .chain(
+                (self.losses.count() > 0)
+                    .then(|| MapChange::Losses(0, self.losses.since(0).into())),
+            )
             .chain([MapChange::ExpiryWatermark {
                 wall_ms: self.expiry_watermark_ms,
             }])

@@ -22,12 +22,15 @@ pub struct TradeId {
     pub began_ms: u64,
     #[n(1)]
     pub log: LogId,
-    /// A sequence number of that log. Its era shows whether a loss has been accepted since.
+    /// A sequence number of that log.
     #[n(2)]
     pub number: u64,
     /// The slot whose owner decides it.
     #[n(3)]
     pub home: Slot,
+    /// How many losses its home knew of.
+    #[n(4)]
+    pub losses: u32,
 }
 
 /// Names one unbroken hold on some keys.

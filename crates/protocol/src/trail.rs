@@ -32,4 +32,7 @@ pub struct Changes {
     /// Only if `through` is the present: the slots that the log's master serves, with their slot epochs.
     #[n(4)]
     pub served: Vec<(SlotRange, AssignmentId)>,
+    /// All of [`crate::losses::Losses`].
+    #[n(5)]
+    pub losses: Vec<SlotRange>,
 }

@@ -68,7 +68,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         "A transaction from before feature level 4 may be served with only some of its changes."
     );
     println!(
-        "A finished transaction across slots may lose its changes in these slots, and keep those in others unnoticed."
+        "Keys in other slots get -TORN too, and are not named, if a request has written them together with these slots."
     );
     println!(
         "A large collection that is left torn is removed whole, and `scatterback status` names it."

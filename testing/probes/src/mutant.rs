@@ -367,6 +367,8 @@ listed_enum! {
         CutAfterOneRound,
         /// A snapshot keeps the copy of a slot that has had another owner since (rule: snapshots-cut-no-trade).
         CutIgnoresMoves,
+        /// A loss withholds no key of another slot (rule: no-torn-transactions).
+        ServeTornTrades,
         /// Large collections are served unchecked after an accepted loss.
         KeepTornCollections,
         /// Part of a log is given up before all of its new owners have heard of that.

@@ -84,7 +84,12 @@ fn changes(
         }
     }
     request.tally.work += changes.entries.len();
-    request.reply.bulk(encode(&Changes { log, ..changes }));
+    let losses = request.host.log().losses().since(0).into();
+    request.reply.bulk(encode(&Changes {
+        log,
+        losses,
+        ..changes
+    }));
     Ok(())
 }
 

@@ -12,7 +12,7 @@ use crate::jobs::{self, Task};
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::receipts::{self, RequestId};
 use crate::request::{self, Request};
-use scatterback_keyspace::borrowed::Borrowed;
+use scatterback_keyspace::borrowed::{Borrowed, tie_share};
 use scatterback_log::{Kind, Write, WriteList};
 use scatterback_protocol::late::{self, LATE};
 use scatterback_protocol::message::encode;
@@ -110,9 +110,10 @@ impl Attempt {
             log: own_log(request.host),
             number: request.host.log().reserve_numbers(1).0,
             home,
+            losses: request.host.log().losses().count(),
         };
         let (now, mut progress) = (request.clock.now, Progress::default());
-        progress.borrowed = Some(Borrowed::new(home, request.host.log().value_bytes_max()).into());
+        progress.borrowed = Some(Borrowed::new(home, request.host.log()).into());
         terms.patience = terms.patience.min(PATIENCE * PATIENCES_MAX);
         request.session.job = None;
         Attempt {
@@ -289,7 +290,7 @@ impl Attempt {
         }
         // Each key has met the rule on late writes as of when it was locked.
         (request.standing.stamp.until, request.standing.number) = (Time::NEVER, 0);
-        let mut is_adopted = false;
+        let (writes, mut is_adopted) = (tie_share(writes.clone(), true, host.log(), home), false);
         request.host.log().locks.running = Some(trade);
         let outcome = request.on_slot(Some(home), |call| {
             receipts::run_once(call, id, |call| {

@@ -5,6 +5,7 @@ use crate::commit::{Obstacle, current, stage};
 use crate::host::{Host, Writes};
 use crate::outcome::{OUT_OF_MEMORY, Outcome, Stop, refused, too_large};
 use crate::shared::Shared;
+use scatterback_keyspace::borrowed::tie_share;
 use scatterback_log::{AppendError, Kind, Log, RunningCommit, Write, WriteList, decision_key};
 use scatterback_probes::Mutant;
 use scatterback_protocol::late::{self, LATE, Stamp};
@@ -180,7 +181,9 @@ pub fn lend(
     let (own, log) = (own_log(host), host.log());
     let rivals = visible().flat_map(|it| log.locks.in_the_way(it.key, may_write));
     let rivals = Vec::from_iter(rivals.filter(|&it| it != trade));
-    if rivals.iter().any(|&it| it < trade)
+    // A home that has yet to hear of a loss here would write ties that are already broken.
+    if log.losses().has_struck(slot, trade.losses)
+        || rivals.iter().any(|&it| it < trade)
         || visible().any(|it| log.reservations.holder(slot, it.key).is_some())
         || may_write && must_give_way(heard, claim, visible(), now, shared)
     {
@@ -317,7 +320,15 @@ fn append(
     final_above: Option<Seq>,
     host: &mut dyn Host,
 ) -> Outcome<bool> {
-    let all = || WriteList::checked(&part.writes).unwrap_or_default();
+    let is_whole = part.is_last && loan.commit.is_none();
+    let all = || {
+        tie_share(
+            WriteList::checked(&part.writes).unwrap_or_default(),
+            is_whole,
+            host.log(),
+            slot,
+        )
+    };
     let writes = loan.unstaged.get_or_insert_with(all);
     while writes.bytes() > 0 {
         match host.writes() {

@@ -175,6 +175,7 @@ impl Trades {
 
 /// Does what needs no request, and returns when to be called again.
 pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
+    settling::follow_losses(host);
     let trades = &mut shared.trades;
     let is_idle = trades.inbox.is_empty()
         && trades.gated.is_empty()

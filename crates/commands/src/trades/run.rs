@@ -120,6 +120,7 @@ impl Run {
                 .map(|it| it.encoded_bytes())
                 .sum::<usize>(),
         )?;
+        keys.tie_writes();
         let mut left = BTreeMap::new();
         let new_id = |slot| {
             left.entry(slot)

@@ -101,6 +101,15 @@ impl Doubts {
     }
 }
 
+/// Requests judge keys by the log's copy of the losses (rule: no-torn-transactions).
+pub fn follow_losses(host: &mut dyn Host) {
+    let known = host.log().losses().count();
+    if let Some(map) = host.map().filter(|it| it.losses.count() != known) {
+        let losses = map.losses.clone();
+        host.log().set_losses(losses);
+    }
+}
+
 /// A trade that has no verdict can get one only while its home's own keys are lent to it.
 pub fn answer(
     &TradeMessage { trade, slot, .. }: &TradeMessage,
@@ -114,9 +123,16 @@ pub fn answer(
     }
     let step = match settled_kind(trade.home, &verdict_key(trade), final_above, host)? {
         Kind::Verdict => TradeStep::Commit,
-        // The check after a loss begins a new era (rule: no-torn-transactions).
-        _ if host.log().gap(trade.home) == Some(Gap::Accepted) => return None,
-        _ if host.log().last_seq().era() > Seq(trade.number).era() => TradeStep::Unknown,
+        // (rule: no-torn-transactions)
+        _ if host.log().losses().has_struck(trade.home, trade.losses) => TradeStep::Unknown,
+        // The map that shows the loss may be yet to come.
+        _ if matches!(
+            host.log().gap(trade.home),
+            Some(Gap::Accepted | Gap::Uncopied(_))
+        ) =>
+        {
+            return None;
+        }
         _ => TradeStep::Abort,
     };
     trades.send_when_safe(TradeMessage { trade, slot, step }, false, host);

@@ -3,9 +3,11 @@
 //! A consent is good for one decision, and only for what the operator was shown.
 
 use crate::Turn;
+use crate::store::{Change, Store};
 use scatterback_protocol::admin::Consent;
+use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::ToMaster;
-use scatterback_protocol::{Addr, LogId, Retry, SegmentId};
+use scatterback_protocol::{Addr, FeatureLevel, LogId, Retry, SegmentId};
 
 const ANY_HEAD: SegmentId = SegmentId(u64::MAX);
 
@@ -17,6 +19,17 @@ pub struct Loss {
     /// A guess at the end takes no later head than this.
     newest_guess: SegmentId,
     announcement: Retry,
+}
+
+/// Adds the log's slots to the map's losses, in the commit that gives up part of it (rule: no-torn-transactions).
+pub fn publish(log: LogId, store: &mut Store) {
+    let map = &store.draft().map;
+    let struck =
+        (map.assignments()).filter(|it| it.log == log || it.sources.iter().any(|it| it.log == log));
+    if map.feature_level >= FeatureLevel::RELEASE_0_4 {
+        let change = MapChange::Losses(map.losses.count(), struck.map(|it| it.slots).collect());
+        store.propose(Change::Map(change));
+    }
 }
 
 impl Loss {

@@ -29,6 +29,9 @@ pub fn check(state: &State, change: &Change) {
             *level >= state.map.feature_level || state.map.coordinator.is_none(),
             "the feature level never goes back"
         ),
+        Change::Map(MapChange::Losses(after, _)) => {
+            assert_eq!(*after, state.map.losses.count(), "losses are only added")
+        }
         Change::Map(MapChange::Coordinator(_) | MapChange::ExpiryWatermark { .. })
         | Change::Witness(..) => {}
         Change::Log(log, record) => check_log(state, *log, record),

@@ -19,6 +19,7 @@ pub(crate) use patch::is_shown;
 
 use scatterback_format::entry::Encoded;
 use scatterback_probes::Mutant;
+use scatterback_protocol::losses::Losses;
 use scatterback_protocol::trail::{Changes, CopiedAt};
 use scatterback_protocol::{AssignmentId, LogId, Seq, Slot};
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +33,7 @@ pub struct Cutter {
     /// For each log, the numbers between which all its changes have come.
     logs: BTreeMap<LogId, (Seq, Seq)>,
     traces: Traces,
+    losses: Losses,
     /// The slots that no master has spoken for in this round.
     unheard: BTreeSet<Slot>,
     /// How many rounds in a row have begun with every slot copied, and have lost no copy.
@@ -62,6 +64,7 @@ enum State {
 pub struct Cut {
     ends: BTreeMap<Slot, (CopiedAt, Seq)>,
     counted: Counted,
+    losses: Losses,
 }
 
 impl Cutter {
@@ -74,6 +77,7 @@ impl Cutter {
             uncopied: slots,
             logs: BTreeMap::new(),
             traces: Traces::default(),
+            losses: Losses::default(),
             good_rounds: 0,
         }
     }
@@ -133,6 +137,7 @@ impl Cutter {
             _ => changes.after,
         };
         self.logs.insert(changes.log, (floor, changes.through));
+        self.losses.add(0, &changes.losses);
         for entry in each_entry(&changes.entries) {
             self.traces.note(entry);
             if (self.slots.get(&entry.slot())).is_some_and(|it| it.state != State::Uncopied) {
@@ -171,7 +176,11 @@ impl Cutter {
         };
         let mut ends = self.slots.iter().map(end).collect();
         let counted = self.traces.complete(&mut ends);
-        Cut { ends, counted }
+        Cut {
+            ends,
+            counted,
+            losses: self.losses,
+        }
     }
 
     fn note_served(
@@ -205,7 +214,7 @@ impl Cutter {
 impl Cut {
     /// What turns this slot's last copy into its state at the cut.
     pub fn patch(&self, slot: Slot) -> Patch<'_> {
-        Patch::new(self.ends.get(&slot).copied(), &self.counted)
+        Patch::new(self.ends.get(&slot).copied(), self)
     }
 }
 

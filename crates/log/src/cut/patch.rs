@@ -1,11 +1,11 @@
 //! Makes one state of a slot from its copy and its later changes.
 
-use super::each_entry;
-use super::traces::Counted;
-use crate::decision_key;
-use scatterback_format::entry::{Entry, Kind, Ties};
+use super::{Cut, each_entry};
+use crate::{FarTies, decision_key};
+use scatterback_format::entry::{Entry, Kind};
 use scatterback_format::intent::Intent;
 use scatterback_protocol::Seq;
+use scatterback_protocol::losses::Losses;
 use scatterback_protocol::trail::CopiedAt;
 use std::collections::BTreeMap;
 
@@ -13,19 +13,15 @@ use std::collections::BTreeMap;
 pub struct Patch<'c> {
     /// The changes that count lie between these.
     span: Option<(CopiedAt, Seq)>,
-    counted: &'c Counted,
+    cut: &'c Cut,
     /// By their keys: the last changes, and the copy's decisions and promises.
     kept: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
 impl Patch<'_> {
-    pub(super) fn new(span: Option<(CopiedAt, Seq)>, counted: &Counted) -> Patch<'_> {
+    pub(super) fn new(span: Option<(CopiedAt, Seq)>, cut: &Cut) -> Patch<'_> {
         let kept = BTreeMap::new();
-        Patch {
-            span,
-            counted,
-            kept,
-        }
+        Patch { span, cut, kept }
     }
 
     /// Takes whole entries, in the order in which they came.
@@ -49,7 +45,7 @@ impl Patch<'_> {
         }
         let unchanged = each_entry(copy).filter(|it| !self.kept.contains_key(it.key()));
         let all = unchanged.chain(self.kept.values().flat_map(|it| each_entry(it)));
-        (all.map(|it| self.current(it.decode()))).filter(is_shown)
+        (all.map(|it| self.current(it.decode()))).filter(|it| is_shown(it, &self.cut.losses))
     }
 
     fn current<'e>(&self, entry: Entry<'e>) -> Entry<'e> {
@@ -59,14 +55,14 @@ impl Patch<'_> {
         let decision = self.kept.get(&decision_key(entry.slot, intent.commit)[..]);
         let decision = decision.and_then(|it| Some(each_entry(it).next()?.decode()));
         intent.current(decision.is_some_and(|it| match it.kind {
-            Kind::Promise => self.counted.contains(it.value),
+            Kind::Promise => self.cut.counted.contains(it.value),
             kind => kind == Kind::Decision,
         }))
     }
 }
 
 /// Whether a snapshot has this entry, which is no intent.
-pub(crate) fn is_shown(entry: &Entry) -> bool {
+pub(crate) fn is_shown(entry: &Entry, losses: &Losses) -> bool {
     // A restore would serve a withheld key (rule: no-torn-transactions).
-    (entry.kind.is_key() || entry.kind == Kind::Page) && entry.ties != Ties::Broken
+    (entry.kind.is_key() || entry.kind == Kind::Page) && !FarTies::are_broken(entry.ties, losses)
 }

@@ -17,6 +17,7 @@ use crate::store::{PLACE_STEP, SlotState};
 use scatterback_format::entry::{Encoded, Entry, Kind, Write};
 use scatterback_format::intent::{Intent, WriteList};
 use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::losses::Losses;
 use scatterback_protocol::trail::Changes;
 use scatterback_protocol::{Seq, Slot, SlotRange};
 use std::sync::Arc;
@@ -149,7 +150,8 @@ impl Log {
     /// open. All of the slot must be in memory. What is given out may be shown only once
     /// [`Self::last_seq`], as of this call, is saved. A raw one is for a [`crate::Cutter`].
     pub fn begin_capture(&mut self, slot: Slot, is_raw: bool, wall_ms: u64) -> Option<CaptureStep> {
-        let decided = (!is_raw).then(|| self.observers.commits.decided(slot));
+        let decided =
+            (!is_raw).then(|| (self.observers.commits.decided(slot), self.losses().clone()));
         let instant = (self.last_seq(), decided);
         (self.observers.captures).begin(&self.store, slot, instant, wall_ms)
     }
@@ -211,6 +213,17 @@ impl Log {
     pub fn promises(&self, slots: SlotRange) -> impl Iterator<Item = (Slot, u64)> {
         let commits = self.observers.commits.within(slots);
         commits.filter(|it| it.1.is_promised).map(|it| *it.0)
+    }
+
+    /// Those that the node's map shows.
+    #[inline]
+    pub fn losses(&self) -> &Losses {
+        &self.observers.commits.losses
+    }
+
+    /// To be called whenever they change.
+    pub fn set_losses(&mut self, losses: Losses) {
+        self.observers.commits.losses = losses;
     }
 
     /// The slots and keys of all verdicts.

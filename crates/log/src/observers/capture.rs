@@ -13,6 +13,7 @@ use crate::store::damage::Verify;
 use crate::store::{KeyHash, Observer, Store};
 use scatterback_format::entry::{Encoded, Kind, Write};
 use scatterback_format::intent::Intent;
+use scatterback_protocol::losses::Losses;
 use scatterback_protocol::trail::Changes;
 use scatterback_protocol::{Seq, Slot, SlotRange};
 use std::borrow::Cow;
@@ -49,8 +50,8 @@ struct Capture {
     slot: Slot,
     /// The instant: entries with higher numbers came later.
     last_seq: Seq,
-    /// The commits that were decided by then. Without them it is *raw*, and leaves intents to its reader.
-    decided: Option<Vec<u64>>,
+    /// The commits that were decided by then, and the losses. Without them it is *raw*, and leaves those to its reader.
+    decided: Option<(Vec<u64>, Losses)>,
     /// The lowest hash that the scan has yet to visit. None once it has ended.
     unscanned: Option<u32>,
     /// The copies are kept in chunks of about [`STEP_BYTES`].
@@ -66,7 +67,7 @@ impl Captures {
         &mut self,
         store: &Store,
         slot: Slot,
-        (last_seq, decided): (Seq, Option<Vec<u64>>),
+        (last_seq, decided): (Seq, Option<(Vec<u64>, Losses)>),
         wall_ms: u64,
     ) -> Option<CaptureStep> {
         let capture = Capture {
@@ -200,14 +201,14 @@ impl Capture {
 
     /// What it gives out for an entry. Of an intent, that is the version that counted at its instant.
     fn shown<'e>(&self, stored: Encoded<'e>) -> Option<Cow<'e, [u8]>> {
-        let Some(decided) = &self.decided else {
+        let Some((decided, losses)) = &self.decided else {
             let is_included = stored.seq() <= self.last_seq && stored.kind() != Kind::Tombstone;
             return (is_included && trail::is_wanted(stored.kind())).then(|| stored.bytes().into());
         };
         let intent = Intent::of(&stored.decode());
         let version = intent.map(|it| it.current(decided.contains(&it.commit)));
         let entry = version.unwrap_or(stored.decode());
-        let is_included = entry.seq <= self.last_seq && is_shown(&entry);
+        let is_included = entry.seq <= self.last_seq && is_shown(&entry, losses);
         is_included.then(|| match version.map(Write::from) {
             None => Cow::Borrowed(stored.bytes()),
             Some(write) => {

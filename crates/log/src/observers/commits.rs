@@ -6,6 +6,7 @@
 use crate::store::{KeyHash, Observer, hidden_tag};
 use scatterback_format::entry::{Encoded, Entry, Kind};
 use scatterback_format::intent::Intent;
+use scatterback_protocol::losses::Losses;
 use scatterback_protocol::{Seq, Slot, SlotRange};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Weak;
@@ -29,6 +30,7 @@ pub(crate) struct Commits {
     /// The last record that any commit has staged, or that has tidied up after one.
     pub last_write: Seq,
     pub are_disks_full: bool,
+    pub losses: Losses,
 }
 
 /// What the log has of one commit.

@@ -9,6 +9,7 @@ use scatterback_log::{Kind, entries};
 use scatterback_probes::Mutant;
 use scatterback_protocol::late::Stamp;
 use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::{Slot, SlotRange};
 use std::time::Duration;
 
 /// `K` is a key of the type, `V` an item, and `V+` and `P+` many items or pairs of a number and an item.
@@ -94,9 +95,28 @@ fn a_transaction_fails_if_a_watched_key_was_written_and_runs_once_otherwise() {
     assert_eq!(rig.saved.len(), saved);
 }
 
+/// The trade's other slots may already have acknowledged writes that come after it.
+#[test]
+fn no_read_goes_back_to_before_an_unsaved_value_that_a_trade_has_written_or_read() {
+    for (write, trade, reply) in [
+        ("SET a 2", "PING", "$1 1"),
+        ("SET a 2", "ACROSS 3300 CALL MGET b a", ""),
+        ("PING", "ACROSS 15495 CALL COPY b a REPLACE", ""),
+    ] {
+        let rig = &mut Rig::new();
+        rig.ask("SET a 1;SET b 2");
+        rig.send(1, write);
+        rig.send(2, trade);
+        rig.send(0, "GET a");
+        assert_eq!(rig.read(0), reply, "{trade}");
+        rig.save();
+        assert_eq!(rig.read(0) == "$1 2", reply.is_empty(), "{trade}");
+    }
+}
+
 #[test]
 fn a_promised_key_is_withheld_if_its_verdict_may_have_been_given_up() {
-    for (is_loss_accepted, reply) in [(false, "$1 1"), (true, "-TORN")] {
+    for (lost_slot, reply) in [(None, "$1 1"), (Some(7), "$1 1"), (Some(15891), "-TORN")] {
         let rig = &mut Rig::new();
         rig.ask("SET a 1");
         rig.send(0, "ACROSS 15891 CALL MSET t 2 a 2");
@@ -104,7 +124,9 @@ fn a_promised_key_is_withheld_if_its_verdict_may_have_been_given_up() {
         let heir = &mut Rig::new();
         heir.saved.clone_from(&rig.saved);
         heir.recover();
-        if is_loss_accepted {
+        if let Some(first) = lost_slot.map(Slot::at) {
+            let losses = &mut heir.host.map.as_mut().unwrap().losses;
+            losses.add(0, &[SlotRange { first, last: first }]);
             check(heir);
         }
         heir.send(0, "GET a");

@@ -5,14 +5,14 @@
 
 use super::pile::Pile;
 use super::quoted;
+use super::take::Flags;
 use anyhow::anyhow;
 use scatterback_commands::to_rdb;
 use scatterback_format::entry::{Entry, Kind};
 use scatterback_keyspace::captured::CapturedPages;
-use scatterback_log::Patch;
+use scatterback_log::{FarTies, Patch};
 use scatterback_rdb::file::write_key;
 use std::io::{BufWriter, Write};
-use std::path::Path;
 use tempfile::{SpooledTempFile, spooled_tempfile_in};
 
 /// A slot's records go to a temporary file once they are larger than this.
@@ -24,24 +24,29 @@ pub struct Converted {
     pub version: u16,
     pub records: BufWriter<SpooledTempFile>,
     pub keys: u64,
+    /// Some key must agree with a slot that is not among the snapshot's.
+    pub has_traded_beyond: bool,
 }
 
 pub fn convert(
     mut patch: Patch,
     copy: Pile,
     changes: Option<Pile>,
-    scratch_folder: &Path,
+    flags: &Flags,
 ) -> anyhow::Result<Converted> {
     changes.map_or(Ok(()), |it| it.read(|all| patch.add_changes(all)))?;
-    let records = BufWriter::new(spooled_tempfile_in(IN_MEMORY_BYTES_MAX, scratch_folder));
+    let records = BufWriter::new(spooled_tempfile_in(IN_MEMORY_BYTES_MAX, &flags.to));
     let mut converted = Converted {
-        version: 0,
         records,
         keys: 0,
+        version: 0,
+        has_traded_beyond: false,
     };
     copy.read(|copy| {
         let (mut pages, mut roots) = (CapturedPages::default(), Vec::new());
         for entry in patch.apply(copy) {
+            converted.has_traded_beyond |=
+                (FarTies::split(entry.ties).0).is_some_and(|it| !it.are_within(flags.slots));
             match entry.kind {
                 Kind::Page => pages.add(entry),
                 Kind::Root => roots.push(entry),

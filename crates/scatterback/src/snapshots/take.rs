@@ -15,7 +15,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, Seek};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Mutex, Once};
 use std::time::SystemTime;
 
 #[derive(Args)]
@@ -24,7 +24,7 @@ pub struct Flags {
     pub(super) cluster: ClusterFlags,
     /// The folder to write to. It is made if it does not exist
     #[arg(long, value_name = "FOLDER")]
-    to: PathBuf,
+    pub(super) to: PathBuf,
     /// Take only these slots, so that several machines can share the work
     #[arg(long, default_value = "0-16383", value_name = "FIRST-LAST", value_parser = slot_range)]
     pub(super) slots: SlotRange,
@@ -114,10 +114,13 @@ fn write_gathered(
         "{wide_bar} {pos}/{len} slots written, {eta} left",
     )?;
     let out = Mutex::new((0, FileWriter::new(BufWriter::with_capacity(1 << 20, file))?));
-    let slots_left = Mutex::new(slots);
+    let (slots_left, warning) = (Mutex::new(slots), Once::new());
     let write = |(slot, copy, changes)| {
-        let converted = convert(cut.patch(slot), copy, changes, &flags.to)
+        let converted = convert(cut.patch(slot), copy, changes, flags)
             .with_context(|| format!("cannot write slot {slot}, so no snapshot was made"))?;
+        if converted.has_traded_beyond {
+            warning.call_once(|| tracing::warn!("requests have written slot {slot} together with slots beyond {}. Unless such writes are stopped, separate parts can each hold half of one", flags.slots));
+        }
         let mut records = converted.records.into_inner()?;
         records.rewind()?;
         let (keys, file) = &mut *lock(&out);

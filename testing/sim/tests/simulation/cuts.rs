@@ -1,8 +1,13 @@
-//! Trades under storms, with snapshots. Ordinary seeds tell this story too, in clusters of every shape.
+//! What a snapshot and an accepted loss leave of trades. Ordinary seeds tell the first story too, under storms.
 
-use crate::stage::{SECOND, play_with, threads};
+use crate::on_demand::{
+    await_missing, destroy_segment, expect, segment_with, write_in_own_segment,
+};
+use crate::races;
+use crate::stage::{SECOND, Stage, play_with};
+use crate::torn::accept_loss;
 use crate::trades::setup;
-use scatterback_sim::{Setup, run_script, storm_of_trades, traced};
+use scatterback_protocol::{Slot, SlotRange};
 use scatterback_sim::{World, amid_trades};
 
 #[test]
@@ -24,40 +29,70 @@ pub fn masters_leave_amid_trades_and_snapshots(world: &mut World) {
     })
 }
 
-// SWEEP
 #[test]
-fn sweep() {
-    let run = |seed| {
-        if std::env::var("PROXY").is_ok() {
-            run_script(
-                Setup::for_proxied_trades(seed),
-                scatterback_sim::storm_of_trades_through_proxies,
-            )
-        } else {
-            run_script(Setup::for_trades(seed), storm_of_trades)
-        }
+fn a_loss_withholds_the_other_halves_of_its_trades_and_no_other_traded_key() {
+    play_with(races::setup, half_of_a_finished_trade_is_lost);
+}
+
+pub fn half_of_a_finished_trade_is_lost(world: &mut World) {
+    let subject = world.subject();
+    let damaged = world.workload.keys[subject.key].slot;
+    let mut healthy =
+        (SlotRange::ALL.iter()).filter(|&it| world.observer.owner(it) != Some(subject.master));
+    let [far, third] = [healthy.next(), healthy.next_back()].map(Option::unwrap);
+    // `%` and `#` stand for the hash tags of those two.
+    let at = |world: &mut World, slot: Slot, commands: &str, expected| {
+        let owner = world.observer.owner(slot).expect("it is served");
+        let commands = commands.replace("ACROSS", &format!("ACROSS {slot}"));
+        let commands = (commands.replace('%', &far.some_tag())).replace('#', &third.some_tag());
+        expect(world, owner, &commands, expected);
     };
-    if let Ok(seed) = std::env::var("TRACE_SEED") {
-        let result = traced(tracing::Level::DEBUG, || run(seed.parse().unwrap()));
-        return println!("{}", result.unwrap_err());
-    }
-    let (first, count): (u64, u64) = (
-        std::env::var("FIRST").unwrap().parse().unwrap(),
-        std::env::var("COUNT").unwrap().parse().unwrap(),
+    at(world, far, "ACROSS CALL MSET @kept 1 @twin 1 %idle 1", "OK");
+    at(world, far, "ACROSS CALL MSET %apart 1 #apart 1", "OK");
+    let tag = far.some_tag();
+    let trade =
+        format!("MSET @payer lost-value {tag}payee 10 {tag}moved 1 {tag}reset 1 {tag}again 1");
+    write_in_own_segment(world, subject, &format!("ACROSS {damaged} CALL {trade}"));
+    at(
+        world,
+        far,
+        "RENAME %moved %renamed; SET %reset 5; INCR %payee",
+        "11",
     );
-    std::thread::scope(|scope| {
-        for thread in 0..threads() {
-            scope.spawn(move || {
-                for seed in (first..first + count).skip(thread).step_by(threads()) {
-                    match run(seed) {
-                        Err(it) => println!(
-                            "FAIL {seed} {:.300}",
-                            it.to_string().lines().next().unwrap()
-                        ),
-                        Ok(it) => println!("ok {seed} {} {}", it.events, it.losses_accepted),
-                    }
-                }
-            });
-        }
-    });
+    at(
+        world,
+        third,
+        "ACROSS EXEC 2 INCR %again 2 INCR #again",
+        "[2 1]",
+    );
+
+    let lost = segment_with(world, subject.log, "lost-value");
+    destroy_segment(world, subject.log, lost);
+    world.kill(subject.master);
+    await_missing(world, lost);
+    at(world, far, "GET %payee", "11");
+    accept_loss(world, subject);
+    world.run_for(SECOND * 5);
+    at(world, damaged, "MGET @payer @kept @twin", "[nil 1 1]");
+    for read in [
+        "GET %payee",
+        "GET %renamed",
+        "GET %again",
+        "ACROSS CALL MGET #apart %payee",
+    ] {
+        at(world, far, read, "-TORN");
+    }
+    at(
+        world,
+        far,
+        "ACROSS CALL MGET %reset %apart #apart",
+        "[5 1 1]",
+    );
+    at(world, far, "RENAME %payee %payee; GET %payee", "11");
+    at(
+        world,
+        far,
+        "ACROSS EXEC 2 DECR @payer 2 INCR %payee; GET %payee",
+        "12",
+    );
 }

@@ -16,7 +16,7 @@ use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToNode, de
 use scatterback_protocol::segment::{Digest, SegmentInfo};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::trade::{self, Claim, TradeId, TradeMessage, TradeStep};
-use scatterback_protocol::{AssignmentId, FeatureLevels, LogId, SegmentId, Seq, Slot};
+use scatterback_protocol::{AssignmentId, FeatureLevels, LogId, SegmentId, Seq, Slot, SlotRange};
 use scatterback_sim::{Setup, run_script, storms};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -87,7 +87,7 @@ fn rare_messages() -> Vec<Message> {
     ]
 }
 
-/// No seed runs requests across slots.
+/// Some steps of a request across slots are too rare for the seeds.
 fn trade_messages() -> impl Iterator<Item = Message> {
     use TradeStep::*;
     let (log, slot, bytes) = (LogId(7), Slot::at(8), || vec![1, 2].into());
@@ -97,6 +97,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
             log,
             number: 2,
             home: Slot::at(3),
+            losses: 4,
         },
         (log, 4),
     );
@@ -198,6 +199,10 @@ fn this_builds_samples_serve_as_fixtures() {
         .iter()
         .for_each(|message| samples.offer_message(message));
     trade_messages().for_each(|message| samples.offer_message(&message));
+    samples.offer(
+        "map",
+        &encode(&vec![MapChange::Losses(1, vec![SlotRange::ALL])]),
+    );
     for kind in ["message", "map", "digest", "figures", "record"] {
         assert!(
             samples.lines.iter().any(|line| line.starts_with(kind)),

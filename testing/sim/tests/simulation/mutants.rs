@@ -154,6 +154,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         CutIgnoresTrades | CutAfterOneRound | CutIgnoresMoves => {
             return Some((trades::setup, cuts::masters_leave_amid_trades_and_snapshots));
         }
+        ServeTornTrades => cuts::half_of_a_finished_trade_is_lost,
         KeepTornCollections => torn::collection_is_torn,
         ServeTornTransactions => torn::transactions_are_scattered_and_torn,
         ChangeDropsTies => torn::half_of_a_transfer_is_changed_and_the_other_is_lost,
