@@ -5,6 +5,7 @@ use crate::dated::Dated;
 use crate::hang_ups::Accept;
 use crate::pipeline::{Pipeline, Seat};
 use crate::session::{self, UNAUTHENTICATED_TIMEOUT};
+use scatterback_runtime::tls::Acceptor;
 use scatterback_runtime::{Arrival, last_traffic, note_arrivals};
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -16,9 +17,11 @@ use std::rc::Rc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
-use tokio::task::spawn_local;
+use tokio::sync::Mutex;
+use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::server::TlsStream;
 
 /// The process may be out of files for a while.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
@@ -30,6 +33,29 @@ pub enum Listener {
     Unix(UnixListener),
 }
 
+/// Makes the TLS handshakes of one listener.
+struct Greeter {
+    acceptor: Acceptor,
+    line: Mutex<()>,
+}
+
+impl Greeter {
+    /// To answer a hello takes as long as dozens of requests. So hellos wait in line, and all other
+    /// sockets are served between any two.
+    async fn greet<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+        seat: &Seat,
+    ) -> io::Result<TlsStream<S>> {
+        let hello = LazyConfigAcceptor::new(Default::default(), socket).await?;
+        tokio::select! {
+            _turn = self.line.lock() => yield_now().await,
+            () = seat.has_hung_up.wait() => return Err(io::ErrorKind::UnexpectedEof.into()),
+        }
+        hello.into_stream(self.acceptor.config()).await
+    }
+}
+
 impl Listener {
     pub(crate) fn note_arrivals(&self) {
         if let Listener::Tcp(listener) = self {
@@ -38,11 +64,16 @@ impl Listener {
     }
 
     pub(crate) async fn accept_for(self, proxy: &Rc<Proxy>) {
-        let _accept = (self.watch(proxy))
+        let acceptor =
+            (proxy.config.client_tls.clone()).filter(|_| matches!(self, Listener::Tcp(_)));
+        let line = Mutex::default();
+        let greeter = acceptor.map(|acceptor| Rc::new(Greeter { acceptor, line }));
+        // Under TLS, nobody can send a request before being accepted, so there is no hurry.
+        let _accept = (greeter.is_none().then(|| self.watch(proxy)).transpose())
             .inspect_err(|error| tracing::warn!(%error, "cannot watch for new connections"));
         loop {
             // Accepting first would hide which closes came before the connection.
-            let mut accept = pin!(self.accept_one(proxy));
+            let mut accept = pin!(self.accept_one(proxy, greeter.clone()));
             let accept = poll_fn(|context| {
                 proxy.cluster.hang_ups.look(true);
                 accept.as_mut().poll(context)
@@ -50,17 +81,21 @@ impl Listener {
             if let Err(error) = accept.await {
                 tracing::warn!(%error, "cannot accept a client");
                 sleep(PAUSE_AFTER_ERROR).await;
+            } else if greeter.is_some() {
+                yield_now().await;
             }
         }
     }
 
-    async fn accept_one(&self, proxy: &Rc<Proxy>) -> io::Result<()> {
+    async fn accept_one(&self, proxy: &Rc<Proxy>, greeter: Option<Rc<Greeter>>) -> io::Result<()> {
         match self {
             Listener::Tcp(listener) => {
                 let (socket, addr) = listener.accept().await?;
-                admit_tcp(proxy, socket, addr);
+                admit_tcp(proxy, socket, addr, greeter);
             }
-            Listener::Unix(listener) => admit(proxy.clone(), listener.accept().await?.0, None),
+            Listener::Unix(listener) => {
+                admit(proxy.clone(), listener.accept().await?.0, None, None)
+            }
         }
         Ok(())
     }
@@ -76,7 +111,7 @@ impl Listener {
                 accept_all(move || {
                     let (socket, addr) = listener.accept()?;
                     socket.set_nonblocking(true)?;
-                    TcpStream::from_std(socket).map(|it| admit_tcp(&shared, it, addr))
+                    TcpStream::from_std(socket).map(|it| admit_tcp(&shared, it, addr, None))
                 })
             }
             Listener::Unix(_) => {
@@ -84,7 +119,7 @@ impl Listener {
                 accept_all(move || {
                     let (socket, _) = listener.accept()?;
                     socket.set_nonblocking(true)?;
-                    UnixStream::from_std(socket).map(|it| admit(shared.clone(), it, None))
+                    UnixStream::from_std(socket).map(|it| admit(shared.clone(), it, None, None))
                 })
             }
         };
@@ -104,14 +139,14 @@ fn accept_all(accept_one: impl Fn() -> io::Result<()> + 'static) -> Rc<Accept> {
     Rc::new(move || drop((0..WAITING_MAX).try_for_each(|_| accept_one())))
 }
 
-fn admit_tcp(proxy: &Rc<Proxy>, socket: TcpStream, addr: SocketAddr) {
+fn admit_tcp(proxy: &Rc<Proxy>, socket: TcpStream, addr: SocketAddr, greeter: Option<Rc<Greeter>>) {
     // It fails if the client has already gone.
     let _ = socket.set_nodelay(true);
     // It may have connected before the listener asked for that.
     note_arrivals(socket.as_raw_fd());
     let arrival = Rc::<Cell<Arrival>>::default();
     let tcp = Some((addr, arrival.clone()));
-    admit(proxy.clone(), Dated { socket, arrival }, tcp);
+    admit(proxy.clone(), Dated { socket, arrival }, tcp, greeter);
 }
 
 /// A client on the Unix socket has no address, and its data has no dates.
@@ -119,6 +154,7 @@ fn admit(
     proxy: Rc<Proxy>,
     mut socket: impl AsyncRead + AsyncWrite + AsRawFd + Unpin + 'static,
     tcp: Option<(SocketAddr, Rc<Cell<Arrival>>)>,
+    greeter: Option<Rc<Greeter>>,
 ) {
     let (addr, arrival) = tcp.unzip();
     if !proxy.clients.has_seat() {
@@ -140,13 +176,16 @@ fn admit(
     if let Err(error) = cluster.hang_ups.watch(&pipeline, raw) {
         return tracing::warn!(%error, "cannot watch a client's connection");
     }
-    let tls = proxy.config.client_tls.as_ref().filter(|_| addr.is_some());
-    let tls = tls.map(|tls| TlsAcceptor::from(tls.config()));
     spawn_local(async move {
-        let Some(tls) = tls else {
+        let Some(greeter) = greeter else {
             return session::serve(proxy, pipeline, socket).await;
         };
-        match timeout(UNAUTHENTICATED_TIMEOUT, tls.accept(socket)).await {
+        match timeout(
+            UNAUTHENTICATED_TIMEOUT,
+            greeter.greet(socket, &pipeline.host),
+        )
+        .await
+        {
             Ok(Ok(stream)) => session::serve(proxy, pipeline, stream).await,
             _ => pipeline.pass(u64::MAX),
         }

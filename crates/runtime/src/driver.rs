@@ -115,7 +115,6 @@ impl<M: Machine> Driver<M> {
     pub fn new(machine: M, listen: Addr, addr: Addr, timing: Timing) -> Result<Self, Error> {
         Driver::with_network(machine, timing, |registry, send_thread, _| {
             let files_max = sys::raise_file_limit();
-            sys::grow_file_table(registry);
             sys::keep_freed_memory();
             sys::merge_freed_memory_at_once();
             let listener = Listener::bind(listen, registry, Source::PeerListener.into())?;

@@ -80,8 +80,12 @@ impl Listener {
     }
 
     pub fn accept(&mut self, now: Time) -> Vec<TcpStream> {
+        self.accept_some(now, ACCEPTS_PER_TURN_MAX)
+    }
+
+    pub fn accept_some(&mut self, now: Time, count: usize) -> Vec<TcpStream> {
         let mut streams = Vec::new();
-        while self.due <= now && streams.len() < ACCEPTS_PER_TURN_MAX {
+        while self.due <= now && streams.len() < count {
             match self.socket.accept() {
                 Ok((stream, _)) => streams.push(stream),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.due = Time::NEVER,

@@ -75,6 +75,13 @@ impl Stream {
             .is_some_and(|session| session.is_handshaking())
     }
 
+    /// The other side's hello has not been answered. So it has no keys, and can have sent no data.
+    pub fn awaits_hello(&self) -> bool {
+        self.session().is_some_and(|session| {
+            session.negotiated_key_exchange_group().is_none() && session.is_handshaking()
+        })
+    }
+
     /// Whether the last read may have left something in the socket, although it did not fill its
     /// buffer.
     pub fn stopped_early(&self) -> bool {

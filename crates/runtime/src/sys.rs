@@ -21,18 +21,21 @@ pub fn raise_file_limit() -> usize {
     ) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    getrlimit(Resource::Nofile)
-        .current
-        .map_or(usize::MAX, |files| files as usize)
+    let files_max =
+        (getrlimit(Resource::Nofile).current).map_or(usize::MAX, |files| files as usize);
+    grow_file_table(files_max);
+    files_max
 }
 
 /// Once a process has threads, each doubling of its table of files waits for every core to pass
-/// through the scheduler. That would happen in the middle of a recovery, when connections are made
-/// by the hundred.
-pub fn grow_file_table(any: impl AsFd) {
-    const FILES_EXPECTED: i32 = 4000;
+/// through the scheduler. That would happen in the middle of a recovery, or of a storm of connections.
+fn grow_file_table(files_max: usize) {
+    const FILES_EXPECTED: usize = 16_384;
     // The table grows to hold the copy, and does not shrink when that is closed.
-    drop(rustix::io::fcntl_dupfd_cloexec(any, FILES_EXPECTED));
+    drop(rustix::io::fcntl_dupfd_cloexec(
+        io::stderr(),
+        FILES_EXPECTED.min(files_max) as i32 - 1,
+    ));
 }
 
 /// Stops the heap from shrinking and growing again with every few messages, which took a fourteenth

@@ -25,6 +25,10 @@ use std::rc::Rc;
 const READS_PER_TURN_MAX: usize = 256;
 /// A turn can accept 256 connections. It must read more, or those of a flood would pile up.
 const READS_PER_CROWDED_TURN_MAX: usize = 1024;
+/// To answer a TLS hello takes as long as a hundred reads.
+const HELLOS_PER_TURN_MAX: usize = 4;
+/// To end a connection takes as long as ten.
+const ENDINGS_PER_TURN_MAX: usize = 32;
 const WRITES_PER_TURN_MAX: usize = 512;
 const BYTES_PER_TURN_MAX: usize = 2 << 20;
 const READ_BYTES_MAX: usize = 64 << 10;
@@ -45,6 +49,10 @@ pub struct Clients {
     sockets_max: usize,
     /// Each with a time since which its input may have been waiting.
     to_read: VecDeque<(usize, Time)>,
+    /// The same for those whose input is a TLS hello, and for TLS clients that have hung up. They have queues
+    /// of their own, so that no request waits behind a storm of them.
+    to_greet: VecDeque<(usize, Time)>,
+    to_see_off: VecDeque<(usize, Time)>,
     to_write: VecDeque<usize>,
     /// The sockets whose hang-ups the port has yet to be told of.
     hung_up: Vec<usize>,
@@ -82,6 +90,8 @@ impl Clients {
             sockets: Slab::new(),
             sockets_max: files_max - FILES_RESERVED.min(files_max / 2),
             to_read: VecDeque::new(),
+            to_greet: VecDeque::new(),
+            to_see_off: VecDeque::new(),
             to_write: VecDeque::new(),
             hung_up: Vec::new(),
             calendar: Calendar::default(),
@@ -112,14 +122,22 @@ impl Clients {
     /// Tells the port of the hang-ups that the events have shown, also on new connections. A turn accepts
     /// only so many, and later writes then wait for the rest (rule: no-late-writes).
     pub fn find_hang_ups(&mut self, now: Time, port: &mut dyn ClientPort) {
-        for stream in self.listener.accept(now) {
+        let streams = match self.tls {
+            Some(_) => self.listener.accept_some(now, 4 * HELLOS_PER_TURN_MAX),
+            None => self.listener.accept(now),
+        };
+        for stream in streams {
             self.admit(stream, port);
         }
         for key in std::mem::take(&mut self.hung_up) {
-            self.look(key, port);
+            match (self.sockets.get(key)).is_some_and(|it| it.stream.awaits_hello()) {
+                true => self.close(key, port),
+                false => self.look(key, port),
+            }
         }
-        // A listener that has failed counts as empty, or writes would wait for as long as that lasts.
-        if self.listener.due() > now {
+        // A listener that has failed counts as empty, or writes would wait for as long as that lasts. Under
+        // TLS, nobody can send a request before being accepted.
+        if self.listener.due() > now || self.tls.is_some() {
             self.accepted_until = self.noticed_until;
             self.crowds.clear();
             return port.set_hang_ups_told_until(Time::NEVER);
@@ -148,6 +166,15 @@ impl Clients {
             false => self.crowded_turns.saturating_sub(1),
         };
         let mut bytes = 0;
+        for _ in 0..self.to_see_off.len().min(ENDINGS_PER_TURN_MAX) {
+            let Some(next) = self
+                .to_see_off
+                .pop_front_if(|_| bytes < BYTES_PER_TURN_MAX / 2)
+            else {
+                break;
+            };
+            bytes += self.read(next, &mut scratch[..READ_BYTES_MAX], port);
+        }
         let reads_max = match self.crowded_turns {
             0 => READS_PER_TURN_MAX,
             _ => READS_PER_CROWDED_TURN_MAX,
@@ -156,6 +183,10 @@ impl Clients {
             let Some(next) = self.to_read.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else {
                 break;
             };
+            bytes += self.read(next, &mut scratch[..READ_BYTES_MAX], port);
+        }
+        for _ in 0..self.to_greet.len().min(HELLOS_PER_TURN_MAX) {
+            let next = self.to_greet.pop_front().expect("it has so many");
             bytes += self.read(next, &mut scratch[..READ_BYTES_MAX], port);
         }
         bytes > 0
@@ -217,8 +248,10 @@ impl Clients {
             poll_again |= sent > 0 && port.advance(ClientId(key), sent);
             self.plan_next(key, port);
         }
-        let is_idle = !poll_again && self.to_read.is_empty() && self.to_write.is_empty();
-        if is_idle {
+        let has_read_all = [&self.to_read, &self.to_greet, &self.to_see_off]
+            .iter()
+            .all(|it| it.is_empty());
+        if !poll_again && has_read_all && self.to_write.is_empty() {
             self.listener.due()
         } else {
             Time(0)
@@ -237,7 +270,7 @@ impl Clients {
         // Its first event comes only with the next turn, after others' later requests have run.
         let ending = has_hung_up(stream.as_raw_fd());
         let has_input = unread_bytes(stream.as_raw_fd()) > 0;
-        if ending && !has_input {
+        if ending && (!has_input || self.tls.is_some()) {
             return;
         }
         let Ok(session) = self.tls.as_ref().map(Acceptor::accept).transpose() else {
@@ -259,13 +292,12 @@ impl Clients {
                 readiness,
                 broken: false,
                 arrival: Some(Arrival::default()),
-                in_to_read: has_input,
+                in_to_read: false,
                 in_to_write: false,
             });
             port.open(ClientId(key));
             port.set_address(ClientId(key), addr);
-            self.to_read
-                .extend(has_input.then_some((key, self.accepted_until)));
+            self.plan_read_since(key, self.accepted_until);
         }
     }
 
@@ -357,11 +389,20 @@ impl Clients {
     }
 
     fn plan_read(&mut self, key: usize) {
+        self.plan_read_since(key, self.noticed_until);
+    }
+
+    fn plan_read_since(&mut self, key: usize, since: Time) {
         if let Some(socket) = self.sockets.get_mut(key)
             && socket.readiness.readable
             && !std::mem::replace(&mut socket.in_to_read, true)
         {
-            self.to_read.push_back((key, self.noticed_until));
+            let queue = match self.tls {
+                Some(_) if socket.stream.awaits_hello() => &mut self.to_greet,
+                Some(_) if socket.readiness.ending => &mut self.to_see_off,
+                _ => &mut self.to_read,
+            };
+            queue.push_back((key, since));
         }
     }
 

@@ -334,3 +334,39 @@ fn a_close_that_a_read_finds_before_its_event_is_looked_at() {
     rig.receive(looked);
     assert_eq!(rig.port.looks, 1);
 }
+
+/// The first connection stands for one whose handshake is over.
+#[test]
+fn a_storm_of_hellos_delays_neither_a_read_nor_a_write() {
+    use crate::tls::Realm::Client;
+    let (mut rig, dir) = (Rig::new(), tempfile::tempdir().unwrap());
+    let mut caller = rig.accepted();
+    let made = rcgen::generate_simple_self_signed(["node".into()]).unwrap();
+    let key = tempfile::NamedTempFile::new_in(dir.path()).unwrap();
+    std::fs::write(&key, made.signing_key.serialize_pem()).unwrap();
+    key.persist(Client.key(dir.path())).unwrap();
+    std::fs::write(Client.certificate(dir.path()), made.cert.pem()).unwrap();
+    rig.clients.tls = Some(Acceptor::for_clients(dir.path()).unwrap());
+    let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+    let config =
+        rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let config = config
+        .unwrap()
+        .with_root_certificates(rustls::RootCertStore::empty())
+        .with_no_client_auth();
+    let (session, mut hello) = (
+        rustls::ClientConnection::new(config.into(), "node".try_into().unwrap()),
+        Vec::new(),
+    );
+    session.unwrap().write_tls(&mut hello).unwrap();
+
+    let mut storm = rig.crowd(300);
+    storm
+        .iter_mut()
+        .for_each(|it| it.write_all(&hello).unwrap());
+    rig.turn();
+    send(&mut caller, false);
+    rig.turn();
+    assert!(rig.place_of((&caller, Input)).is_some());
+    rig.turn_until(|_| storm.iter().all(|it| unread_bytes(it.as_raw_fd()) > 0));
+}
