@@ -63,6 +63,7 @@ master's keys waited until its whole log had been replayed.
 - [direct-scans.md](direct-scans.md): one rule for scans of each master, `CLUSTERSCAN`, and what no master can know
 - [slot-ranges.md](slot-ranges.md): giving a returning node its own slots back, so that the map stays small
 - [fewer-bytes.md](fewer-bytes.md): making a node that returns within seconds cost three times its data, not nine
+- [restarts.md](restarts.md): handing a node's memory to its next process
 - [woken-masters.md](woken-masters.md): making a wrong verdict of death cost neither a replay nor new copies
 - [saturated-disks.md](saturated-disks.md): why the balancer did not come to rest on a slow disk
 

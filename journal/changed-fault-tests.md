@@ -674,6 +674,7 @@ With nodes that believe every message, both tests lose a write, as do `a_late_pi
 Each file lists the changes and their verdicts. Their second and third readers are models that had not written the change, and they went by reading unless they say otherwise.
 
 - [late-writes-at-a-node.md](changed-fault-tests/late-writes-at-a-node.md) and [late-writes-at-the-proxy.md](changed-fault-tests/late-writes-at-the-proxy.md), which have changes that were **not approved**
+- [restarts.md](changed-fault-tests/restarts.md)
 - [leases.md](changed-fault-tests/leases.md)
 - [audit.md](changed-fault-tests/audit.md)
 - [clocks.md](changed-fault-tests/clocks.md) and [time-in-doubt.md](changed-fault-tests/time-in-doubt.md)

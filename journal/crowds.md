@@ -41,3 +41,26 @@ keeps its lane until its next input.
 
 The flood itself still gets half to four fifths of Valkey's rate. A read of a hot key steps back over its unsaved writes,
 and each step was a binary search. As a plain index, that takes 5% of the thread and not 18%.
+
+## A storm of TLS connections
+
+15,000 clients connected at once, made one request each, and later all closed. An old client read and wrote meanwhile.
+The server had one core. These are its longest waits in ms, in two runs each.
+
+| | release 0.3.0 | now, while they connect | now, while they close |
+|---|---|---|---|
+| a read at a node | 609, 450 | **18, 34** | 18, under 20 |
+| a write at a node | 1,150, 1,173 | 20, 22 | 183, under 24 |
+| a read at the proxy | 3,446, 2,759 | **under 20** | 455, 154 |
+| a write at the proxy | 112, 331 | 28, 25 | 256, 607 |
+
+- **Hellos have a queue of their own.** A node answers four in a turn, and the proxy one between two polls of its sockets.
+  The hello of a client that has given up is not answered.
+- **Under TLS, nobody can send a request before being accepted.** So no write waits for the listener's queue, and the
+  server may accept at its leisure.
+- With those two, reads still waited 30 to 60 ms, at intervals that doubled. That was the kernel growing the table of
+  files, which a node had prepared for 4,000 and the proxy for none. Both now prepare for 16,384.
+- **Closes are a storm too**, and reads waited 170 ms for them. At a node they now have a third queue. Writes must
+  still wait, since any of those clients may have left one behind. The proxy's tasks share one queue, which we left alone.
+
+We did not give handshakes a thread. That would end the storm sooner where a core is spare, but is not needed for the others' sake.

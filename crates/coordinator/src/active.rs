@@ -139,7 +139,9 @@ impl Active {
                 self.membership.presume_exit(from, &mut self.store);
             }
             ToCoordinator::Exited { secret } => self.record_exits(&[secret.hash()].into(), turn),
-            ToCoordinator::Leave { log } => duty::let_leave(log, &mut self.store),
+            ToCoordinator::Leave { log, load_time } => {
+                duty::let_leave(log, load_time, &mut self.store)
+            }
             ToCoordinator::RaiseMinOpenSegment {
                 log,
                 min_open_segment: segment,

@@ -99,6 +99,7 @@ pub fn member(node: u32) -> Member {
         is_disk_failed: false,
         trust: Default::default(),
         is_drained: false,
+        load_time: None,
     }
 }
 

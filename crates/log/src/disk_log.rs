@@ -98,6 +98,10 @@ impl DiskLog {
         self.pending.contains_key(&id)
     }
 
+    pub fn is_settled(&self) -> bool {
+        self.pending.is_empty()
+    }
+
     pub fn merges_pending(&self) -> usize {
         self.merges_pending
     }

@@ -53,7 +53,7 @@ pub use cut::{Cut, Cutter, Patch};
 pub use disk_log::{Revision, RevisionId, SideBuffer};
 pub use far_ties::FarTies;
 pub use locks::Locks;
-pub use log::{Config, Gap, Log, Prefix, RunningCommit};
+pub use log::{Config, Gap, Log, Prefix, RunningCommit, image};
 pub use memory::{AppendError, Usage};
 pub use observers::{
     CaptureStep, DueCursor, DueHashes, OrphanCandidate, OrphanCandidates, ReceiptCursor,

@@ -201,8 +201,14 @@ impl Master {
         self.slots.kept_count()
     }
 
-    pub fn is_migrating_out(&self) -> bool {
-        !self.slots.migrating_out().is_empty()
+    /// How many of those have been sent whole to their new owners, which have yet to make copies.
+    pub fn slots_sent(&self) -> usize {
+        self.migrating.slots_sent(self.slots.migrating_out())
+    }
+
+    /// Whether slots are moving away, or lack only their new copies before they can.
+    pub fn has_slots_under_way(&self) -> bool {
+        !self.slots.migrating_out().is_empty() || self.takeovers.open_slots().next().is_some()
     }
 
     /// Once true, the node must end this master.
@@ -329,6 +335,7 @@ impl Master {
             tombstone_bytes: self.log.tombstone_bytes() as u64,
             log_bytes: usage.disk_bytes,
             is_cut_off,
+            has_dormant_slots: self.claim.is_some(),
             is_isolated: self.is_isolated(),
             is_overloaded: self.is_overloaded(now),
             ..Health::default()

@@ -8,10 +8,13 @@
 use crate::Turn;
 use crate::replication::Segments;
 use scatterback_log::{Log, Remains};
+use scatterback_protocol::ClusterId;
+use scatterback_protocol::image::{self, Deed};
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::ToCoordinator;
 use scatterback_protocol::{AssignmentId, Backoff, FeatureLevel, LogId, Retry, SlotRange};
 use scatterback_protocol::{Time, Timing};
+use std::io::{self, Read, Write};
 
 /// What a master that was declared dead leaves to its node's next one.
 pub struct Estate {
@@ -34,6 +37,33 @@ impl Estate {
         let all = (map.assignments()).filter(|_| map.feature_level >= FeatureLevel::RELEASE_0_3);
         all.filter_map(|it| Some((it.slots, it.epoch_of_return(self.earlier, woken)?)))
             .collect()
+    }
+
+    /// The log whose memory this is, if [`Self::write_image`] may be called.
+    pub fn log_at_rest(&self) -> Option<LogId> {
+        scatterback_log::image::is_at_rest(&self.log).then_some(self.earlier)
+    }
+
+    /// Passes it on to the node's next process (rule: an-image-is-the-memory).
+    pub fn write_image(self, cluster: ClusterId, out: &mut dyn Write) -> io::Result<()> {
+        image::write_part(&self.segments.deed(cluster), out)?;
+        scatterback_log::image::write(self.log, out)
+    }
+
+    /// Also returns the cluster that it belongs to. The sizes are those of the node that reads it.
+    pub fn read_image(
+        image: &mut dyn Read,
+        memory_bytes: usize,
+        segment_bytes: usize,
+    ) -> io::Result<(ClusterId, Estate)> {
+        let deed: Deed = image::read_part(image)?;
+        image::require(deed.version == image::VERSION, image::UNREADABLE)?;
+        let estate = Estate {
+            earlier: deed.log,
+            log: scatterback_log::image::read(image, memory_bytes, segment_bytes)?,
+            segments: Segments::of_deed(&deed),
+        };
+        Ok((deed.cluster, estate))
     }
 
     /// The caller frees the memory a little in each turn.

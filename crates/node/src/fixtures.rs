@@ -29,6 +29,7 @@ pub fn member(number: u16) -> Member {
         is_disk_failed: false,
         trust: Default::default(),
         is_drained: false,
+        load_time: None,
     }
 }
 

@@ -1,10 +1,14 @@
 //! A clean stop: the node hands its slots over, if there is anyone to take them, and then syncs its
 //! replicas and exits.
+//!
+//! If the coordinator agrees, it only *lends* them: it exits once the new owners have them in memory, and leaves
+//! its own memory to its next process, as a woken master would. See `journal/restarts.md`.
 
+use scatterback_master::Estate;
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::ToCoordinator;
-use scatterback_protocol::{Addr, LogId, Retry, Time, Timing};
+use scatterback_protocol::{Addr, ClusterId, LogId, Retry, Time, Timing};
 use std::time::Duration;
 
 /// A disk that takes longer than this to sync is not waited for. It is not in the table of timeouts,
@@ -12,6 +16,8 @@ use std::time::Duration;
 const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 /// A move shows no progress until it ends. So the wait for one is extended for each so much data.
 const BYTES_PER_WAIT: u64 = 32 << 20;
+/// The next process is expected to read the memory at least this fast, however small the keys.
+const LOADED_BYTES_PER_MS: u64 = 200_000;
 
 pub struct Leaving {
     timing: Timing,
@@ -34,6 +40,21 @@ enum Stage {
     },
 }
 
+/// What a node that has lent its slots leaves to its next process.
+pub struct Bequest {
+    pub(crate) cluster: ClusterId,
+    pub(crate) estate: Estate,
+    /// After this long, the slots' new owners make their own copies.
+    pub lasts: Duration,
+}
+
+impl Bequest {
+    /// Writes what [`Node::read_image`](crate::Node::read_image) reads, and frees the memory as it goes.
+    pub fn write_image(self, out: &mut dyn std::io::Write) -> std::io::Result<()> {
+        self.estate.write_image(self.cluster, out)
+    }
+}
+
 /// How far a master has come in giving its slots away.
 #[derive(Clone, Copy)]
 pub struct Handover {
@@ -48,6 +69,8 @@ pub struct Handover {
     /// has too few, so have the new owners.
     pub can_move: bool,
     pub live_bytes: u64,
+    /// It lends its slots, and its memory cannot be passed on until the cleaner has finished.
+    pub awaits_cleaner: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -124,7 +147,16 @@ impl Leaving {
                     && !handover.is_heard
                     && ask.fire(now, self.timing.retry())
                 {
-                    out.send(coordinator, ToCoordinator::Leave { log: handover.log });
+                    let load_time = Some(Duration::from_millis(
+                        handover.live_bytes / LOADED_BYTES_PER_MS,
+                    ));
+                    out.send(
+                        coordinator,
+                        ToCoordinator::Leave {
+                            log: handover.log,
+                            load_time,
+                        },
+                    );
                 }
                 Next::WaitUntil(deadline)
             }
@@ -150,6 +182,8 @@ impl Leaving {
 fn timeout(handover: Handover, timing: Timing) -> Duration {
     if !handover.is_heard {
         timing.leaving_unheard()
+    } else if handover.awaits_cleaner {
+        timing.copy_delay()
     } else if handover.slots_kept == 0 {
         timing.leaving_empty()
     } else if handover.is_migrating {
@@ -173,6 +207,7 @@ mod tests {
             is_migrating,
             can_move: true,
             live_bytes: 0,
+            awaits_cleaner: false,
         }
     }
 

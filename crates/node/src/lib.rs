@@ -36,6 +36,7 @@ mod report;
 mod traffic;
 
 pub use halves::BackupHalf;
+pub use leaving::Bequest;
 pub use node::Node;
 pub use report::Report;
 

@@ -96,6 +96,9 @@ pub struct Health {
     /// Some of its segments lack a copy. Only a node with a loss says so.
     #[cbor(n(29), default)]
     pub has_short_segments: bool,
+    /// It has slots of its earlier log in memory, and is asking for them.
+    #[cbor(n(40), default)]
+    pub has_dormant_slots: bool,
 }
 
 impl Health {

@@ -17,6 +17,7 @@ pub mod halves;
 pub mod health;
 pub mod history;
 pub mod ids;
+pub mod image;
 pub mod late;
 pub mod latency;
 pub mod lease;

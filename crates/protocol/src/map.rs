@@ -96,6 +96,11 @@ pub struct Member {
     #[cbor(n(9), default)]
     #[serde(skip)]
     pub is_drained: bool,
+    /// It is *lending* its slots while it restarts, or did before this incarnation, and its next process may
+    /// need this long to read its memory. It is set only from feature level 7 on.
+    #[n(20)]
+    #[serde(skip)]
+    pub load_time: Option<std::time::Duration>,
 }
 
 /// How far the cluster relies on a member's process. A restart clears it.
@@ -140,6 +145,11 @@ impl Member {
     /// done. So are those on a disk that has failed.
     pub fn keeps_replicas(&self) -> bool {
         self.duty != Duty::Draining && !self.is_disk_failed
+    }
+
+    /// If it is lending its slots, or has done so and stopped: how much longer than usual it may be away.
+    pub fn lends_for(&self) -> Option<std::time::Duration> {
+        self.load_time.filter(|_| self.duty == Duty::Leaving)
     }
 
     /// Whether this is the nonce of the member's process, in this incarnation or a later one.
@@ -195,7 +205,7 @@ impl Assignment {
         let mut logs = sources.chain([(self.log, self.epoch)]);
         let (_, epoch) = logs.next().filter(|&(first, _)| first == earlier)?;
         let is_plain = !self.awaits_copies && self.sources.iter().all(|it| !it.is_complete);
-        (is_plain && logs.all(|(log, _)| log != woken)).then_some(epoch)
+        (is_plain && logs.all(|it| it.0 != woken && it.1 != epoch)).then_some(epoch)
     }
 
     /// Whether the slots have returned in that way. Only then is a slot epoch used again.

@@ -585,6 +585,9 @@ pub enum ToCoordinator {
     Leave {
         #[n(0)]
         log: LogId,
+        /// It can leave its memory to its next process, which may need this long to read it.
+        #[n(1)]
+        load_time: Option<Duration>,
     },
     #[n(16)]
     Loads {

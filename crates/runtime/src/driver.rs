@@ -268,8 +268,8 @@ impl<M: Machine> Driver<M> {
         inspector
     }
 
-    /// Returns when the machine asks to exit.
-    pub fn run(mut self) -> Result<(), Error> {
+    /// Returns the machine when that asks to exit.
+    pub fn run(mut self) -> Result<M, Error> {
         let (mut due, mut began) = (Time(0), clock::now());
         let (mut stalls, mut ended) = (Stalls::of_this_thread(self.timing), began);
         loop {
@@ -282,7 +282,7 @@ impl<M: Machine> Driver<M> {
             ended = clock::now();
             stalls.turn_ended(ready, ended);
             if let Some(exit) = self.outbox.exit.take() {
-                return exit.map_err(Error::Machine);
+                return exit.map(|()| self.machine).map_err(Error::Machine);
             }
         }
     }

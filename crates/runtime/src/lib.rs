@@ -15,6 +15,7 @@ mod disk;
 mod driver;
 pub mod exit_helper;
 mod inspector;
+pub mod keeper;
 mod listener;
 mod live;
 mod mailbox;

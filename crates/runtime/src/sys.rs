@@ -7,7 +7,7 @@ use socket2::Socket;
 use std::fs::File;
 use std::io;
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 
 /// Lets the process open as many files as it may, and returns that number.
 pub fn raise_file_limit() -> usize {

@@ -4,6 +4,9 @@
 //! The fences are taken as given, so the key has one owner at a time: the master, then an heir, then
 //! the master's next log. The dead log may end anywhere among the unsaved writes. Cleaners run
 //! whenever they may, and the heir or the woken master may die at any step.
+//!
+//! The memory may also come by way of an image, from a master that has lent the key and stopped
+//! (rule: an-image-is-the-memory).
 
 use stateright::{Model, Property};
 use std::collections::BTreeSet;
@@ -11,6 +14,7 @@ use std::collections::BTreeSet;
 pub const READS: &str = "the woken master shows what clients were last shown";
 pub const DISKS: &str = "a recovery would find what clients were last shown";
 pub const UNREAD: &str = "the key returns although the dead log was not read";
+pub const RESTARTED: &str = "the key returns to the next process";
 
 const WRITES_MAX: u8 = 5;
 
@@ -39,6 +43,12 @@ pub enum Flaw {
     ReturnAfterLapse,
     /// It is taken back although an operator has given up a saved write.
     ReturnDespiteGap,
+    /// An image is made although a write is unsaved, and has no note by which to undo that.
+    ImageOfUnsaved,
+    /// An image does not say which values on disk are replaced.
+    ImageLacksDeadKeys,
+    /// The image is from before the master's last write.
+    StaleImage,
 }
 
 /// A sequence number, and whether it is a value or a tombstone.
@@ -73,6 +83,7 @@ pub struct State {
     has_heard_heir: bool,
     is_heir_dead: bool,
     is_linked: bool,
+    has_restarted: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Hash)]
@@ -97,6 +108,8 @@ pub enum Step {
     Verdict(usize),
     /// It is ended without its last saved write.
     AcceptLoss,
+    /// The memory goes through an image, to the next process.
+    Restart,
     Wake,
     Link,
     Lapse,
@@ -139,6 +152,11 @@ impl Model for Woken {
         }
         allow(Step::AcceptLoss, is(Phase::Alive));
         allow(Step::Wake, is(Phase::AtHeir) && !is_awake);
+        let is_at_rest = is_saved || self.has(Flaw::ImageOfUnsaved);
+        allow(
+            Step::Restart,
+            is(Phase::AtHeir) && !is_awake && is_at_rest && !state.has_restarted,
+        );
         allow(Step::Link, is_awake);
         allow(Step::Lapse, is(Phase::AtHeir) && is_awake);
         let may_return = (!state.has_lapsed || self.has(Flaw::ReturnAfterLapse))
@@ -182,6 +200,15 @@ impl Model for Woken {
                 state.has_gap = state.dead_log.pop_last().is_some();
                 (state.phase, state.truth) = (Phase::AtHeir, state.dead_log.last().copied());
             }
+            Step::Restart => {
+                (state.has_restarted, state.unsaved, state.before) = (true, Vec::new(), None);
+                state
+                    .replaced
+                    .retain(|_| !self.has(Flaw::ImageLacksDeadKeys));
+                if self.has(Flaw::StaleImage) {
+                    state.newest = before.buffers.first().copied();
+                }
+            }
             Step::Wake => self.roll_back(&mut state),
             Step::Link => {
                 state.is_linked = true;
@@ -214,6 +241,9 @@ impl Model for Woken {
             }),
             Property::<Self>::always(DISKS, |_, state| {
                 shown(state.recovered()) == shown(state.truth)
+            }),
+            Property::<Self>::sometimes(RESTARTED, |_, state| {
+                state.phase == Phase::WithoutSources && state.has_restarted
             }),
             Property::<Self>::sometimes(UNREAD, |_, state| {
                 let is_old = |it: Entry| it.1 && state.dead_log.contains(&it);

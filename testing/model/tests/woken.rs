@@ -20,6 +20,9 @@ fn each_flaw_has_a_counterexample() {
         (Flaw::SweepWithSources, READS),
         (Flaw::ReturnAfterLapse, DISKS),
         (Flaw::ReturnDespiteGap, READS),
+        (Flaw::ImageOfUnsaved, READS),
+        (Flaw::ImageLacksDeadKeys, DISKS),
+        (Flaw::StaleImage, READS),
     ] {
         let search = Woken { flaw: Some(flaw) }.checker().spawn_bfs().join();
         println!(

@@ -40,6 +40,8 @@ listed_enum! {
         /// What such a write had replaced was no longer in memory.
         WokenSlotInDoubt,
         ReplicaLinked,
+        /// A node began with the memory of its last process.
+        ImageRead,
         HeadAbandoned,
         /// A head had lost a backup, and its jury ruled it out without a coordinator.
         BackupReplacedUnaided,

@@ -387,6 +387,8 @@ listed_enum! {
         WokenHasNoDoubts,
         /// An heir tells a woken master of none of its writes (rule: woken-memory-is-a-prefix).
         HeirKeepsItsWrites,
+        /// An image does not say which keys have dead values on disk (rule: an-image-is-the-memory).
+        ImageLacksDeadKeys,
         /// A woken master has its earlier log dropped before the segments are part of its new one
         /// (rule: woken-memory-is-a-prefix).
         DropSourcesUnlinked,

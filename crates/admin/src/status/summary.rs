@@ -273,6 +273,7 @@ pub mod tests {
                 is_disk_failed: false,
                 trust: Default::default(),
                 is_drained: false,
+                load_time: None,
             };
             NodeStatus {
                 member,

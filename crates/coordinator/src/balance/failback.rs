@@ -70,12 +70,16 @@ impl<'a> EarlyFailback<'a> {
         };
         let preferred = self.destination(assignment);
         let target = preferred.filter(|member| self.may_take(member));
+        let for_failback = preferred.map(|member| match member.up {
+            true => timing.copy_delay_once_back(),
+            false => timing.copy_delay(),
+        });
+        let for_lender = self
+            .wait_for_lender(source.log)
+            .filter(|_| owner.is_in_service());
         Some(Plan {
             source: source.log,
-            delay: preferred.map(|member| match member.up {
-                true => timing.copy_delay_once_back(),
-                false => timing.copy_delay(),
-            }),
+            delay: for_failback.max(for_lender),
             assignment: id,
             owner: owner.profile.peer_addr,
             target: target.map(|member| (member.log, member.profile.peer_addr)),
@@ -99,6 +103,23 @@ impl<'a> EarlyFailback<'a> {
         Some((node, to_that_node.map(|(it, _)| it.clone()).collect()))
     }
 
+    /// If this log's master lent its slots: until how long after its death they may yet return to its memory.
+    fn wait_for_lender(&self, log: LogId) -> Option<Duration> {
+        let lender = self
+            .draft
+            .map
+            .members
+            .get(&self.draft.logs.get(&log)?.node)?;
+        if lender.log == log {
+            return Some(lender.lends_for()? + self.config.timing.copy_delay());
+        }
+        let health = self.inputs.detector.health(lender.id);
+        let may_have_them = lender.up && health.is_none_or(|it| it.has_dormant_slots);
+        Some(
+            lender.load_time.filter(|_| may_have_them)? + self.config.timing.copy_delay_once_back(),
+        )
+    }
+
     fn may_take(&self, target: &Member) -> bool {
         let owned = self
             .draft
@@ -109,7 +130,7 @@ impl<'a> EarlyFailback<'a> {
         let donors = sources.filter(|&log| self.draft.live_log(log).is_some());
         let health = self.inputs.detector.health(target.id);
         target.up
-            && health.is_some_and(|it| !it.is_overloaded)
+            && health.is_some_and(|it| !it.is_overloaded && !it.has_dormant_slots)
             && self.inputs.detector.takes_slots(target.id)
             && BTreeSet::from_iter(donors).len() < DONORS_MAX
     }

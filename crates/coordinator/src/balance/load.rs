@@ -40,6 +40,7 @@ pub struct NodeLoad {
     /// What it keeps free for other masters' largest slots (rule: room-for-failures).
     pub kept_bytes: u64,
     pub is_leaving: bool,
+    pub is_lending: bool,
     /// How many other logs it is taking slots from or migrating them to.
     pub moves: usize,
     /// A move to it could start now.
@@ -234,7 +235,12 @@ impl ClusterLoad {
             let wanted = (-target.excess()).max(donor.weight / MOVES_PER_LEAVER_MAX as f64) as u64;
             return Quota {
                 least: 0,
-                wanted: wanted.min(MOVE_BYTES_MAX),
+                // No disk has a part in lending, and each move stays in the map until the lender is back.
+                wanted: if donor.is_lending {
+                    wanted
+                } else {
+                    wanted.min(MOVE_BYTES_MAX)
+                },
                 most: u64::MAX,
                 room,
                 hot: u32::MAX,

@@ -440,7 +440,7 @@ mod tests {
             requests_per_second: 0,
         }));
         limit_growth(&mut detector, &store, &mut driver);
-        duty::let_leave(log, &mut store);
+        duty::let_leave(log, None, &mut store);
         let inputs = Inputs {
             detector: &detector,
             recoveries: &Recoveries::default(),

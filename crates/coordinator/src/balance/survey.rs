@@ -10,6 +10,7 @@ use crate::membership::Detector;
 use crate::recovery::Recovery;
 use crate::store::Store;
 use crate::view::View;
+use scatterback_protocol::health::Health;
 use scatterback_protocol::map::{ClusterMap, Duty, Member};
 use scatterback_protocol::{LogId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -71,6 +72,7 @@ pub fn survey(
             largest_slot_bytes: health.largest_slots[0],
             kept_bytes: detector.kept_bytes(member.id),
             is_leaving,
+            is_lending: member.lends_for().is_some(),
             moves,
             can_take: wants_slots
                 && moves == 0
@@ -80,9 +82,11 @@ pub fn survey(
             is_overloaded: health.is_overloaded,
         });
     }
+    // Slots that are lent will go back, so the loads mean nothing meanwhile.
+    let should_wait = awaits_walks(map, detector) || nodes.iter().any(|it| it.is_lending);
     let may_rebalance = turn.config.rebalance
         && all_answer
-        && !(awaits_walks(map, detector) && tally.stranded_owners.is_empty())
+        && !(should_wait && tally.stranded_owners.is_empty())
         && tally.moves.len() / 2 < MOVES_MAX
         && inputs.recoveries.running().all(|it| tally.is_stalled(it));
     ClusterLoad::new(nodes, live_bytes, may_rebalance, |nodes| {
@@ -112,9 +116,21 @@ impl Tally {
     fn of(map: &ClusterMap, inputs: Inputs, turn: &Turn) -> Tally {
         let mut tally = Tally::default();
         for assignment in map.assignments() {
+            *tally.slots.entry(assignment.log).or_default() += assignment.slots.count();
+        }
+        let lenders = map.up().filter(|it| it.lends_for().is_some());
+        let lenders = BTreeSet::from_iter(lenders.map(|it| it.log));
+        for assignment in map.assignments() {
             let owner = assignment.log;
             let sources = assignment.sources.iter().map(|source| source.log);
-            *tally.slots.entry(owner).or_default() += assignment.slots.count();
+            // Slots that are lent get no copies, so their move ends when they are in memory.
+            let has_all =
+                |it: Health| it.slots_waiting == 0 && it.slots_served == tally.slots[&owner];
+            if matches!(&assignment.sources[..], [only] if lenders.contains(&only.log))
+                && inputs.detector.health(assignment.node).is_some_and(has_all)
+            {
+                continue;
+            }
             if inputs.assigner.is_stranded(assignment.id, turn) {
                 tally.stranded_sources.extend(sources);
                 tally.stranded_owners.insert(owner);

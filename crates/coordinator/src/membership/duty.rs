@@ -4,19 +4,35 @@
 use super::Detector;
 use crate::store::{Change, Store};
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::map::{Duty, MapChange, Member};
+use scatterback_protocol::map::{ClusterMap, Duty, MapChange, Member};
 use scatterback_protocol::message::ToNode;
 use scatterback_protocol::{COPIES, FeatureLevel, LogId, NodeId};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-/// The master of this log is stopping, and wants its slots moved away first.
-pub fn let_leave(log: LogId, store: &mut Store) {
-    let member = store.draft().map.master_of(log);
-    if let Some(member) = member.filter(|it| it.duty == Duty::Full).cloned() {
+/// The master of this log is stopping, and wants its slots moved away first. With a `load_time` it only
+/// lends them, unless writes would have to wait for that long.
+pub fn let_leave(log: LogId, load_time: Option<Duration>, store: &mut Store) {
+    let map = &store.draft().map;
+    if let Some(member) = map
+        .master_of(log)
+        .filter(|it| it.duty == Duty::Full)
+        .cloned()
+    {
         tracing::info!(node = member.profile.name, "leaving");
-        let duty = Duty::Leaving;
-        store.propose_member(Member { duty, ..member });
+        let may_lend = map.feature_level >= FeatureLevel::RELEASE_0_4
+            && machines_without(member.id, map) > COPIES;
+        store.propose_member(Member {
+            duty: Duty::Leaving,
+            load_time: load_time.filter(|_| may_lend),
+            ..member
+        });
     }
+}
+
+fn machines_without(node: NodeId, map: &ClusterMap) -> usize {
+    let stays = |it: &&Member| it.duty == Duty::Full && !it.is_disk_failed && it.id != node;
+    BTreeSet::from_iter(map.up().filter(stays).map(|it| &it.profile.machine)).len()
 }
 
 /// Begins or cancels a drain. For a node that is down, a drain only records that the node is not
@@ -25,11 +41,7 @@ pub fn drain(name: &str, cancel: bool, store: &mut Store) -> Result<(), String> 
     let map = &store.draft().map;
     let member = map.members.values().find(|it| it.profile.name == name);
     let member = member.ok_or_else(|| format!("there is no node named {name}"))?;
-    let stays = |other: &&Member| {
-        other.duty == Duty::Full && !other.is_disk_failed && other.id != member.id
-    };
-    let machines = map.up().filter(stays).map(|other| &other.profile.machine);
-    let machines = BTreeSet::from_iter(machines).len();
+    let machines = machines_without(member.id, map);
     if machines <= COPIES && member.up && !cancel {
         return Err(format!(
             "only {machines} machines would be left, and a write needs {}",

@@ -93,6 +93,7 @@ impl Membership {
         let same = known.filter(|it| it.has_process_of(request.nonce));
         let duty = same.map_or(Duty::Full, |it| it.duty);
         let trust = same.map(|it| it.trust);
+        let load_time = known.and_then(Member::lends_for);
         store.propose_member(Member {
             id,
             profile,
@@ -104,6 +105,7 @@ impl Membership {
             is_disk_failed: false,
             trust: trust.unwrap_or_default(),
             is_drained: false,
+            load_time,
         });
         witnesses::drop_needless(&name, store);
         let watch = request.watch;

@@ -5,7 +5,7 @@
 
 use crate::Turn;
 use crate::membership::Detector;
-use crate::recovery::{Recoveries, Recovery};
+use crate::recovery::Recoveries;
 use crate::store::{Change, State, Store};
 use crate::view::View;
 use scatterback_protocol::admin::{RecoveryReport, StoreMember};
@@ -82,7 +82,7 @@ impl EventLog {
         let changes = store.next_write();
         if !changes.is_empty() {
             self.observe(store.committed(), changes, turn.wall_ms);
-            self.follow(recoveries.running().map(Recovery::report));
+            self.follow(recoveries.reports());
             self.propose_news(store);
         }
     }
@@ -110,7 +110,7 @@ impl EventLog {
                 );
             }
         }
-        let reports: Vec<_> = recoveries.running().map(Recovery::report).collect();
+        let reports: Vec<_> = recoveries.reports().collect();
         let is_frozen = reports.iter().any(|it| {
             it.answering.is_none() && it.declared_wall_ms.abs_diff(turn.wall_ms) < FREEZE_MS_MAX
         });

@@ -2,7 +2,7 @@
 
 use super::EventLog;
 use crate::membership::{Membership, clocks};
-use crate::recovery::{Recoveries, Recovery};
+use crate::recovery::Recoveries;
 use crate::view::View;
 use crate::{Ticks, Turn};
 use scatterback_protocol::admin::{
@@ -45,15 +45,15 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
     let (map, nodes) = (&view.state.map, nodes(view));
     let assignments: Vec<&Assignment> = map.assignments().collect();
     let is_live = |source: &Source| view.state.live_log(source.log).is_some();
-    let moving = assignments
-        .iter()
-        .filter(|it| it.sources.iter().any(is_live));
+    let is_lent = |source: &Source| recoveries.get(source.log).is_some_and(|it| it.is_lent);
+    let moving =
+        (assignments.iter()).filter(|it| it.sources.iter().any(|it| is_live(it) || is_lent(it)));
     let incomplete = recoveries.running().filter_map(|recovery| {
         let log = recovery.incomplete(view, turn)?;
         let loss = recovery.estimate_loss(&log, inputs.membership.timeline(log.log));
         Some(IncompleteLog { loss, ..log })
     });
-    let running = || recoveries.running().map(Recovery::report);
+    let running = || recoveries.reports();
     Status {
         history: inputs.event_log.with(running()),
         slots_moving: moving.map(|assignment| assignment.slots.count()).sum(),

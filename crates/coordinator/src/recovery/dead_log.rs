@@ -32,6 +32,8 @@ use std::time::Duration;
 const SHORT_SEGMENTS_PER_TURN: usize = 256;
 
 pub struct Recovery {
+    /// Its master lent all of its slots and stopped, and no heir has needed it. To operators, that is a move.
+    pub is_lent: bool,
     log: LogId,
     declared: Time,
     phase: Phase,
@@ -66,8 +68,15 @@ impl Recovery {
             view.state.live_log(log).is_none() && record.has_min_open_segment(),
             "a log is sealed only after its death and its min open segment are recorded"
         );
-        let node = view.state.map.members[&record.node].profile.name.clone();
+        let (map, member) = (&view.state.map, &view.state.map.members[&record.node]);
+        let node = member.profile.name.clone();
+        let load_time = if member.log == log {
+            member.lends_for()
+        } else {
+            member.load_time
+        };
         Recovery {
+            is_lent: load_time.is_some() && map.assignments().all(|it| it.log != log),
             log,
             declared: turn.now,
             replica_map: ReplicaMap::new(log, turn.now),
@@ -264,6 +273,10 @@ impl Recovery {
         view: View,
         turn: &mut Turn,
     ) {
+        if self.is_lent && report.progress != scatterback_protocol::takeover::Progress::Replayed {
+            let mut assignments = view.state.map.assignments();
+            self.is_lent = assignments.all(|it| it.id != report.assignment || it.is_return());
+        }
         self.report.note_harm(&report.removed, &report.withheld);
         let located = self.phase.located();
         let (checksum, expects_gap) = (located.map(|it| it.checksum), self.loss.expects_gap());

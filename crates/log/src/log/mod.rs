@@ -4,6 +4,7 @@ mod commits;
 
 pub use commits::RunningCommit;
 
+pub mod image;
 mod rollback;
 mod size;
 
@@ -56,6 +57,8 @@ pub struct Log {
     pub reservations: Reservations,
     /// The log itself takes no notice of these.
     pub locks: crate::Locks,
+    config: Config,
+    is_winding_down: bool,
     store: Store,
     tail: Tail,
     /// See [`Log::forbid_writes`].
@@ -80,6 +83,8 @@ impl Log {
         Log {
             locks: Default::default(),
             reservations: Reservations::new(config.hash_seed),
+            config,
+            is_winding_down: false,
             store: Store::new(config),
             tail: Tail::default(),
             forbidden: Vec::new(),
@@ -786,7 +791,7 @@ impl Log {
         let Some(pressure) = pressure else {
             return self.compactor.has_job();
         };
-        if self.compactor.wants_victim(pressure, wall_ms) {
+        if !self.is_winding_down && self.compactor.wants_victim(pressure, wall_ms) {
             self.close_open_buffers(memory.slack_bytes() / 2);
             let pinned = self.sweeper.visiting();
             let victim = Candidates::new(self.store.buffers(), &self.tail, pinned, self.memory())
@@ -801,7 +806,7 @@ impl Log {
         let memory = self.memory();
         let room_to_grow = self.budget.room_to_grow(&memory);
         let backlog = (self.merger).backlog(&memory, &self.disk_log, room_to_grow, is_last_resort);
-        if self.merger.wants_victims(backlog, &self.disk_log, wall_ms) {
+        if !self.is_winding_down && self.merger.wants_victims(backlog, &self.disk_log, wall_ms) {
             let (buffers, pinned) = (self.store.buffers(), self.sweeper.visiting());
             let candidates = Candidates::new(buffers, &self.tail, pinned, self.memory());
             let victims = (self.merger).choose_victims(&candidates, backlog, &self.disk_log);

@@ -10,7 +10,10 @@ use super::damage::{self, Verify};
 use super::dead_tombstones::DeadTombstones;
 use super::region::{Region, prefetch};
 use scatterback_format::entry::{Encoded, Kind};
+use scatterback_probes::Mutant;
+use scatterback_protocol::image::{BufferImage, DAMAGED, require};
 use scatterback_protocol::{Seq, checksum};
+use std::io::{self, Read};
 use std::ops::Range;
 
 const PREFETCH_BYTES: usize = 1024;
@@ -77,6 +80,67 @@ impl Buffer {
             compactions: 0,
             summed: (0, 0),
         }
+    }
+
+    /// Describes a closed buffer, whose live entries are marked in `live`.
+    pub(super) fn image(&self, live: Vec<u8>) -> BufferImage {
+        assert!(self.stage == Stage::Closed && self.held.start == 0);
+        BufferImage {
+            id: self.id.0,
+            length: self.held.end,
+            disk_bytes: self.disk_bytes,
+            matches_disk: self.matches_disk,
+            highest_seq: self.highest_seq,
+            written_at: self.written_at,
+            compacted_at: self.compacted_at,
+            dead_keys: if Mutant::ImageLacksDeadKeys.is_on() {
+                Vec::new()
+            } else {
+                self.dead_keys.clone()
+            },
+            dead_tombstones: self.dead_tombstones.0.clone(),
+            live: live.into(),
+            live_entries: self.live_entries,
+        }
+    }
+
+    /// Reads and checks the bytes of the buffer that `part` describes. Also returns its live entries' offsets.
+    pub(super) fn restore(
+        part: &BufferImage,
+        image: &mut dyn Read,
+        is_live: impl Fn(usize) -> bool,
+    ) -> io::Result<(Buffer, Vec<usize>)> {
+        let mut region = Region::new(part.length);
+        image.read_exact(region.fresh(0..part.length))?;
+        let mut buffer = Buffer {
+            held: 0..part.length,
+            disk_bytes: part.disk_bytes,
+            matches_disk: part.matches_disk,
+            dead_tombstones: DeadTombstones(part.dead_tombstones.clone()),
+            highest_seq: part.highest_seq,
+            dead_keys: part.dead_keys.clone(),
+            compacted_at: part.compacted_at,
+            ..Buffer::new(BufferId(part.id), Stage::Closed, region, part.written_at)
+        };
+        let (mut offset, mut live) = (0, Vec::with_capacity(part.live_entries));
+        while offset < part.length {
+            let entry = Encoded::parse(&buffer.region[offset..])
+                .ok()
+                .filter(|it| it.is_sound());
+            let entry = entry.ok_or_else(|| io::Error::other(DAMAGED))?;
+            if is_live(offset) {
+                live.push(offset);
+                buffer.live_bytes += entry.len();
+                buffer.live_tombstones += usize::from(entry.kind() == Kind::Tombstone);
+                buffer.first_expiry_ms = buffer
+                    .first_expiry_ms
+                    .min(entry.expires_at_ms().unwrap_or(u64::MAX));
+            }
+            offset += entry.len();
+        }
+        buffer.live_entries = live.len();
+        require(buffer.live_entries == part.live_entries, DAMAGED)?;
+        Ok((buffer, live))
     }
 
     pub fn id(&self) -> BufferId {

@@ -21,7 +21,7 @@ impl SlotGroup {
 
 /// The memory that a replay would need for them, by [`SlotGroup`]. It is empty until there is one.
 #[derive(Default)]
-pub struct DeadTombstones(Vec<usize>);
+pub struct DeadTombstones(pub(super) Vec<usize>);
 
 impl DeadTombstones {
     pub fn bytes(&self, group: SlotGroup) -> usize {
@@ -38,6 +38,11 @@ impl DeadTombstones {
         self.0.resize(GROUPS + 1, 0);
         self.0[SlotGroup::ALL.0] += bytes;
         self.0[slot.index() % GROUPS] += bytes;
+    }
+
+    pub(super) fn add_all(&mut self, part: &DeadTombstones) {
+        self.0.resize(self.0.len().max(part.0.len()), 0);
+        (self.0.iter_mut().zip(&part.0)).for_each(|(total, bytes)| *total += bytes);
     }
 
     /// Takes away all that `part` has counted, which is left empty.

@@ -8,6 +8,7 @@ mod buffer;
 mod buffers;
 pub(crate) mod damage;
 mod dead_tombstones;
+mod image;
 mod index;
 mod page_pool;
 mod region;
@@ -104,6 +105,11 @@ impl Store {
     /// Forgets the slot at once. Its entries become garbage in [`Self::release_dropped`].
     pub fn unassign(&mut self, slot: Slot) {
         self.dropped.extend(self.index.unassign(slot));
+    }
+
+    /// Whether [`Self::release_dropped`] has work left.
+    pub fn has_dropped(&self) -> bool {
+        !self.dropped.is_empty()
     }
 
     /// Counts some entries of dropped slots as garbage, and returns whether there were any. No

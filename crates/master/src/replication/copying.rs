@@ -192,7 +192,7 @@ impl Copying {
             let purpose = segment.purpose();
             let start_at = match news {
                 _ if purpose != Purpose::Repair => now,
-                News::BackupDied => now + self.repair_delay,
+                News::BackupDied(load_time) => now + self.repair_delay + load_time,
                 News::BackupReturned => now + self.timing.returned_inventory(),
                 News::LacksCopies | News::LeftTheLog => now,
             };

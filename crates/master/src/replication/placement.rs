@@ -621,6 +621,7 @@ mod tests {
                 is_disk_failed: false,
                 trust: Default::default(),
                 is_drained: false,
+                load_time: None,
             };
             map.members.insert(member.id, member);
         }

@@ -9,13 +9,16 @@ use crate::Turn;
 use bytes::Bytes;
 use scatterback_log::{BufferId, Log, RevisionId};
 use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::ClusterId;
 use scatterback_protocol::copies::BackupId;
+use scatterback_protocol::image::{Deed, SegmentImage};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Fetch, Purpose, ToBackup};
 use scatterback_protocol::segment::{Digest, SegmentInfo};
 use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Seq};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 /// A buffer that has been cut into so many segments is written anew as one. Each ended head keeps a
 /// digest on three disks, and a line in every later digest (rule: garbage-is-bounded).
@@ -55,8 +58,8 @@ pub struct Segment {
 pub enum News {
     /// It is new, or has lost a replica for good.
     LacksCopies,
-    /// A backup of it has died, and may return with its disk.
-    BackupDied,
+    /// A backup of it has died, and may return with its disk. It has said that it needs so much longer than usual.
+    BackupDied(Duration),
     /// That backup is up again, perhaps without its disk.
     BackupReturned,
     LeftTheLog,
@@ -178,7 +181,7 @@ impl Segments {
         if self.all.values().filter(|it| it.buffer == buffer).count() >= SEGMENTS_PER_BUFFER_MAX {
             log.rewrite(buffer);
         }
-        self.lose_holders(info.id, News::BackupDied, |it| !it.backup.is_alive(map));
+        self.lose_dead_holders(info.id, map);
         self.lose_holders(info.id, News::LacksCopies, |it| {
             !it.backup.keeps_replicas(map)
         });
@@ -195,7 +198,7 @@ impl Segments {
             .iter()
             .filter(|(_, it)| it.holders.iter().any(is_gone));
         for id in touched.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.lose_holders(id, News::BackupDied, |it| !it.backup.is_alive(map));
+            self.lose_dead_holders(id, map);
             self.lose_holders(id, News::LacksCopies, is_gone);
         }
         self.note_returns(map);
@@ -330,6 +333,60 @@ impl Segments {
         holders
     }
 
+    /// The first part of the log's [image](scatterback_protocol::image).
+    pub fn deed(&self, cluster: ClusterId) -> Deed {
+        assert!(
+            self.staged.is_empty() && self.published.is_empty(),
+            "the log is at rest"
+        );
+        let image = |it: &Segment| SegmentImage {
+            info: it.info,
+            buffer: it.buffer.0,
+            start: it.start,
+            holders: Vec::from_iter(
+                it.holders()
+                    .iter()
+                    .map(|it| (it.node, it.incarnation, it.addr)),
+            ),
+        };
+        Deed {
+            version: scatterback_protocol::image::VERSION,
+            cluster,
+            log: self.log,
+            last_segment: self.last_id,
+            segments: self.all.values().map(image).collect(),
+        }
+    }
+
+    /// The result is good only for [`Self::inherit`].
+    pub fn of_deed(deed: &Deed) -> Segments {
+        let holder = |(node, incarnation, addr)| Holder {
+            backup: BackupId {
+                node,
+                incarnation,
+                addr,
+            },
+            since_stamp: 0,
+        };
+        let segment = |it: &SegmentImage| Segment {
+            info: it.info,
+            buffer: BufferId(it.buffer),
+            start: it.start,
+            kind: Kind::Published,
+            twin: None,
+            holders: it.holders.iter().copied().map(holder).collect(),
+        };
+        Segments {
+            all: deed
+                .segments
+                .iter()
+                .map(|it| (it.info.id, segment(it)))
+                .collect(),
+            last_id: deed.last_segment,
+            ..Segments::new(deed.log)
+        }
+    }
+
     pub fn has_ready_revision(&self, log: &Log) -> bool {
         self.staged.iter().any(|it| it.is_ready(&self.all, log))
     }
@@ -399,11 +456,18 @@ impl Segments {
         }
     }
 
+    fn lose_dead_holders(&mut self, id: SegmentId, map: &ClusterMap) {
+        let is_dead = |it: &Holder| !it.backup.is_alive(map);
+        let dead = self.all[&id].holders.iter().find(|it| is_dead(it));
+        let load_time = dead.and_then(|it| map.members.get(&it.backup.node)?.lends_for());
+        self.lose_holders(id, News::BackupDied(load_time.unwrap_or_default()), is_dead);
+    }
+
     fn lose_holders(&mut self, id: SegmentId, news: News, is_lost: impl Fn(&Holder) -> bool) {
         let segment = self.all.get_mut(&id).expect("it is in the log");
         let before = segment.holders.len();
         for lost in segment.holders.extract_if(.., |holder| is_lost(holder)) {
-            if news == News::BackupDied {
+            if matches!(news, News::BackupDied(_)) {
                 self.awaited.entry(lost.backup.node).or_default().insert(id);
             }
         }

@@ -110,6 +110,7 @@ mod tests {
             is_disk_low: false,
             is_disk_failed: false,
             is_drained: false,
+            load_time: None,
             trust: Default::default(),
         }));
         let (up, mut links) = (Vec::from_iter(&members), BTreeSet::new());

@@ -10,6 +10,7 @@ use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use scatterback_client::Options;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
+use scatterback_protocol::map::Duty;
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{Addr, COPIES, LogId};
 use scatterback_runtime::admin::Admin;
@@ -179,6 +180,70 @@ impl Cluster {
         }
     }
 
+    /// Stops a node or a coordinator cleanly, starts it with `program`, and waits until it has all its work back.
+    pub fn roll(&mut self, name: &str, program: &Path) -> anyhow::Result<()> {
+        let process = self.processes.iter().find(|it| it.name == name);
+        let process = process
+            .with_context(|| format!("there is no {name}"))?
+            .clone();
+        let log_in = |status: &Status| {
+            let node = status
+                .nodes
+                .iter()
+                .find(|it| it.member.profile.name == name);
+            node.map(|it| it.member.log)
+        };
+        let earlier = log_in(&self.await_whole(|_| true)?);
+        process::terminate(&process)?;
+        self.children
+            .remove(name)
+            .map(|mut it| it.wait())
+            .transpose()?;
+        let program = std::path::absolute(program)?.display().to_string();
+        self.restart_with(name, [&[program], &process.argv[1..]].concat())?;
+        let is_back = |status: &Status| match process.role {
+            Role::Node => log_in(status) != earlier,
+            _ => std::net::TcpStream::connect(process.peer_addr).is_ok(),
+        };
+        self.await_whole(is_back).map(drop)
+    }
+
+    /// Waits until every node is up, and every segment has its copies, for as long as that comes closer.
+    fn await_whole(&mut self, is_wanted: impl Fn(&Status) -> bool) -> anyhow::Result<Status> {
+        let (mut last, mut changed) = (Vec::new(), Instant::now());
+        loop {
+            if let Some(death) = self.unasked_death() {
+                bail!(death);
+            }
+            let status = self.status()?;
+            let nodes = status
+                .nodes
+                .iter()
+                .filter(|it| it.member.duty != Duty::Draining);
+            let lacking = nodes.map(|it| {
+                it.health
+                    .filter(|_| it.member.up)
+                    .map(|it| it.segments_short)
+            });
+            let lacking = Vec::from_iter(lacking);
+            if lacking.iter().all(|&it| it == Some(0))
+                && (status.slots_served, status.slots_moving) == (SLOT_COUNT, 0)
+                && status.recoveries.iter().all(|it| it.copied.is_some())
+                && is_wanted(&status)
+            {
+                return Ok(status);
+            } else if lacking != last {
+                (last, changed) = (lacking, Instant::now());
+            }
+            ensure!(
+                changed.elapsed() < START_TIMEOUT,
+                "the cluster is not whole: see `scatterback status --dir {}`",
+                self.dir.display()
+            );
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
     /// Waits until every slot is served and, given enough machines, every node takes writes.
     /// An error from `watch` ends the wait.
     pub fn wait_until_ready(
@@ -338,7 +403,8 @@ impl Cluster {
     }
 
     pub fn has_ended(&self) -> bool {
-        self.children.is_empty()
+        // `local restart` replaces the children by processes of its own.
+        self.children.is_empty() && !find_running(&self.processes).is_ok_and(|it| !it.is_empty())
     }
 
     /// Stops it cleanly. [`start`](Self::start) brings it back with its data.
@@ -346,7 +412,8 @@ impl Cluster {
         // Another process may have added nodes, and the folder may be gone.
         let processes =
             process::read_processes(&self.dir).unwrap_or_else(|_| self.processes.clone());
-        process::stop(&find_running(&with_proxy(&self.dir, processes))?)
+        process::stop(&find_running(&with_proxy(&self.dir, processes.clone()))?)?;
+        process::end_keepers(&processes)
     }
 
     /// Leaves it running.

@@ -28,6 +28,12 @@ pub enum Command {
         #[arg(long, default_value = "1")]
         nodes: NonZeroUsize,
     },
+    /// Restart the coordinators and then the nodes with this program, one at a time, while the cluster serves
+    Restart {
+        /// The cluster's folder
+        #[arg(long, default_value = DEFAULT_DIR)]
+        dir: PathBuf,
+    },
     /// Stop a cluster, and keep its data
     Down {
         /// The cluster's folder
@@ -131,6 +137,7 @@ impl Command {
         match self {
             Command::Up(up) => up.run(),
             Command::Add { dir, nodes } => add(&dir, nodes.get()),
+            Command::Restart { dir } => restart(&dir),
             Command::Down { dir } => down(&dir),
         }
     }
@@ -326,6 +333,26 @@ fn add(dir: &Path, count: usize) -> anyhow::Result<()> {
     monitoring::write_scrape_config(&cluster)?;
     cluster.detach();
     Ok(())
+}
+
+fn restart(dir: &Path) -> anyhow::Result<()> {
+    let (mut cluster, program) = (Cluster::attach(dir)?, std::env::current_exe()?);
+    let processes = cluster.processes().to_vec();
+    let with = |role| processes.iter().filter(move |it| it.role == role);
+    let mut in_order = with(super::Role::Coordinator).chain(with(super::Role::Node));
+    let rolled = in_order.try_for_each(|process| {
+        let began = Instant::now();
+        cluster.roll(&process.name, &program)?;
+        println!(
+            "{} has restarted, in {:.1?}.",
+            process.name,
+            began.elapsed()
+        );
+        Ok(())
+    });
+    // After an error too, or the processes that it has started would end with it.
+    cluster.detach();
+    rolled
 }
 
 fn down(dir: &Path) -> anyhow::Result<()> {

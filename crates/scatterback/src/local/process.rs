@@ -107,12 +107,23 @@ pub fn admin(dir: &Path, processes: &[Process]) -> anyhow::Result<Admin> {
 /// Goes by command lines and not by recorded pids: anyone may have restarted a process from its
 /// argv.
 pub fn find_running(processes: &[Process]) -> anyhow::Result<Vec<Running>> {
+    // A node's exit helper and its keeper have the same command line.
+    find(processes, |name| {
+        name != "exit_helper\n" && name != "keeper\n"
+    })
+}
+
+/// Ends the keepers that nodes have left behind by stopping singly.
+pub fn end_keepers(processes: &[Process]) -> anyhow::Result<()> {
+    stop(&find(processes, |name| name == "keeper\n")?)
+}
+
+fn find(processes: &[Process], is_wanted: fn(&str) -> bool) -> anyhow::Result<Vec<Running>> {
     let role_of = |pid: Pid| {
         let text = fs::read_to_string(format!("/proc/{}/cmdline", pid.as_raw_nonzero())).ok()?;
-        // A node's exit helper has the same command line, and ends with it.
         fs::read_to_string(format!("/proc/{}/comm", pid.as_raw_nonzero()))
             .ok()
-            .filter(|name| name != "exit_helper\n")?;
+            .filter(|name| is_wanted(name))?;
         let argv: Vec<&str> = text.split_terminator('\0').collect();
         processes
             .iter()
@@ -138,14 +149,15 @@ pub fn find_running(processes: &[Process]) -> anyhow::Result<Vec<Running>> {
 /// Stops whatever runs of the cluster in `dir`, and says how many processes that was.
 pub fn stop_in(dir: &Path) -> anyhow::Result<usize> {
     let running = find_running(&with_proxy(dir, read_processes(dir)?))?;
-    stop(&running).map(|()| running.len())
+    stop(&running)?;
+    end_keepers(&read_processes(dir)?).map(|()| running.len())
 }
 
 /// For a cluster whose data is of no further use.
 pub fn kill_in(dir: &Path) -> anyhow::Result<()> {
     let running = find_running(&with_proxy(dir, read_processes(dir)?))?;
     ensure!(
-        signal_and_wait(&Vec::from_iter(&running), Signal::KILL),
+        signal_and_wait(&Vec::from_iter(&running), Signal::KILL, STOP_TIMEOUT),
         "some processes do not end"
     );
     Ok(())
@@ -165,15 +177,23 @@ pub fn stop(running: &[Running]) -> anyhow::Result<()> {
             .iter()
             .filter(|process| process.role == role)
             .collect();
-        if !signal_and_wait(&group, signal) && !signal_and_wait(&group, Signal::KILL) {
+        let ends = |signal| signal_and_wait(&group, signal, STOP_TIMEOUT);
+        if !ends(signal) && !ends(Signal::KILL) {
             bail!("some processes do not end, even when killed");
         }
     }
     Ok(())
 }
 
+/// Stops one process cleanly, if it runs. A node gives up by itself if its slots find no taker.
+pub fn terminate(process: &Process) -> anyhow::Result<()> {
+    let running = find_running(std::slice::from_ref(process))?;
+    signal_and_wait(&Vec::from_iter(&running), Signal::TERM, Duration::MAX);
+    Ok(())
+}
+
 /// Returns whether all have ended.
-fn signal_and_wait(group: &[&Running], signal: Signal) -> bool {
+fn signal_and_wait(group: &[&Running], signal: Signal, patience: Duration) -> bool {
     for process in group {
         // A paused one must wake to stop. One that has ended needs no signal.
         for signal in [signal, Signal::CONT] {
@@ -193,7 +213,7 @@ fn signal_and_wait(group: &[&Running], signal: Signal) -> bool {
             Some(&interval),
         ) != Ok(1)
         {
-            if began.elapsed() > STOP_TIMEOUT {
+            if began.elapsed() > patience {
                 return false;
             }
         }

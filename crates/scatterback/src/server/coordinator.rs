@@ -118,7 +118,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             .spawn(move || survey_store(&surveyor, &inspector))?;
     }
     tracing::info!(name, peer_addr = %addr, "coordinator started");
-    Ok(driver.run()?)
+    Ok(driver.run().map(drop)?)
 }
 
 fn host_rack(text: &str) -> Result<(IpAddr, String), String> {

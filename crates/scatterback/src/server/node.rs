@@ -10,13 +10,13 @@ use scatterback_node::{Config, Node};
 use scatterback_probes::Stopwatch;
 use scatterback_protocol::exit::Watch;
 use scatterback_protocol::map::Profile;
-use scatterback_protocol::{Addr, Time, disk};
+use scatterback_protocol::{Addr, Time, Timing, disk};
 use scatterback_runtime::tls::Acceptor;
 use scatterback_runtime::{
-    DataDir, Driver, Inspector, Live, Notes, ReplicationThread, Spinning, allocator, clock,
+    DataDir, Driver, Inspector, Live, Notes, ReplicationThread, Spinning, allocator, clock, keeper,
 };
 use scatterback_workers::{self as workers, Limits, Pace};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::task::Wake;
 use std::time::Duration;
@@ -243,6 +243,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             ..Default::default()
         },
     });
+    inherit(&mut node, &flags.data_dir, common.timing());
     let has_replication_thread = match flags.replication_thread {
         Choice::Auto if flags.no_spin || flags.yield_cpu => false,
         Choice::Auto => std::thread::available_parallelism()
@@ -297,12 +298,36 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     } = profile;
     tracing::info!(name, machine, %peer_addr, %client_addr, has_replication_thread, "node started");
     Stopwatch::lend_clock(|| clock::now() - Time(0));
-    driver.run()?;
+    let bequest = driver.run()?.take_bequest();
+    if let Some(it) = bequest {
+        match keeper::leave(&flags.data_dir, it.lasts, |out| it.write_image(out)) {
+            Ok(()) => tracing::info!("a keeper holds this node's memory for its next process"),
+            Err(error) => {
+                tracing::warn!(%error, "this node's memory cannot be kept for its next process")
+            }
+        }
+    }
     // After a clean stop, the heads' own files prove all that the notes did.
     if has_notes {
         std::fs::remove_file(Notes::path_for(&flags.data_dir)?).ok();
     }
     Ok(())
+}
+
+/// Reads the memory that the node's last process has left, if any. Nothing depends on it but the time and the
+/// writes that it takes to get the slots back.
+fn inherit(node: &mut Node, data_dir: &Path, timing: Timing) {
+    let began = clock::now();
+    let Some(keeper) = keeper::call(data_dir, timing.leaving_busy()).transpose() else {
+        return;
+    };
+    tracing::info!("reading the memory of this node's last process");
+    match keeper.and_then(|mut image| node.read_image(&mut image)) {
+        Ok(()) => {
+            tracing::info!(took = ?(clock::now() - began), "has the memory of its last process")
+        }
+        Err(error) => tracing::warn!(%error, "starts without the memory of its last process"),
+    }
 }
 
 /// Returns once the node has them.

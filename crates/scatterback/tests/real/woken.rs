@@ -1,9 +1,9 @@
-//! A loaded master is paused until it has been declared dead, and the disks' bytes are counted.
+//! A loaded master is paused until it has been declared dead, or is restarted, and the disks' bytes are counted.
 
 use crate::fixture::Fixture;
-use crate::harness::eventually;
+use crate::harness::{PROGRAM, eventually};
 use redis::{Cmd, InfoDict};
-use scatterback::local::{Role, Settings};
+use scatterback::local::{Cluster, Role, Settings};
 
 const KEYS: usize = 2000;
 const VALUE_BYTES: usize = 8000;
@@ -26,6 +26,35 @@ fn await_owner(fixture: &Fixture, key: &str, is_wanted: impl Fn(&str) -> bool) -
 
 #[test]
 fn a_woken_master_gets_its_slots_back_without_new_copies() {
+    let pause = |it: &mut Cluster| it.pause("node-0").unwrap();
+    check_return(pause, |it| it.resume("node-0").unwrap());
+}
+
+#[test]
+fn so_does_the_next_process_of_a_node_that_was_stopped() {
+    let stop = |it: &mut Cluster| assert!(it.terminate("node-0").unwrap().success());
+    check_return(stop, |it| it.restart("node-0").unwrap());
+}
+
+#[test]
+fn a_local_cluster_is_rolled_under_traffic() {
+    let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
+    let slots = |it: &mut Fixture| {
+        Vec::from_iter(it.cluster.status().unwrap().nodes.iter().map(|it| it.slots))
+    };
+    let (before, traffic) = (slots(&mut fixture), fixture.traffic());
+    for name in [Role::Coordinator, Role::Node]
+        .map(|it| fixture.names(it))
+        .concat()
+    {
+        fixture.cluster.roll(&name, PROGRAM.as_ref()).unwrap();
+    }
+    traffic.check();
+    assert_eq!(slots(&mut fixture), before);
+    fixture.check_data();
+}
+
+fn check_return(go_away: fn(&mut Cluster), come_back: fn(&mut Cluster)) {
     let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
     let (tag, _) = fixture.key_on("node-0");
     let key = |number: usize| format!("{{{tag}}}:{number}");
@@ -37,12 +66,12 @@ fn a_woken_master_gets_its_slots_back_without_new_copies() {
     let lines = ["disk_bytes_read", "disk_bytes_written"];
     let before = lines.map(|line| disk_bytes(&fixture, line));
 
-    fixture.cluster.pause("node-0").unwrap();
+    go_away(&mut fixture.cluster);
     let heir = await_owner(&fixture, &tag, |it| it != "node-0");
     eventually("the heir takes a write", || {
         fixture.ask::<()>(&heir, &Cmd::del(key(0)))
     });
-    fixture.cluster.resume("node-0").unwrap();
+    come_back(&mut fixture.cluster);
     await_owner(&fixture, &tag, |it| it == "node-0");
     traffic.check();
     eventually("the dead log is retired", || {

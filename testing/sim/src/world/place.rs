@@ -44,6 +44,8 @@ pub struct Place {
     exit_secret: Option<ExitSecret>,
     /// What the last process left in the machine's memory.
     notes: Notes,
+    /// What its keeper holds, and until when.
+    pub image: Option<(Vec<u8>, Time)>,
 }
 
 impl Place {
@@ -68,6 +70,7 @@ impl Place {
             feature_levels: FeatureLevels::OF_THIS_BUILD,
             exit_secret: None,
             notes: Notes::default(),
+            image: None,
         }
     }
 
@@ -127,7 +130,15 @@ impl Place {
             },
             seed: cx.rng.u64(..),
         };
-        self.process = Some(Process::start(cx, self.id, Program::new(cx.setup, launch)));
+        let mut program = Program::new(cx.setup, launch);
+        let image = self.image.take().filter(|it| cx.now < it.1);
+        if let Some((node, (image, _))) = program.node().zip(image) {
+            match node.read_image(&mut &image[..]) {
+                Ok(()) => scatterback_probes::Mark::ImageRead.hit(),
+                Err(error) => tracing::info!("{} drops its image: {error}", self.name),
+            }
+        }
+        self.process = Some(Process::start(cx, self.id, program));
         self.running().notes = std::mem::take(&mut self.notes);
     }
 
@@ -165,7 +176,7 @@ impl Place {
     pub(super) fn lose_power(&mut self, cx: &mut Context, values: &mut Values, boot_id: u64) {
         self.end_process(cx, values);
         (self.has_power, self.boot_id) = (false, boot_id);
-        self.notes = Notes::default();
+        (self.notes, self.image) = (Notes::default(), None);
         self.disk.lose_power(cx.rng);
         cx.observer.lost_power[self.id] = cx.now;
         if cx.setup.durability == Durability::Memory && self.id < cx.setup.nodes {
@@ -315,6 +326,12 @@ impl Place {
         if !self.running().may_exit {
             Promise::Stability.fail(format!("{} exited unasked: {exit:?}", self.name));
         }
+        let node = self.running().node().filter(|_| exit.is_ok());
+        self.image = node.and_then(|it| it.take_bequest()).map(|bequest| {
+            let (mut image, until) = (Vec::new(), cx.now + bequest.lasts);
+            bequest.write_image(&mut image).expect("a Vec takes it");
+            (image, until)
+        });
         Some(exit)
     }
 

@@ -39,6 +39,7 @@ mod pulses;
 mod races;
 mod racks;
 mod ranges;
+mod restarts;
 mod room;
 mod saturated;
 mod second_ends;

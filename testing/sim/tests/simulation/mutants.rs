@@ -134,6 +134,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         WokenKeepsUnsaved => woken::writes_lie_beyond_the_end,
         WokenSkipsTheEnd => woken::unsaved_writes_lie_before_the_end,
         WokenHasNoDoubts => woken::cleaner_takes_what_unsaved_writes_replaced,
+        ImageLacksDeadKeys => crate::restarts::key_was_deleted_before_a_restart,
         HeirKeepsItsWrites => woken::heir_changes_every_kind_of_key,
         DropSourcesUnlinked => woken::master_dies_while_its_segments_are_not_linked,
         ReturnDespiteGap => woken::master_wakes_after_a_loss_was_accepted,

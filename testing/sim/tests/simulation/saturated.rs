@@ -5,7 +5,7 @@ use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use scatterback_protocol::COPIES;
 use scatterback_protocol::admin::Figures;
 use scatterback_protocol::map::Assignment;
-use scatterback_protocol::message::{Message, ToNode};
+use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_sim::clients::{Command, Habits, KeyKind, Request};
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Setup, World};
@@ -25,7 +25,7 @@ fn a_move_does_not_queue_behind_the_cleaners() {
         );
         let log = world.observer.log_of(0);
         let began = world.now;
-        world.stop(0);
+        stop_without_lending(world, 0);
         assert!(world.run_until(SECOND * 60, |world| !world.is_running(0)));
         assert!(
             world
@@ -139,4 +139,24 @@ fn healths(world: &mut World) -> Vec<Figures> {
         .iter()
         .filter_map(|node| node.health)
         .collect()
+}
+
+/// Its slots get new copies before it exits, as below feature level 7.
+fn stop_without_lending(world: &mut World, node: usize) {
+    use Message::Coordinator;
+    use ToCoordinator::Leave;
+    world.obstruct(Fate::Lost, FOREVER, |it| {
+        matches!(
+            it.message,
+            Coordinator(Leave {
+                load_time: Some(_),
+                ..
+            })
+        )
+    });
+    world.stop(node);
+    let mut request = world.await_sent(|it| matches!(it.message, Coordinator(Leave { .. })));
+    let (log, load_time) = (world.observer.log_of(node).expect("it has one"), None);
+    request.message = Leave { log, load_time }.into();
+    world.transmit(Box::new(request));
 }

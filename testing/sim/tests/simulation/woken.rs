@@ -38,7 +38,7 @@ tests!(
 );
 
 /// Every master has many slots and segments, and nothing is scrubbed.
-fn well_filled(seed: u64) -> Setup {
+pub fn well_filled(seed: u64) -> Setup {
     Setup {
         scrub_timeouts: 100_000,
         rebalance: seed % 2 == 1,
@@ -59,7 +59,7 @@ fn put_to_sleep(world: &mut World, subject: Subject) -> Id {
     heir
 }
 
-fn has_returned(world: &World, subject: Subject) -> bool {
+pub fn has_returned(world: &World, subject: Subject) -> bool {
     let slot = world.workload.keys[subject.key].slot;
     (world.observer.map.assignment_of(slot)).is_some_and(|it| it.is_return())
 }
@@ -70,7 +70,7 @@ fn wake(world: &mut World, subject: Subject) {
     world.run_for(SECOND / 1000);
 }
 
-fn await_no_sources(world: &mut World) {
+pub fn await_no_sources(world: &mut World) {
     let is_done =
         |world: &World| (world.observer.map.assignments()).all(|it| it.sources.is_empty());
     assert!(world.run_until(SECOND * 10, is_done));
