@@ -166,7 +166,7 @@ impl Command {
         match self.is_script() {
             true if self.is_script_without_keys() => None,
             true => self.each_word().nth(3).map(Slot::of),
-            false => Some(self.slot).filter(|_| self.writes),
+            false => Some(self.slot).filter(|_| self.writes && !self.is_across()),
         }
     }
 

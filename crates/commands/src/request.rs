@@ -363,7 +363,11 @@ impl<'a> Request<'a> {
         if self.admit(slot)?.is_some() && !Mutant::ScanDuringReplay.is_on() {
             return Err(self.unless_blocked(Stop::Held(slot, Cause::NotReady)));
         }
-        if (self.shared.trades).has_doubt(slot, self.session.began.unwrap_or(self.clock.now)) {
+        if (self.shared.trades).has_doubt(
+            self.host.log(),
+            slot,
+            self.session.began.unwrap_or(self.clock.now),
+        ) {
             return Err(self.unless_blocked(Stop::Held(slot, Cause::Locked)));
         }
         self.show_whole_log(slot)

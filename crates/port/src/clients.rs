@@ -89,6 +89,8 @@ pub struct ClientStats {
     pub job_bytes: usize,
     /// What has become of all long requests.
     pub job_counts: jobs::Counts,
+    /// The same for requests across slots.
+    pub trade_counts: trades::Counts,
 }
 
 impl Clients {
@@ -261,6 +263,7 @@ impl Clients {
             jobs: self.shared.jobs.count(),
             job_bytes: self.shared.jobs.bytes(),
             job_counts: self.shared.jobs.counts,
+            trade_counts: self.shared.trades.counts,
             buffer_bytes,
         }
     }

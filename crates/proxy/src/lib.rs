@@ -44,6 +44,7 @@ pub use stats::{Counter, Counters, Stats};
 
 use clients::Clients;
 use cluster::Cluster;
+use commands::glance::Glances;
 use commands::info::Sums;
 use commands::pubsub::Hub;
 use commands::queues::Lines;
@@ -99,6 +100,7 @@ pub struct Proxy {
     informants: Informants,
     clients: Rc<Clients>,
     hub: Rc<Hub>,
+    glances: Glances,
     lines: Lines,
     scripts: Scripts,
     sums: Sums,
@@ -119,6 +121,7 @@ impl Proxy {
             informants: Informants::default(),
             clients,
             hub: Hub::new(cluster.clone()),
+            glances: Glances::default(),
             lines: Lines::default(),
             scripts: Scripts::default(),
             sums: Sums::default(),

@@ -55,6 +55,8 @@ pub struct Terms {
 pub struct Progress {
     pub parties: BTreeMap<Slot, Party>,
     pub awaited: BTreeSet<Slot>,
+    /// Those that are sent writes.
+    pub written: BTreeSet<Slot>,
     /// One slot of each master that has lent.
     lenders: BTreeMap<LogId, Slot>,
     pub borrowed: Option<Arc<Borrowed>>,

@@ -4,7 +4,7 @@
 use super::attempt::{Attempt, Progress, Terms};
 use super::order::Order;
 use super::run::{Finding, Ran, Run};
-use super::settling::verdict_key;
+use super::settling::{tell_verdict, verdict_key};
 use super::{BATCH_BYTES, PATIENCE, TIME_FOR_EACH, lender, own_log};
 use crate::arguments::{Args, Keyword};
 use crate::families::transactions;
@@ -28,7 +28,9 @@ const NEW_IDS: u32 = 64;
 
 pub fn across(request: &mut Request) -> Outcome {
     check_level(request)?;
-    if let [_, _, word, key] = *request.args
+    if Keyword::new(request.args[2]).as_str() == "glance" {
+        return super::glance::run(request);
+    } else if let [_, _, word, key] = *request.args
         && Keyword::new(word).as_str() == "watch"
     {
         let slot = Some(Slot::of(key));
@@ -53,7 +55,9 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
         .and_then(|it| trades.attempts.0.remove(it))
     {
         Some(attempt) if attempt.request == session.requests => attempt,
-        _ if session.is_shared => return Err(refused(ALONE)),
+        _ if session.is_shared && id.is_none_or(|it| !it.is_settling) => {
+            return Err(refused(ALONE));
+        }
         left_over => {
             left_over.inspect(|it| it.abort(&mut trades.outbox));
             Attempt::first(request, &Order::parse(args, session.role)?)
@@ -260,6 +264,7 @@ impl Attempt {
         (progress.result, progress.borrowed) = (Some((ran, writes)), None);
         progress.bytes = shares.values().flatten().map(WriteList::bytes).sum();
         for (slot, parts) in shares {
+            progress.written.insert(slot);
             progress.parties.entry(slot).or_default().unsent = parts;
         }
         for slot in voters {
@@ -315,6 +320,8 @@ impl Attempt {
             trades.loans.end(trade, home, log);
             trades.note_freed(home);
             trades.counts.finished += 1;
+            let written = std::mem::take(&mut progress.written);
+            tell_verdict(trade, written, now, request.host, trades);
             // The verdict now speaks for it.
             progress.parties.clear();
         }

@@ -192,8 +192,10 @@ pub fn lend(
     is_late((trade, slot), claim, |_| false, now, host, shared);
     let (log, loans) = (host.log(), &mut shared.trades.loans);
     rivals.into_iter().for_each(|it| loans.end(it, slot, log));
-    // The trade comes after these writes, so no read may come before them any more.
-    if visible().any(|it| log.is_unsaved(slot, it.key) || log.is_intent(slot, it.key)) {
+    // The trade comes after the unsaved requests that have written these keys, or if it writes, that have read
+    // them. So no read may come before those any more.
+    if may_write || visible().any(|it| log.is_unsaved(slot, it.key) || log.is_intent(slot, it.key))
+    {
         log.note_expiry_seen(0);
     }
     let (until, loans) = loans.0.entry(trade).or_default();

@@ -19,8 +19,10 @@
 //! | `run` | step 2, which is a job if it takes long |
 //! | `lender` | the participant's side of steps 1 and 3 |
 //! | `settling` | step 5 on both sides, which any later owner carries on |
+//! | `glance` | reads across slots that need no trade |
 
 mod attempt;
+mod glance;
 mod home;
 mod lender;
 mod order;
@@ -35,6 +37,7 @@ use crate::host::{Access, Host};
 use crate::outcome::Stop;
 use crate::pubsub::Peers;
 use crate::shared::Shared;
+use scatterback_log::Log;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::message::ToNode;
 use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
@@ -62,6 +65,7 @@ pub struct Trades {
     loans: lender::Loans,
     doubts: settling::Doubts,
     inbox: Vec<Heard>,
+    /// In the order of the log.
     gated: Vec<Gated>,
     /// Each is for the owner of its destination, which may be this node.
     pub outbox: Vec<TradeMessage>,
@@ -84,6 +88,8 @@ pub struct Counts {
     pub finished: u64,
     /// How often one has had to begin again.
     pub repeated: u64,
+    /// How many of its promises wait for an outcome.
+    pub promises: usize,
 }
 
 struct Heard {
@@ -153,8 +159,8 @@ impl Trades {
     }
 
     /// Whether the slot has a promise from before that time. Its trade may have been answered by then.
-    pub(crate) fn has_doubt(&self, slot: Slot, before: Time) -> bool {
-        self.doubts.has_any(slot, before)
+    pub(crate) fn has_doubt(&self, log: &Log, slot: Slot, before: Time) -> bool {
+        self.doubts.has_any(log, slot, before)
     }
 
     fn send_when_safe(&mut self, message: TradeMessage, has_written: bool, host: &mut dyn Host) {
@@ -163,6 +169,9 @@ impl Trades {
         } else {
             host.next_ticket()
         };
+        if host.confirmed_at() < ticket {
+            host.ask_confirmation(ticket);
+        }
         let (log, shown) = (own_log(host), host.log().last_seq());
         self.gated.push(Gated {
             message,
@@ -234,15 +243,27 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
     (trades.inbox, trades.has_freed) = (inbox, false);
     (trades.attempts).poll(now, is_map_new, &mut trades.outbox, &mut trades.woken);
     trades.doubts.poll(now, host, &mut trades.outbox);
-    trades.gated.retain(|it| it.log == own_log(host));
+    trades.counts.promises = trades.doubts.promises.len();
+    let own = own_log(host);
+    trades
+        .gated
+        .drain(..trades.gated.partition_point(|it| it.log != own));
+    let saved = trades
+        .gated
+        .partition_point(|it| host.log().is_saved(it.shown));
     let is_safe = |it: &mut Gated| {
         let is_confirmed = host.confirmed_at() >= it.ticket;
         if !is_confirmed {
             host.ask_confirmation(it.ticket);
         }
-        is_confirmed && host.log().is_saved(it.shown)
+        is_confirmed
     };
-    (trades.outbox).extend(trades.gated.extract_if(.., is_safe).map(|it| it.message));
+    (trades.outbox).extend(
+        trades
+            .gated
+            .extract_if(..saved, is_safe)
+            .map(|it| it.message),
+    );
     let has_more = !std::mem::take(&mut trades.yielded).is_empty() || count >= MESSAGES_A_TURN;
     if has_more { now } else { now + POLL }
 }

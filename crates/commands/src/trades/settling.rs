@@ -1,7 +1,7 @@
 //! Brings a trade's outcome to its participants. All of it goes by what is in the log, so whoever owns a slot
 //! carries on with its promises and verdicts.
 
-use super::{PATIENCE, TIME_FOR_EACH, Trades};
+use super::{PATIENCE, POLL, TIME_FOR_EACH, Trades};
 use crate::commit::{announce, settled};
 use crate::host::{Access, Host, Writes};
 use crate::shared::Shared;
@@ -16,9 +16,11 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Default)]
 pub struct Doubts {
     /// By their slots and commits: since when each is known to be there, and when to ask about it.
-    promises: BTreeMap<(Slot, u64), (Time, Time)>,
+    pub promises: BTreeMap<(Slot, u64), (Time, Time)>,
     /// By their keys: the participants that have yet to save it, and when to tell them.
     verdicts: BTreeMap<Vec<u8>, (BTreeSet<Slot>, Time)>,
+    /// A pass over them all is too dear for every turn.
+    next_pass: Time,
 }
 
 /// The value of a verdict is the list of the slots that have promised.
@@ -38,10 +40,15 @@ impl Doubts {
     /// A home may have been replaced, and its heir can say at once what has become of its trades.
     pub fn ask_anew(&mut self) {
         self.promises.values_mut().for_each(|it| it.1 = Time(0));
+        self.next_pass = Time(0);
     }
 
-    pub fn has_any(&self, slot: Slot, before: Time) -> bool {
-        (self.promises.range((slot, 0)..=(slot, u64::MAX))).any(|(_, &(since, _))| since <= before)
+    pub fn has_any(&self, log: &Log, slot: Slot, before: Time) -> bool {
+        let mut promises = log.promises(SlotRange {
+            first: slot,
+            last: slot,
+        });
+        promises.any(|it| self.promises.get(&it).is_none_or(|it| it.0 <= before))
     }
 
     pub fn note_done(&mut self, message: &TradeMessage) {
@@ -52,6 +59,10 @@ impl Doubts {
     }
 
     pub fn poll(&mut self, now: Time, host: &mut dyn Host, out: &mut Vec<TradeMessage>) {
+        if now < self.next_pass {
+            return;
+        }
+        self.next_pass = now + POLL + TIME_FOR_EACH * self.promises.len() as u32 / 16;
         let is_served = |host: &dyn Host, slot| {
             matches!(host.access(slot), Access::Open | Access::Restoring { .. })
         };
@@ -107,6 +118,31 @@ pub fn follow_losses(host: &mut dyn Host) {
     if let Some(map) = host.map().filter(|it| it.losses.count() != known) {
         let losses = map.losses.clone();
         host.log().set_losses(losses);
+    }
+}
+
+/// The home has just appended the verdict for these participants.
+pub fn tell_verdict(
+    trade: TradeId,
+    slots: BTreeSet<Slot>,
+    now: Time,
+    host: &mut dyn Host,
+    trades: &mut Trades,
+) {
+    for &slot in &slots {
+        let commit = TradeMessage {
+            trade,
+            slot,
+            step: TradeStep::Commit,
+        };
+        match Mutant::TellCommitBeforeSaved.is_on() {
+            true => trades.outbox.push(commit),
+            false => trades.send_when_safe(commit, true, host),
+        }
+    }
+    if !slots.is_empty() && !Mutant::ForgetVerdictEarly.is_on() {
+        let again_at = now + PATIENCE + TIME_FOR_EACH * slots.len() as u32;
+        (trades.doubts.verdicts).insert(verdict_key(trade), (slots, again_at));
     }
 }
 

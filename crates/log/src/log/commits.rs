@@ -127,6 +127,21 @@ impl Log {
                 .is_some_and(|it| it.kind == Kind::Intent)
     }
 
+    /// A number that is not below that of the key's last change.
+    pub fn last_change(&self, slot: Slot, key: &[u8]) -> Seq {
+        match self.store.get(slot, key) {
+            None => self.store.newest_removed,
+            // It changes with its decision.
+            Some(it) if it.kind() == Kind::Intent => self.last_seq(),
+            Some(it) => it.seq(),
+        }
+    }
+
+    /// The highest number that [is saved](Self::is_saved), and that no later entry can get.
+    pub fn saved_up_to(&self) -> Seq {
+        (self.tail.unsaved().first_seq()).map_or(self.last_seq(), |it| Seq(it.0 - 1))
+    }
+
     /// As [`Self::get`], but gives the version of an intent that counts. All of the slot must be in
     /// memory.
     pub fn get_current(&self, slot: Slot, key: &[u8]) -> Option<Entry<'_>> {

@@ -27,7 +27,7 @@ use crate::turn::Turn;
 use damage::Verify;
 use region::prefetch;
 use scatterback_format::entry::{Encoded, Entry, Kind, Write};
-use scatterback_protocol::{AssignmentId, Slot};
+use scatterback_protocol::{AssignmentId, Seq, Slot};
 use std::ops::Range;
 use table::Table;
 
@@ -39,6 +39,8 @@ pub(crate) struct Store {
     index: Index,
     /// The index tables of dropped slots. Their entries still count as live in their buffers.
     dropped: Vec<Table>,
+    /// No entry that was removed from the index had a higher number.
+    pub newest_removed: Seq,
 }
 
 /// Is told of each entry that is about to become the newest of its key.
@@ -62,6 +64,7 @@ impl Store {
             index: Index::new(config.hash_seed, buffers.location_bits()),
             buffers,
             dropped: Vec::new(),
+            newest_removed: Seq(0),
         }
     }
 

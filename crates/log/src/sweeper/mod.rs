@@ -233,6 +233,7 @@ impl Sweeper {
             Verdict::Needed => sweep.needed_bytes += Tally::of(entry).tombstone_memory_bytes(),
             Verdict::Drop => {
                 Mark::TombstoneDropped.hit();
+                store.newest_removed = store.newest_removed.max(entry.seq());
                 store.remove(lookup.hash, found);
                 self.credit.earn_for_sign();
             }

@@ -47,6 +47,10 @@ impl Unsaved {
         first.is_none_or(|run| seq < run.first_seq)
     }
 
+    pub fn first_seq(&self) -> Option<Seq> {
+        Some(self.taken.front().or(self.waiting.front())?.first_seq)
+    }
+
     pub fn contains(&self, buffers: &Buffers, location: Location) -> bool {
         let (buffer, offset) = buffers.unpack(location);
         let mut runs = self.taken.iter().chain(&self.waiting);

@@ -6,10 +6,12 @@ use crate::torn::check;
 use fastrand::Rng;
 use scatterback_format::entry::Encoded;
 use scatterback_log::{Kind, entries};
+use scatterback_log::{Write, WriteList};
 use scatterback_probes::Mutant;
 use scatterback_protocol::late::Stamp;
 use scatterback_protocol::machine::{ClientId, ClientPort};
-use scatterback_protocol::{Slot, SlotRange};
+use scatterback_protocol::trade::{Borrow, Claim, TradeId, TradeMessage, TradeStep};
+use scatterback_protocol::{LogId, Slot, SlotRange};
 use std::time::Duration;
 
 /// `K` is a key of the type, `V` an item, and `V+` and `P+` many items or pairs of a number and an item.
@@ -234,7 +236,77 @@ fn a_trade_may_be_far_larger_than_a_segment_or_a_turn() {
     );
     assert_eq!(ask(rig, 0, "ACROSS 0 CALL RENAME d e"), "+OK");
     assert!(rig.ask("GET e").ends_with(&long));
-    let keys = String::from_iter((0..6000).map(|it| format!(" k{it}")));
+    let keys = String::from_iter((0..40_000).map(|it| format!(" k{it}")));
     assert_eq!(ask(rig, 0, &format!("ACROSS 0 CALL MSET{keys}")), "+OK");
-    assert_eq!(ask(rig, 0, &format!("ACROSS 0 CALL DEL{keys}")), ":3000");
+    assert_eq!(ask(rig, 0, &format!("ACROSS 0 CALL DEL{keys}")), ":20000");
+}
+
+#[test]
+fn a_glance_shows_every_change_of_its_keys_and_their_expiry() {
+    let rig = &mut Rig::new();
+    let glance = |rig: &mut Rig| {
+        let reply = rig.ask("ACROSS 0 GLANCE MGET a b");
+        let mut numbers = reply.rsplit(" :").map(|it| it.parse::<u64>().unwrap());
+        (numbers.next().unwrap(), numbers.next().unwrap())
+    };
+    for (change, shows) in [
+        ("SET a 1", true),
+        ("SET c 1", false),
+        ("ACROSS 0 CALL MSET b 1 c 2", true),
+        ("DEL a", true),
+        ("PEXPIRE b 15000", true),
+        ("PING", true),
+        ("PING", false),
+    ] {
+        let (saved, _) = glance(rig);
+        rig.ask(change);
+        for _ in 0..2000 {
+            rig.host.log.maintain(rig.clock.wall_ms, true);
+            rig.wait_ms(5);
+            rig.save();
+        }
+        assert_eq!(glance(rig).1 > saved, shows, "{change}");
+    }
+}
+
+#[test]
+fn a_lent_key_is_free_as_soon_as_the_map_shows_that_its_home_has_been_replaced() {
+    let rig = &mut Rig::new();
+    let borrow = |round| TradeMessage {
+        trade: TradeId {
+            began_ms: 1,
+            log: LogId(99),
+            number: 1,
+            home: Slot::at(0),
+            losses: 0,
+        },
+        slot: Slot::of(b"a"),
+        step: TradeStep::Borrow(Borrow {
+            round,
+            keys: WriteList::from_iter([Write::tombstone(b"a")])
+                .into_bytes()
+                .into(),
+            may_write: true,
+            needs_strings: true,
+            new_ids: 0,
+            life_ms: 1000,
+            claim: Claim {
+                writer: 1,
+                overdue_ns: None,
+                age_ns: 0,
+                is_repeat: false,
+            },
+        }),
+    };
+    for round in [1, 2] {
+        rig.clients
+            .hear_of_trades(vec![borrow(round)], rig.clock.now);
+        rig.serve();
+    }
+    rig.send(0, "GET a");
+    rig.wait_ms(100);
+    assert_eq!([rig.read(0), ask(rig, 1, "INCR {a}2")], ["", ":1"]);
+    rig.host.map.as_mut().unwrap().version += 1;
+    rig.wait_ms(1);
+    assert_eq!(rig.read(0), "$-1");
 }

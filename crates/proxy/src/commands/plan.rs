@@ -26,6 +26,8 @@ pub struct Plan {
     commands: Vec<Command>,
     /// The client has sent just one command, and gets that one's reply.
     is_single: bool,
+    /// That only reads each of its keys by itself.
+    may_glance: bool,
     /// That of the first key. Without one, a script's first key decides where its receipt lies.
     home: Option<Slot>,
     /// What it may change in each slot that it names.
@@ -101,6 +103,7 @@ impl Plan {
     pub fn of(entry: &Entry, args: Args, has_effect: bool) -> Plan {
         let mut plan = Plan {
             is_single: true,
+            may_glance: entry.split.is_some() && !entry.writes,
             ..Plan::default()
         };
         plan.add(entry, args, has_effect);
@@ -268,6 +271,14 @@ impl Plan {
             } else if let Some(ask) = origin.client.filter(|_| self.home.is_some()) {
                 pipeline.host.output.await_earlier(ask.place).await;
             }
+        }
+        if self.may_glance
+            && !kind.writes()
+            && let Some(reply) = (proxy.glances)
+                .run(&self.commands[0], &pipeline.host, origin)
+                .await
+        {
+            return Ok(reply);
         }
         // The home checks the watch by its tokens, so even a watched transaction can be sent again.
         let tokens = match &watch {

@@ -134,3 +134,48 @@ fn the_messages_of_a_trade_come_in_order_and_after_its_writes() {
         assert!(!line.read(commands.split(';').count()).contains('-'));
     }
 }
+
+#[test]
+fn a_read_across_masters_shows_one_instant_although_its_keys_keep_changing() {
+    let (_fixture, proxy, spread) = start();
+    let (mut writer, mut reader) = (proxy.connect(), proxy.connect());
+    // The master of `@` has much to read before it comes to `@a`.
+    let filler = String::from_iter((0..2000).map(|it| format!("@{it} ")));
+    let read = spread(&format!("MGET {filler}@a %a"));
+    writer.ask(&spread("MSET @a 0 %a 0"));
+    let steps = ["INCR %a", "INCR @a", "MULTI;INCR @a;INCR %a;EXEC"].map(&spread);
+    let writing = std::thread::spawn(move || {
+        (steps.iter().cycle().take(900)).for_each(|it| drop(writer.ask(it)))
+    });
+    while !writing.is_finished() {
+        let reply = reader.ask(&read);
+        let mut counts = reply.rsplit(' ').map(|it| it.parse::<i64>().unwrap());
+        let lead = counts.next().unwrap() - counts.next().unwrap();
+        assert!(lead == 0 || lead == 1, "one key is {lead} ahead");
+    }
+}
+
+#[test]
+fn below_their_level_writes_across_slots_are_refused_with_the_step_and_reads_are_cut() {
+    let fixture = Fixture::start_with_fixed_slots(Settings {
+        feature_level_max: Some(6),
+        ..Settings::default()
+    });
+    let proxy = Proxy::start(&fixture, "--split-writes");
+    let mut line = proxy.connect();
+    for commands in [
+        "MSET a 1 b 2",
+        "RENAME a b",
+        "BRPOPLPUSH a b 1",
+        "MULTI;INCR a;INCR b;EXEC",
+        "WATCH a b",
+    ] {
+        let reply = line.ask(commands);
+        assert!(
+            reply.contains("-CROSSSLOT") && reply.contains("raise-feature-level"),
+            "{reply}"
+        );
+    }
+    let replies = line.ask("SET b 1;MGET a b c b;EXISTS a b;DEL a b");
+    assert_eq!(replies, "+OK *4 $-1 1 $-1 1 :1 :1");
+}
