@@ -34,6 +34,78 @@ pub struct Placement {
     pub spare_bytes: Option<u64>,
 }
 
+/// The free memory of some nodes, against what their failures need.
+pub struct Budget {
+    /// The largest of their grains, or 0 if no room is wanted.
+    pub grain_bytes: u64,
+    pub needed_bytes: f64,
+    /// The sum of [`Budget::usable`].
+    pub usable_bytes: f64,
+}
+
+impl Budget {
+    /// For any `absorb` of these nodes, or else any one of the `racks`, which list places in `nodes`.
+    pub fn of(nodes: &[Health], absorb: usize, racks: &[Vec<usize>]) -> Budget {
+        let capacity = |places: &[usize]| -> f64 {
+            places
+                .iter()
+                .map(|&it| nodes[it].capacity_bytes as f64)
+                .sum()
+        };
+        let mut fullest = Vec::from_iter(0..nodes.len());
+        fullest.sort_by_key(|&place| Reverse(nodes[place].live_bytes));
+        fullest.truncate(absorb);
+        let racks = losable(racks, nodes).map(|rack| capacity(rack));
+        let needed_bytes = racks.fold(capacity(&fullest), f64::max);
+        let grain = nodes.iter().map(grain_of).max();
+        let mut budget = Budget {
+            grain_bytes: grain.filter(|_| needed_bytes > 0.0).unwrap_or(0),
+            needed_bytes,
+            usable_bytes: 0.0,
+        };
+        budget.usable_bytes = nodes.iter().map(|it| budget.usable(it) as f64).sum();
+        budget
+    }
+
+    /// How much of others' slots is sure to fit on this node.
+    pub fn usable(&self, node: &Health) -> u64 {
+        node.free_bytes().saturating_sub(self.grain_bytes)
+    }
+}
+
+pub fn grain_of(node: &Health) -> u64 {
+    node.largest_slots[SLOTS_REPORTED - 1]
+}
+
+/// No limit could make room for the only rack.
+fn losable<'a>(racks: &'a [Vec<usize>], nodes: &[Health]) -> impl Iterator<Item = &'a Vec<usize>> {
+    racks.iter().filter(|rack| rack.len() < nodes.len())
+}
+
+/// The failures that a [`Budget`] is for.
+pub fn failures_to_absorb(nodes: &[Health], absorb: usize, racks: &[Vec<usize>]) -> Vec<Failure> {
+    let mut failures = worst_failures(nodes, absorb);
+    failures.extend(losable(racks, nodes).map(|rack| Failure::of(nodes, rack.iter())));
+    failures
+}
+
+/// By how many percent, up to 100, all slots could grow where they are before that budget, or some
+/// node's memory, is used up.
+pub fn growth_left(nodes: &[Health], absorb: usize, racks: &[Vec<usize>]) -> usize {
+    Vec::from_iter(101..=200).partition_point(|&percent| {
+        let grow = |bytes: u64| bytes.saturating_mul(percent) / 100;
+        let grown = Vec::from_iter(nodes.iter().map(|it| Health {
+            live_bytes: grow(it.live_bytes),
+            largest_slots: it.largest_slots.map(grow),
+            ..*it
+        }));
+        let budget = Budget::of(&grown, absorb, racks);
+        budget.usable_bytes >= budget.needed_bytes
+            && grown.iter().all(|it| it.live_bytes <= it.capacity_bytes)
+            && worst_failures(&grown, absorb).iter().all(Failure::fits)
+    })
+}
+
 /// The worst ways for `count` of these nodes to fail. The victims are those with the most data or
 /// with the largest slots, or else just one of those together with the nodes that have most room.
 pub fn worst_failures(nodes: &[Health], count: usize) -> Vec<Failure> {

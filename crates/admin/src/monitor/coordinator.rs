@@ -46,6 +46,7 @@ impl Snapshot for (Option<Status>, StoreStatus) {
         metrics.gauge("loss_odds", summary.loss_odds.chance, "The chance that a hundredth of the disks, or else three, hold all copies of a segment");
         metrics.gauge("live_bytes", summary.live_bytes, "Memory that live entries and indexes need");
         metrics.gauge("capacity_bytes", summary.capacity_bytes, "The most memory that may be live");
+        metrics.gauge("growth_left_ratio", summary.growth_left as f64 / 100.0, "By how much the data can grow before writes get -OOM, up to 1");
         metrics.gauge("failures_absorbed", summary.failures_absorbed, "Fullest nodes that the others have room for");
         metrics.gauge("failures_to_absorb", status.absorb, "The coordinator's --absorb");
         if let Some(racks) = &summary.racks {

@@ -20,6 +20,8 @@ const LOGS_SHOWN_MAX: usize = 3;
 const RECOVERIES_SHOWN_MAX: usize = 5;
 const NAMES_SHOWN_MAX: usize = 6;
 const RANKS_SHOWN_MAX: usize = 3;
+/// In percent.
+const GROWTH_SHOWN_BELOW: usize = 25;
 const RECOVERY_LEGEND: &str = "Times count from the declared death. Any key answers from ANSWERING; all are in memory at REPLAYED.";
 
 /// In the order in which they deserve a row.
@@ -222,6 +224,7 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
             }),
         ),
         ("Memory", Some(memory)),
+        ("Growth", growth_line(summary)),
         ("Racks", summary.racks.as_ref().map(racks)),
         ("Zones", summary.zones.as_ref().map(racks)),
         ("Clocks", clocks_line(status)),
@@ -263,6 +266,22 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         .filter_map(|(title, text)| Some(format!("{title:13}{}", text?)))
         .chain(render_store(&status.store))
         .collect()
+}
+
+/// None while there is plenty of room.
+fn growth_line(summary: &Summary) -> Option<String> {
+    let (left, full) = (
+        summary.growth_left,
+        summary.live_bytes as f64 / summary.capacity_bytes.max(1) as f64,
+    );
+    let limit = full * (100 + left) as f64;
+    match left {
+        _ if left >= GROWTH_SHOWN_BELOW || summary.live_bytes == 0 => None,
+        0 => Some("UNDER 1% more data fits, and then writes get -OOM: add nodes".into()),
+        _ => Some(format!(
+            "about {left}% more data fits; writes get -OOM when the memory is {limit:.0}% full"
+        )),
+    }
 }
 
 /// None while all wall clocks agree.
@@ -533,6 +552,18 @@ mod tests {
         assert!(status.is_drained_but_for_failed_disk(&status.nodes[2]));
         health(&mut status, 0).segments_short = 1;
         assert!(!status.is_drained_but_for_failed_disk(&status.nodes[2]));
+    }
+
+    #[test]
+    fn the_end_of_growth_is_foretold() {
+        let mut status = made_up(6);
+        let text = render(&status, false);
+        assert!(
+            text.contains("about 11% more data fits; writes get -OOM when the memory is 67%"),
+            "{text}"
+        );
+        status.absorb = 1;
+        assert!(!render(&status, false).contains("Growth"));
     }
 
     #[test]

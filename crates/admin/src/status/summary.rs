@@ -38,6 +38,8 @@ pub struct Summary<'a> {
     pub capacity_bytes: u64,
     /// How many nodes may fail at once with room on the others for each of their slots.
     pub failures_absorbed: usize,
+    /// By how many percent, up to 100, the data can grow before writes that add more are refused.
+    pub growth_left: usize,
     /// None if no node names a rack.
     pub racks: Option<Racks<'a>>,
     /// None if no rack is in a zone.
@@ -126,6 +128,7 @@ impl Summary<'_> {
             live_bytes: sum(|it| it.live_bytes),
             capacity_bytes: sum(|it| it.capacity_bytes),
             failures_absorbed: room::failures_absorbed(&Vec::from_iter(heard.iter().map(room_of))),
+            growth_left: growth_left(&heard, status),
             racks: Racks::of(Domain::Rack, status, &heard),
             zones: Racks::of(Domain::Zone, status, &heard),
             next_recovery: forecast(&heard, status),
@@ -164,6 +167,26 @@ pub(super) fn room_of(&(node, figures): &Heard) -> Health {
         },
         ..Health::default()
     }
+}
+
+fn growth_left(heard: &[Heard], status: &Status) -> usize {
+    let staying = || {
+        heard
+            .iter()
+            .filter(|(node, _)| node.member.duty == Duty::Full)
+    };
+    let places = |domain| room::places_by(domain, staying().map(|it| &it.0.member.profile));
+    let absorbed = Domain::ALL
+        .into_iter()
+        .zip([status.racks.is_absorbed, status.racks.is_zone_absorbed]);
+    let racks = absorbed
+        .filter(|it| it.1)
+        .flat_map(|it| places(it.0).into_values());
+    room::growth_left(
+        &Vec::from_iter(staying().map(room_of)),
+        status.absorb,
+        &Vec::from_iter(racks),
+    )
 }
 
 /// Every other node reads its share of the segments, and replays its share of them meanwhile.

@@ -18,6 +18,9 @@ const CROWDED: f64 = 0.5;
 /// Requests are noisy, so a node must be this far above the mean, and by this many a second.
 const REQUEST_TOLERANCE: f64 = 0.25;
 const REQUEST_EXCESS_MIN: f64 = 200.0;
+/// Where a node has few slots, each is a large part of its requests. One is then kept in place for
+/// its requests only if it has this many times as many as its size explains.
+const HOT_FACTOR: f64 = 2.0;
 /// Scans and large hashes wait for a whole move, so it is kept short unless one slot is larger.
 pub const MOVE_BYTES_MAX: u64 = 32 << 20;
 pub const MOVES_PER_LEAVER_MAX: usize = 8;
@@ -37,6 +40,8 @@ pub struct NodeLoad {
     pub free_bytes: u64,
     /// The memory that its largest slot needs.
     pub largest_slot_bytes: u64,
+    /// All but its few largest slots need no more than this.
+    pub grain_bytes: u64,
     /// What it keeps free for other masters' largest slots (rule: room-for-failures).
     pub kept_bytes: u64,
     pub is_leaving: bool,
@@ -259,7 +264,9 @@ impl ClusterLoad {
             wanted: (wanted as u64).min(MOVE_BYTES_MAX),
             most,
             room,
-            hot: self.hot_slot(),
+            hot: self
+                .hot_slot()
+                .max((donor.requests_of_a_slot() * HOT_FACTOR) as u32),
         }
     }
 
@@ -296,9 +303,19 @@ impl ClusterLoad {
 }
 
 impl NodeLoad {
-    /// The most that an ordinary move may bring it.
+    /// The most that an ordinary move may bring it: half of what is free, or else nearly all for one more
+    /// slot like its own. Among 1,000 nodes, few have room for two.
     pub fn room(&self) -> u64 {
-        self.free_bytes / 2
+        let kept = self
+            .kept_bytes
+            .saturating_add((self.weight * MEMORY_TOLERANCE / 2.0) as u64);
+        let slot = self.grain_bytes.saturating_add(self.grain_bytes / 8);
+        (self.free_bytes / 2).max(slot.min(self.free_bytes.saturating_sub(kept)))
+    }
+
+    /// What one of its ordinary slots would get, if requests followed the data.
+    fn requests_of_a_slot(&self) -> f64 {
+        self.requests * self.grain_bytes as f64 / self.weight.max(1.0)
     }
 
     /// The most weight that may fail back to it. Others' displaced slots will leave it later.

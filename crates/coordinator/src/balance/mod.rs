@@ -35,7 +35,7 @@ use crate::store::{State, Store};
 use crate::view::View;
 use failback::EarlyFailback;
 use freshness::Freshness;
-use load::{ClusterLoad, MOVE_BYTES_MAX, MOVES_PER_LEAVER_MAX, NodeLoad, Reason};
+use load::{ClusterLoad, MOVES_PER_LEAVER_MAX, NodeLoad, Reason};
 use preferred_owners::PreferredOwners;
 use returns::Returns;
 use scatterback_probes::Mark;
@@ -45,8 +45,9 @@ use scatterback_protocol::{AssignmentId, LogId, NodeId, Penalties, SlotRange};
 use selection::{Holdings, Quota};
 use std::collections::BTreeSet;
 
-/// Balancing starts no move while this many are under way.
-const MOVES_MAX: usize = 16;
+/// So many donors are asked at a time, and each is told of so many targets. That bounds the work of a
+/// turn. Nothing bounds the moves that are under way, since each pair of nodes brings its own disks.
+const ASKED_MAX: usize = 16;
 
 /// The other parts that the balancer reads.
 #[derive(Clone, Copy)]
@@ -101,13 +102,15 @@ impl Balancer {
         let rested = (cluster.nodes()).filter(|it| !self.resting.is_avoided(&it.node, turn.now));
         let mut donors: Vec<_> = rested.filter(|it| cluster.reason(it).is_some()).collect();
         donors.sort_by(|one, other| other.excess().total_cmp(&one.excess()));
+        // Where slots are large, hundreds of nodes may be above their share and have none to spare.
+        donors.sort_by_key(|it| !it.is_leaving && !cluster.is_too_busy(it));
         let targets = cluster
             .nodes()
             .filter(|it| it.can_take && it.excess() < 0.0);
-        donors.truncate(targets.count().clamp(1, MOVES_MAX));
+        donors.truncate(targets.count().clamp(1, ASKED_MAX));
         // All are told of the same targets, so there must be enough for the last that answers.
         let leavers = donors.iter().filter(|donor| donor.is_leaving).count();
-        let count = MOVES_MAX.max(leavers * MOVES_PER_LEAVER_MAX);
+        let count = ASKED_MAX.max(leavers * MOVES_PER_LEAVER_MAX);
         let members = &store.draft().map.members;
         let addr = |node: NodeId| members[&node].profile.peer_addr;
         for donor in donors {
@@ -322,7 +325,7 @@ impl Balancer {
         targets.sort_by(|one, other| one.requests.total_cmp(&other.requests));
         let (mut left, hot) = (donor.requests, cluster.hot_slot());
         let enough = cluster.mean_requests() + f64::from(hot);
-        for target in targets.into_iter().take(MOVES_MAX) {
+        for target in targets.into_iter().take(ASKED_MAX) {
             if left <= enough {
                 break;
             }
@@ -333,8 +336,7 @@ impl Balancer {
                 offer.loads,
                 target.node,
             );
-            let room = target.room().min(MOVE_BYTES_MAX);
-            let hottest = |most: f64| holdings.hottest(most as u32, hot / 2, room);
+            let hottest = |most: f64| holdings.hottest(most as u32, hot / 2, target.room());
             // The target is filled up to the mean. Failing that, it gets one slot that is busier
             // still, if that brings the two nodes closer.
             let half_way = (left - target.requests) / 2.0;
@@ -420,8 +422,8 @@ mod tests {
     fn limit_growth(detector: &mut Detector, store: &Store, driver: &mut Driver) {
         let view = View::new(store, detector);
         detector.set_reserve(Reserve::of_cluster(view, &BTreeMap::new(), &driver.config));
-        for node in 1..=5 {
-            detector.ping(NodeId(node), store.committed(), &mut driver.turn());
+        for &node in store.committed().map.members.keys() {
+            detector.ping(node, store.committed(), &mut driver.turn());
         }
     }
 
@@ -532,5 +534,73 @@ mod tests {
             moves.iter().map(|it| it.slots.count()).sum::<usize>()
         };
         assert_eq!([moved(600_000_000), moved(1_100_000_000)], [1, 0]);
+    }
+
+    /// Each node has 16 slots with data, whose bytes and requests `load` gives, and 1,000 MB of memory.
+    /// Returns the nodes that are taking slots after all have made an offer.
+    fn takers(nodes: u32, load: fn(u32) -> (u64, u32)) -> BTreeSet<NodeId> {
+        let (mut store, mut driver) = (testing::store(nodes), Driver::new());
+        let mut detector = driver.detector(&store, |node| Health {
+            live_bytes: load(node.0).0 * 16,
+            largest_slots: [load(node.0).0; 4],
+            requests_per_second: u64::from(load(node.0).1) * 16,
+            ..healthy(node)
+        });
+        limit_growth(&mut detector, &store, &mut driver);
+        let inputs = Inputs {
+            detector: &detector,
+            recoveries: &Recoveries::default(),
+            assigner: &Assigner::default(),
+        };
+        let (mut balancer, mut takers) = (Balancer::default(), BTreeSet::new());
+        let reached = &Vec::from_iter((1..=nodes.into()).map(LogId));
+        for &log in reached {
+            let (bytes, requests_per_second) = load(log.0 as u32);
+            let slots = movable_slots(&store.draft().map, log)[0].iter().take(16);
+            let loads = &Vec::from_iter(slots.map(|slot| SlotLoad {
+                slot,
+                bytes,
+                requests_per_second,
+            }));
+            balancer.consider(
+                Offer {
+                    log,
+                    loads,
+                    reached,
+                },
+                &mut store,
+                inputs,
+                &driver.turn(),
+            );
+            let owners = loads
+                .iter()
+                .filter_map(|it| store.draft().map.assignment_of(it.slot));
+            takers.extend(owners.filter(|it| it.log != log).map(|it| it.node));
+        }
+        takers
+    }
+
+    #[test]
+    fn a_busy_node_is_relieved_although_its_slots_are_large_and_the_others_nearly_full() {
+        let load = |node| (56_000_000, if node == 1 { 1000 } else { 0 });
+        assert_eq!(takers(6, load).len(), 5);
+    }
+
+    #[test]
+    fn all_new_nodes_take_slots_at_once() {
+        let load = |node| (if node <= 40 { 50_000_000 } else { 0 }, 0);
+        assert_eq!(takers(80, load).len(), 40);
+    }
+
+    #[test]
+    fn where_nodes_have_few_slots_an_ordinary_one_is_not_too_busy_to_move() {
+        let load = |node| {
+            if node < 20 {
+                (50_000_000, 1000)
+            } else {
+                (0, 0)
+            }
+        };
+        assert_eq!(takers(20, load), [NodeId(20)].into());
     }
 }

@@ -6,7 +6,8 @@
 //! same share of what it has free. Slots cannot be divided, which adds three things
 //! ([`scatterback_protocol::room`]):
 //!
-//! - Each node holds back one grain more, since up to that much of its room may be of no use.
+//! - Each node holds back one grain more, since up to that much of its room may be of no use. But a node
+//!   with hardly more than that holds back nothing, as long as the others have room to spare.
 //! - The few emptiest nodes keep room for the largest slots. The balancer keeps them that empty.
 //! - A master with one of those slots grows only as far as that slot would still fit.
 //!
@@ -17,13 +18,14 @@
 use crate::Config;
 use crate::view::View;
 use scatterback_protocol::health::Health;
-use scatterback_protocol::room::{self, Failure, SLOTS_REPORTED};
+use scatterback_protocol::room::{self, Budget};
 use scatterback_protocol::{LogId, NodeId};
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The room that is kept for a large slot exceeds it by one part in this many, so that it can grow.
 const LARGE_SLOT_MARGIN: u64 = 16;
+/// A node is of little use to a recovery if it has less than one part in this many of a grain to offer.
+const EXCUSED_BELOW: u64 = 4;
 
 pub struct Reserve {
     /// The figures that all this goes by.
@@ -31,6 +33,8 @@ pub struct Reserve {
     grain_bytes: u64,
     /// The share of its free memory, beyond the grain, that each node holds back.
     share: f64,
+    /// Those that hold back neither. Among 1,000 nodes a grain is 6% of each, and few need room for one.
+    excused: BTreeSet<LogId>,
     /// What some nodes keep free for others' large slots.
     kept_bytes: BTreeMap<LogId, u64>,
     /// How much the masters of those slots may hold in all.
@@ -67,13 +71,9 @@ impl Reserve {
     /// The reserve for any `absorb` of these nodes, or else for any one of these racks or zones, each of
     /// which lists places in `nodes`.
     fn new(nodes: Vec<(LogId, Health)>, absorb: usize, racks: &[Vec<usize>]) -> Reserve {
-        let (ids, mut healths): (Vec<LogId>, Vec<Health>) = nodes.iter().copied().unzip();
+        let (ids, healths): (Vec<LogId>, Vec<Health>) = nodes.iter().copied().unzip();
         let (mut kept_bytes, mut live_bytes_max) = (BTreeMap::new(), BTreeMap::new());
-        // No limit could make room for the only rack.
-        let racks = || racks.iter().filter(|rack| rack.len() < ids.len());
-        let mut failures = room::worst_failures(&healths, absorb);
-        failures.extend(racks().map(|rack| Failure::of(&healths, rack.iter())));
-        for failure in failures {
+        for failure in room::failures_to_absorb(&healths, absorb, racks) {
             let mut placed = BTreeMap::<LogId, u64>::new();
             for slot in failure.placements {
                 if let Some(to) = slot.to {
@@ -90,23 +90,24 @@ impl Reserve {
             }
         }
 
-        let grains = healths
-            .iter()
-            .map(|it| it.largest_slots[SLOTS_REPORTED - 1]);
-        let capacity = |&place: &usize| healths[place].capacity_bytes as f64;
-        let racks = racks().map(|rack| rack.iter().map(capacity).sum::<f64>());
-        let for_a_rack = racks.fold(0.0, f64::max);
-        let is_any_absorbed = absorb > 0 || for_a_rack > 0.0;
-        let grain_bytes = grains.max().filter(|_| is_any_absorbed).unwrap_or(0);
-        healths.sort_by_key(|health| Reverse(health.live_bytes));
-        let fullest = healths.iter().take(absorb);
-        let needed: f64 = fullest.map(|health| health.capacity_bytes as f64).sum();
-        let usable = |health: &Health| health.free_bytes().saturating_sub(grain_bytes) as f64;
-        let usable: f64 = healths.iter().map(usable).sum();
+        let budget = Budget::of(&healths, absorb, racks);
+        let mut offers = Vec::from_iter(nodes.iter().map(|(id, it)| (budget.usable(it), *id)));
+        offers.retain(|&(usable, _)| usable < budget.grain_bytes / EXCUSED_BELOW);
+        offers.sort_unstable();
+        // As they grow, so may the grain, which takes from what all others offer.
+        let enough = budget.usable_bytes.midpoint(budget.needed_bytes);
+        let (mut left, mut excused) = (budget.usable_bytes, BTreeSet::new());
+        for (usable, id) in offers {
+            if left - usable as f64 > enough {
+                left -= usable as f64;
+                excused.insert(id);
+            }
+        }
         Reserve {
             healths: nodes.into_iter().collect(),
-            grain_bytes,
-            share: (needed.max(for_a_rack) / usable.max(1.0)).min(1.0),
+            grain_bytes: budget.grain_bytes,
+            share: (budget.needed_bytes / left.max(1.0)).min(1.0),
+            excused,
             kept_bytes,
             live_bytes_max,
         }
@@ -134,6 +135,11 @@ impl Reserve {
         let shared = self
             .grain_bytes
             .saturating_add((usable as f64 * self.share) as u64);
+        let shared = if self.excused.contains(&node) {
+            0
+        } else {
+            shared
+        };
         let held_back = shared.max(self.kept_for_large_slots(node));
         let most = self.live_bytes_max.get(&node).copied();
         (health.capacity_bytes.saturating_sub(held_back)).min(most.unwrap_or(u64::MAX))
@@ -143,6 +149,9 @@ impl Reserve {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use scatterback_protocol::room::Failure;
+    use scatterback_protocol::slot::SLOT_COUNT;
+    use std::cmp::Reverse;
 
     const CAPACITY: u64 = 100_000;
 
@@ -237,5 +246,52 @@ mod tests {
         nodes[0] = with_one_slot(CAPACITY * 4 / 10);
         let reserve = Reserve::new((0..).map(LogId).zip(nodes.clone()).collect(), 2, &[]);
         assert!(reserve.growth_limit(LogId(0), nodes[0]) <= CAPACITY / 2);
+    }
+
+    /// All slots grow alike until some node is refused. Returns how many thousandths of `memory` are
+    /// then full, of which the capacity is 95%.
+    fn fill_evenly(count: usize, in_a_rack: usize) -> u64 {
+        let places = Vec::from_iter(0..count);
+        let racks = Vec::from_iter(places.chunks(in_a_rack).take(3).map(Vec::from));
+        let cluster = |slot_bytes: u64| {
+            let slots = |place| (place + 1) * SLOT_COUNT / count - place * SLOT_COUNT / count;
+            Vec::from_iter((0..count).map(|place| Health {
+                live_bytes: slots(place) as u64 * slot_bytes,
+                largest_slots: [slot_bytes; 4],
+                ..with_one_slot(0)
+            }))
+        };
+        let slot_bytes = Vec::from_iter(0..CAPACITY / 10).partition_point(|&slot_bytes| {
+            let reserve = Reserve::new(
+                (0..).map(LogId).zip(cluster(slot_bytes)).collect(),
+                2,
+                &racks,
+            );
+            let mut grown = (0..).map(LogId).zip(cluster(slot_bytes + 1));
+            grown.all(|(id, it)| it.live_bytes <= reserve.limit_of(id).unwrap().live_bytes_max)
+        }) as u64;
+        let failures = room::failures_to_absorb(&cluster(slot_bytes), 2, &racks);
+        assert!(failures.iter().all(Failure::fits));
+        let foretold = room::growth_left(&cluster(slot_bytes * 10 / 11), 2, &racks);
+        assert!((9..=11).contains(&foretold), "{foretold}");
+        slot_bytes * SLOT_COUNT as u64 * 950 / (CAPACITY * count as u64)
+    }
+
+    /// The manual's table of sizes has these figures.
+    #[test]
+    fn a_thousand_nodes_fill_nearly_as_far_as_whole_slots_allow() {
+        let shapes = [
+            (400, 1),
+            (400, 20),
+            (400, 134),
+            (1000, 1),
+            (1000, 40),
+            (1000, 334),
+            (1023, 1),
+        ];
+        assert_eq!(
+            shapes.map(|(count, in_a_rack)| fill_evenly(count, in_a_rack) / 10),
+            [92, 88, 61, 91, 85, 59, 89]
+        );
     }
 }

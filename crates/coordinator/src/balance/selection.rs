@@ -145,9 +145,9 @@ impl Holdings {
         front
     }
 
-    /// The busiest slots that have `least` requests a second each, `most` together, and fit in
-    /// `room` bytes.
-    pub fn hottest(&self, mut most: u32, least: u32, mut room: u64) -> Vec<SlotLoad> {
+    /// The busiest slots that have `least` requests a second each, `most` together, fit in `room`
+    /// bytes and make one move.
+    pub fn hottest(&self, mut most: u32, least: u32, room: u64) -> Vec<SlotLoad> {
         let is_free = |load: &&SlotLoad| self.runs.iter().any(|run| run.slots.contains(load.slot));
         let mut loads: Vec<_> = self
             .loads
@@ -156,10 +156,15 @@ impl Holdings {
             .filter(is_free)
             .collect();
         loads.sort_by_key(|load| Reverse(load.requests_per_second));
+        let mut bytes = 0u64;
         let take = |load: &SlotLoad| {
-            (most, room) = most
-                .checked_sub(load.requests_per_second)
-                .zip(room.checked_sub(load.bytes))?;
+            let room = if bytes == 0 {
+                room
+            } else {
+                room.min(MOVE_BYTES_MAX)
+            };
+            let with_it = bytes.checked_add(load.bytes).filter(|&sum| sum <= room);
+            (most, bytes) = most.checked_sub(load.requests_per_second).zip(with_it)?;
             Some(*load)
         };
         loads.into_iter().filter_map(take).collect()

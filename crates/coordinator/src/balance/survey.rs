@@ -1,10 +1,10 @@
 //! Gathers the map, the health reports and the moves under way into one [`ClusterLoad`].
 
+use super::Inputs;
 use super::freshness::Freshness;
 use super::load::{ClusterLoad, Holders, NodeLoad};
 use super::preferred_owners::PreferredOwners;
 use super::selection::SLOT_WEIGHT;
-use super::{Inputs, MOVES_MAX};
 use crate::Turn;
 use crate::membership::Detector;
 use crate::recovery::Recovery;
@@ -12,7 +12,7 @@ use crate::store::Store;
 use crate::view::View;
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::{ClusterMap, Duty, Member};
-use scatterback_protocol::{LogId, NodeId};
+use scatterback_protocol::{LogId, NodeId, room};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Only nodes for whose logs `is_reached` holds can take slots. Returns None while no move is
@@ -70,6 +70,7 @@ pub fn survey(
             knows_requests: freshness.knows_requests(member.id, turn.now),
             free_bytes: health.free_bytes(),
             largest_slot_bytes: health.largest_slots[0],
+            grain_bytes: room::grain_of(&health),
             kept_bytes: detector.kept_bytes(member.id),
             is_leaving,
             is_lending: member.lends_for().is_some(),
@@ -87,7 +88,6 @@ pub fn survey(
     let may_rebalance = turn.config.rebalance
         && all_answer
         && !(should_wait && tally.stranded_owners.is_empty())
-        && tally.moves.len() / 2 < MOVES_MAX
         && inputs.recoveries.running().all(|it| tally.is_stalled(it));
     ClusterLoad::new(nodes, live_bytes, may_rebalance, |nodes| {
         holders(nodes, map, owners, inputs)

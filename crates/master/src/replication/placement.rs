@@ -38,6 +38,8 @@ pub struct Placement {
     storers: Vec<(LogId, bool)>,
     /// When to work the homes out anew, if that has changed since.
     homes_due: Option<Time>,
+    /// Slots are moving away, so the disks have better things to do, and the cleaner will soon rewrite much.
+    is_giving: bool,
     /// Backups that have told this master of a nearly full disk. The map says so too, but later,
     /// and not at all without a coordinator.
     disk_low: Penalties<LogId>,
@@ -106,6 +108,7 @@ impl Placement {
             homes: Homes::default(),
             storers: Vec::new(),
             homes_due: None,
+            is_giving: false,
             disk_low: Penalties::default(),
             too_full_since: BTreeMap::new(),
             too_full: Penalties::default(),
@@ -151,6 +154,8 @@ impl Placement {
             .is_some_and(|first| machines.any(|other| other != first));
         let profiles = self.candidates.iter().map(|it| &map.members[it].profile);
         self.least_crowding = racks::least_crowding(&self.me.profile, profiles);
+        let mut sources = map.assignments().flat_map(|it| &it.sources);
+        self.is_giving = sources.any(|it| it.log == self.me.log);
         let storers = storers(map).map(|it| (it.log, !self.ineligible.contains(&it.id)));
         let storers = Vec::from_iter(storers);
         if storers != self.storers {
@@ -178,9 +183,9 @@ impl Placement {
         self.homes.are_limited()
     }
 
-    /// Whether the homes are those of the present map.
+    /// Whether the homes are those of the present map, and the segments are likely to stay.
     pub fn is_settled(&self) -> bool {
-        self.homes_due.is_none()
+        self.homes_due.is_none() && !self.is_giving
     }
 
     pub fn is_astray(&self, backups: &[BackupId]) -> bool {
