@@ -11,6 +11,7 @@ use crate::journal::Journal;
 use crate::membership::Membership;
 use crate::replicas::contents::{self, Contents, Setting};
 use crate::replicas::copies::{self, Copies, Ended};
+use crate::replicas::kept::{self, Errand};
 use crate::replicas::reads::{Finished, ReadResult, Reads, Subject};
 use crate::replicas::scrubber::Scrubber;
 use crate::replicas::startup::{Startup, Step};
@@ -21,6 +22,7 @@ use crate::spares::Spares;
 use crate::{Config, Identity};
 use scatterback_format::replica::{BLOCKS_BYTES, Block, IDENTITY_FILE, Key, Unread};
 use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::copies::KeepDirectory;
 use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, Durability, FileName};
 use scatterback_protocol::fence::FencedLogs;
 use scatterback_protocol::halves::{BackupOrder, BackupStatus, DiskStats};
@@ -203,6 +205,14 @@ impl Backup {
                 stamp,
             } => self.free(log, &segments, stamp, me),
             ToBackup::Copy(order) => self.order_copy(now, from, &order, out),
+            ToBackup::KeepDirectory(it) if self.seals.is_sealed(it.log) => {}
+            ToBackup::KeepDirectory(it) if it.bytes.is_empty() => self.send_directory(*it, out),
+            ToBackup::KeepDirectory(it) => {
+                if let Some(order) = kept::copy_of(&it) {
+                    self.order_copy(now, it.master, &order, out);
+                    self.copies.supply(&order, it.bytes);
+                }
+            }
             ToBackup::Fetch(fetch) => self.reads.serve_fetch(&self.catalog, from, fetch, out),
             ToBackup::Fetched { fetch, bytes } => {
                 let directories = &mut self.directories;
@@ -400,12 +410,31 @@ impl Backup {
             self.copies.give_way_to_replay(now);
         }
         let Some(place) = self.catalog.place_of(read.source, &read.segment) else {
-            return out.send(owner, ToMaster::Unreadable(read));
+            return match kept::find(&self.catalog, &read) {
+                Some(place) => self.reads.directory(place, Errand::Answer { owner, read }),
+                None => out.send(owner, ToMaster::Unreadable(read)),
+            };
         };
         let (file, segment) = (place.file, read.segment);
         let in_memory = || self.directories.get(file, segment);
         self.dead_logs
             .serve((owner, read), place, in_memory, now, out);
+    }
+
+    fn send_directory(&mut self, order: KeepDirectory, out: &mut Outbox) {
+        let Some(place) = self.catalog.place_of(order.log, &order.segment) else {
+            return;
+        };
+        let in_memory = self.directories.get(place.file, order.segment);
+        let errand = Errand::Send {
+            order,
+            author: place.author,
+        };
+        if let Some(directory) = in_memory {
+            errand.finish(directory.bytes().to_vec(), out);
+        } else if !place.directory.is_empty() {
+            self.reads.directory((place.file, place.directory), errand);
+        }
     }
 
     fn send_inventories(&mut self, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {

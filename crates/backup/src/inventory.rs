@@ -96,6 +96,9 @@ pub fn take(
         .unwrap_or(now);
     let stamp = catalog.next_stamp();
     let replicas = catalog.of_log(log).filter_map(|(_, it)| it.replica());
+    let (replicas, directories) = replicas
+        .cloned()
+        .partition(|it| it.segment.id.described().is_none());
     Inventory {
         log,
         backup: me.node(),
@@ -103,7 +106,8 @@ pub fn take(
         stamp,
         sealed: seals.is_sealed(log).then_some(lease_until - now),
         since_lease: now - lease_until,
-        replicas: replicas.cloned().collect(),
+        replicas,
+        directories,
         seats: seats.of_log(log),
         disk_since: seats.disk_since,
     }

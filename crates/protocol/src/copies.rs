@@ -7,7 +7,10 @@
 use crate::machine::Outbox;
 use crate::map::{ClusterMap, Member};
 use crate::message::{CopyOrder, CopyOutcome, CopyReport, ToBackup};
+use crate::segment::SegmentInfo;
 use crate::{Addr, LogId, NodeId, Retry, SegmentId, Time, Timing};
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
 
 /// One incarnation of a backup. What it held in an earlier one has to be checked again (rule: replicas-are-rechecked).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,6 +18,22 @@ pub struct BackupId {
     pub node: NodeId,
     pub incarnation: LogId,
     pub addr: Addr,
+}
+
+/// A master sends this to a holder of the segment, which adds the key directory and sends it on to the
+/// keeper. That stores it as a copy, and reports to the master. It belongs to feature level 7.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct KeepDirectory {
+    #[n(0)]
+    pub log: LogId,
+    #[n(1)]
+    pub segment: SegmentInfo,
+    #[n(2)]
+    pub master: Addr,
+    #[n(3)]
+    pub keeper: Addr,
+    #[cbor(n(4), with = "crate::blob")]
+    pub bytes: Bytes,
 }
 
 /// The orders that stand, oldest first.

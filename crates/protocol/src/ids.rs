@@ -60,6 +60,20 @@ impl NodeId {
     }
 }
 
+impl SegmentId {
+    const DIRECTORY_BIT: u64 = 1 << 62;
+
+    /// The id under which a keeper stores this segment's key directory.
+    pub fn directory(self) -> SegmentId {
+        SegmentId(self.0 | Self::DIRECTORY_BIT)
+    }
+
+    /// The segment whose directory has this id, if it is such an id.
+    pub fn described(self) -> Option<SegmentId> {
+        (self == self.directory()).then_some(SegmentId(self.0 & !Self::DIRECTORY_BIT))
+    }
+}
+
 impl Seq {
     const ERA_BITS: u32 = 46;
 

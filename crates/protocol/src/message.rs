@@ -401,6 +401,8 @@ pub enum ToBackup {
     },
     #[n(4)]
     Copy(#[n(0)] CopyOrder),
+    #[n(41)]
+    KeepDirectory(#[n(0)] Box<crate::copies::KeepDirectory>),
     /// Another backup wants part of a replica.
     #[n(5)]
     Fetch(#[n(0)] Fetch),
@@ -866,7 +868,7 @@ impl Message {
             ) if bytes.len() > URGENT_BYTES_MAX => Lane::Bulk,
             Message::Master(ToMaster::Chunk(_) | ToMaster::MigrationChunk(_))
             | Message::PubSub(PubSubMessage::Deliver { .. })
-            | Message::Backup(ToBackup::Fetched { .. }) => Lane::Bulk,
+            | Message::Backup(ToBackup::Fetched { .. } | ToBackup::KeepDirectory(_)) => Lane::Bulk,
             Message::Node(ToNode::Trade(it))
                 if it.iter().map(TradeMessage::bytes).sum::<usize>() > URGENT_BYTES_MAX =>
             {

@@ -178,6 +178,9 @@ pub struct Inventory {
     /// Its disk has not been emptied since this incarnation began.
     #[n(8)]
     pub disk_since: Option<LogId>,
+    /// The [key directories](SegmentId::directory) that it keeps. They are no replicas, and no evidence.
+    #[cbor(n(15), default)]
+    pub directories: Vec<Replica>,
 }
 
 /// One of a backup's files. It may have several of one segment.

@@ -66,6 +66,9 @@ pub struct LocatedSegment {
     /// first holder first, so that one read of its disk serves them all.
     #[n(1)]
     pub holders: Vec<u32>,
+    /// Who still has its key directory, if the segment is lost.
+    #[n(2)]
+    pub keeper: Option<Addr>,
 }
 
 /// Names a question, and comes back with its answer.

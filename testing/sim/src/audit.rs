@@ -53,6 +53,10 @@ impl<'a> ReplicaAudit<'a> {
             };
             for segment in &digest.segments {
                 self.check_segment(master, (log, segment.id), Some(segment))?;
+                let keepers = self.files.remove(&(log, segment.id.directory()));
+                if keepers.is_some_and(|it| it.len() > 1) {
+                    return Err(format!("segment {log}-{} has several keepers", segment.id));
+                }
             }
             self.check_segment(master, (log, head.open.segment), None)?;
         }

@@ -420,7 +420,7 @@ fn enlist(requests: &mut Vec<Request>, request: Request) -> bool {
     is_first
 }
 
-fn select_runs(all: &Runs, author: LogId, slots: &[SlotRange], read: &Read) -> ToMaster {
+pub fn select_runs(all: &Runs, author: LogId, slots: &[SlotRange], read: &Read) -> ToMaster {
     let runs = all.select(slots);
     let share = runs.words() as f64 / all.words().max(1) as f64;
     ToMaster::Directory(DirectoryRuns {

@@ -155,6 +155,16 @@ impl Copies {
         self.jobs.insert(key, job);
     }
 
+    /// Gives a copy that has just been ordered all its bytes, so that it fetches nothing.
+    pub fn supply(&mut self, order: &CopyOrder, bytes: Bytes) {
+        let job = self.jobs.get_mut(&file_of(order));
+        if let Some(job) =
+            job.filter(|it| it.order == *order && matches!(it.source, Source::Origin))
+        {
+            job.source = Source::Memory(bytes);
+        }
+    }
+
     /// Drops a copy without telling anyone.
     pub fn forget(&mut self, key: Key) {
         self.remove(key);
@@ -238,7 +248,9 @@ impl Copies {
         for (&key, job) in &mut self.jobs {
             if let (Stage::Fetching(_), Source::Memory(rest)) = (&job.stage, &mut job.source) {
                 let chunk = rest.split_to(chunk_bytes.min(rest.len()));
-                directories.add(key, job.received, &chunk);
+                if key.segment.described().is_none() {
+                    directories.add(key, job.received, &chunk);
+                }
                 job.receive(chunk);
             }
         }

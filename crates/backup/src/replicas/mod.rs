@@ -3,6 +3,7 @@
 
 pub mod contents;
 pub mod copies;
+pub mod kept;
 pub mod reads;
 pub mod scrub;
 pub mod scrubber;

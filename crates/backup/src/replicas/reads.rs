@@ -2,6 +2,7 @@
 //!
 //! Reads for peers are answered from here. The bytes of all others are handed back to the backup.
 
+use super::kept::Errand;
 use super::scrub::Scrub;
 use crate::catalog::Catalog;
 use crate::journal;
@@ -50,6 +51,7 @@ enum Goal {
     Own(Subject),
     /// A whole file, which is checked as it is read and is not kept.
     Scrub(Key, Box<Scrub>),
+    Directory(Key, Box<Errand>),
     Digest {
         key: Key,
         coordinator: Addr,
@@ -193,6 +195,14 @@ impl Reads {
         self.add_unless_repeat(key, range, class, Goal::Fetch { key, backup, fetch });
     }
 
+    pub fn directory(&mut self, (key, range): (Key, Range<usize>), errand: Errand) {
+        let class = match errand {
+            Errand::Send { .. } => DiskClass::Copy,
+            Errand::Answer { .. } => DiskClass::Lookup,
+        };
+        self.add_unless_repeat(key, range, class, Goal::Directory(key, errand.into()));
+    }
+
     /// Starts a job if the lane is free, and returns when to be called again. A listing of the
     /// folder goes before all reads.
     pub fn poll(
@@ -304,6 +314,7 @@ impl Reads {
                 out.send(coordinator, digest_message(key.log, key.segment, digest));
                 (key, is_sound)
             }
+            Goal::Directory(key, errand) => (key, errand.finish(read.unwrap_or_default(), out)),
             Goal::Fetch { key, backup, fetch } => {
                 let bytes = read.ok().filter(|it| it.len() == fetch.length as usize);
                 let (is_sound, bytes) = (bytes.is_some(), bytes.map(Bytes::from));
@@ -371,6 +382,7 @@ impl Goal {
         use Goal::{Digest, Fetch, Prefix, Scrub};
         match (self, other) {
             (Scrub(key, _), Scrub(other, _)) => key == other,
+            (Goal::Directory(_, errand), Goal::Directory(_, other)) => errand == other,
             (
                 Digest {
                     key, coordinator, ..

@@ -13,7 +13,7 @@ use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::message::encode;
 use scatterback_protocol::segment::{ReplicaState, SegmentInfo};
 use scatterback_protocol::takeover::{LocatedSegment, Manifest};
-use scatterback_protocol::{COPIES, NodeId, SegmentId, Seq, Time};
+use scatterback_protocol::{Addr, COPIES, NodeId, SegmentId, Seq, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A larger log is walked less often: once in a beat for every so many of its segments.
@@ -57,6 +57,8 @@ struct Walk {
     missing: Vec<SegmentInfo>,
     short: Vec<SegmentInfo>,
     lone: Vec<SegmentInfo>,
+    /// This is worked out only if a segment is missing.
+    keepers: Option<BTreeMap<SegmentId, Addr>>,
 }
 
 struct Backup {
@@ -174,10 +176,15 @@ impl Walk {
                 }
             }
         }
-        let info = segment;
-        self.manifest
-            .segments
-            .push(LocatedSegment { info, holders });
+        let keepers = holders
+            .is_empty()
+            .then(|| self.keepers.get_or_insert_with(|| replica_map.keepers()));
+        let (info, keeper) = (segment, keepers.and_then(|it| it.get(&segment.id).copied()));
+        self.manifest.segments.push(LocatedSegment {
+            info,
+            holders,
+            keeper,
+        });
     }
 
     fn finish(self) -> Located {

@@ -495,6 +495,7 @@ mod tests {
                 since_lease: Duration::ZERO,
                 seats: Vec::new(),
                 disk_since: None,
+                directories: Vec::new(),
                 replicas: Vec::from_iter(held.map(replica)),
             };
             replica_map.take(inventory, View::new(&store, &detector), &driver.turn());

@@ -4,7 +4,7 @@ use crate::Turn;
 use crate::view::View;
 use scatterback_probes::Mutant;
 use scatterback_protocol::message::ToBackup;
-use scatterback_protocol::segment::{Inventory, Replica, Seat, SegmentInfo};
+use scatterback_protocol::segment::{Inventory, Replica, ReplicaState, Seat, SegmentInfo};
 use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -37,6 +37,7 @@ pub struct Answer {
     pub is_disk_failed: bool,
     stamp: u64,
     replicas: Vec<Replica>,
+    directories: Vec<Replica>,
     /// Whether its own replica of a head begins with these bytes, as far as that is known.
     prefixes: Vec<(SegmentInfo, bool)>,
 }
@@ -146,6 +147,18 @@ impl ReplicaMap {
             .filter(move |(_, replica)| replica.covers(&segment))
     }
 
+    /// Who keeps each segment's key directory.
+    pub fn keepers(&self) -> BTreeMap<SegmentId, Addr> {
+        let kept = self.answers().flat_map(|answer| {
+            let sound = answer
+                .directories
+                .iter()
+                .filter(|it| it.state != ReplicaState::Damaged);
+            sound.filter_map(|it| Some((it.segment.id.described()?, answer.addr)))
+        });
+        kept.collect()
+    }
+
     pub fn has_digest(&self, head: SegmentId) -> bool {
         self.replicas_of(head)
             .any(|(_, replica)| replica.has_digest)
@@ -203,6 +216,7 @@ impl ReplicaMap {
             incarnation,
             stamp,
             mut replicas,
+            directories,
             since_lease,
             seats,
             disk_since,
@@ -244,6 +258,7 @@ impl ReplicaMap {
                 is_disk_failed: member.is_disk_failed,
                 stamp,
                 replicas,
+                directories,
                 prefixes: Vec::new(),
             },
         );

@@ -508,7 +508,7 @@ impl Chain {
         // A head on any other may need a coordinator, so the spares get the first chance.
         let has_few = head.jury.spares().count() == 0 || head.lateness.has_tried();
         let other = has_few
-            .then(|| placement.for_trial(&Vec::from_iter(head.jury.all()), turn))
+            .then(|| placement.any_other(&Vec::from_iter(head.jury.all()), turn))
             .flatten();
         head.send_trials(
             &Vec::from_iter(head.jury.spares().chain(other)),

@@ -15,6 +15,7 @@
 //! | `placement` | choosing backups |
 //! | `racks`, `homes`, `spreading` | keeping a segment's copies in different racks, and on one of a few triples |
 //! | `segments` | the rest of the log on disk, and how it is revised |
+//! | `keepers` | keeping each segment's key directory on a fourth node |
 //! | `copying`, `inventory` | keeping three copies of each segment, and checking that they are there |
 
 mod chain;
@@ -28,6 +29,7 @@ mod homes;
 mod inventory;
 mod isolation;
 mod jury;
+mod keepers;
 mod lateness;
 mod lease;
 
@@ -45,6 +47,7 @@ use confirmation::Testimony;
 use copying::Copying;
 use head::Head;
 use isolation::Isolation;
+use keepers::Keepers;
 use placement::Placement;
 use scatterback_log::{Log, RevisionId};
 use scatterback_protocol::admin::Figures;
@@ -53,7 +56,7 @@ use scatterback_protocol::map::site::Domain;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{CopyOutcome, Purpose, ToMaster};
 use scatterback_protocol::segment::DurableMark;
-use scatterback_protocol::{Addr, LogId, NodeId, Time, Timing};
+use scatterback_protocol::{Addr, LogId, NodeId, Retry, Time, Timing};
 use spreading::Spreading;
 
 pub struct Replication {
@@ -64,6 +67,9 @@ pub struct Replication {
     copying: Copying,
     placement: Placement,
     spreading: Spreading,
+    keepers: Keepers,
+    /// For the work of those two, which can wait.
+    next_chores: Retry,
     /// Only while the master is cut off.
     isolation: Option<Isolation>,
 }
@@ -78,6 +84,8 @@ impl Replication {
             copying: Copying::new(me, config),
             placement: Placement::new(me, config.timing, rng),
             spreading: Spreading::default(),
+            keepers: Keepers::new(me),
+            next_chores: Retry::default(),
             isolation: None,
         }
     }
@@ -311,10 +319,14 @@ impl Replication {
                 .chain
                 .min_open_segment_raised(min_open_segment, counter, turn),
             ToMaster::Inventory(inventory) if inventory.log == mine => {
+                self.keepers.reconcile(&inventory, &self.segments, turn);
                 let (segments, copying) = (&mut self.segments, &mut self.copying);
                 inventory::reconcile(inventory, &self.chain, segments, copying, turn);
             }
             ToMaster::Copy(report) if report.log == mine => {
+                if let Some(id) = report.segment.id.described() {
+                    return self.keepers.reported(id, report, &self.segments, turn);
+                }
                 let backup = turn.map.alive(report.backup, report.incarnation);
                 if backup.is_some_and(|it| it.is_disk_failed) {
                     return;
@@ -354,6 +366,8 @@ impl Replication {
             copying,
             placement,
             spreading,
+            keepers,
+            next_chores,
             timing,
             ..
         } = self;
@@ -361,9 +375,12 @@ impl Replication {
         chain.collect_appends(log);
         segments.stage_revisions(log, chain.last_appended());
         let copies = copying.poll(segments, placement, log, turn);
-        spreading.follow(segments, placement, turn);
-        if copying.count(Purpose::Repair) == 0 {
-            spreading.move_some(segments, placement, *timing, turn);
+        for id in spreading.follow(segments, placement, turn) {
+            keepers.review(id, segments, turn);
+        }
+        if copying.count(Purpose::Repair) == 0 && next_chores.fire(turn.now, timing.spreading()) {
+            keepers.ask_some(segments, placement, *timing, turn);
+            spreading.move_some(segments, placement, turn);
         }
         // The deletions that a new min open segment allows must not go ahead of its counter.
         if !chain.awaits_counter() {

@@ -425,7 +425,7 @@ impl Placement {
     }
 
     /// Another machine than these, even if it has lately failed this master.
-    pub fn for_trial(&mut self, others: &[BackupId], turn: &Turn) -> Option<BackupId> {
+    pub fn any_other(&mut self, others: &[BackupId], turn: &Turn) -> Option<BackupId> {
         let members = self.some_candidates(SPARES_MAX + COPIES + 1).into_iter();
         let members = Vec::from_iter(
             members

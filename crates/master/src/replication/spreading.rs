@@ -13,7 +13,7 @@ use scatterback_probes::Mark;
 use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::map::site::Domain;
-use scatterback_protocol::{COPIES, Retry, SegmentId, Timing};
+use scatterback_protocol::{COPIES, SegmentId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// So many segments are moved at a time.
@@ -21,8 +21,8 @@ const BATCH: usize = 4;
 /// So much goes home for each batch, on average. That is 20 MB/s, or several times what a busy master
 /// writes. Nothing waits for it, and after a cluster has doubled it concerns most segments.
 const HOMING_BYTES: usize = 1 << 20;
-/// When the homes have changed, so many segments are looked at again for each batch.
-const REVIEWS: usize = 256;
+/// When the homes have changed, so many segments are looked at again in each turn.
+const REVIEWS: usize = 64;
 
 #[derive(Default)]
 pub struct Spreading {
@@ -40,7 +40,6 @@ pub struct Spreading {
     /// By how much those have exceeded what the batches so far allow.
     overdrawn_bytes: usize,
     unreviewed: Vec<SegmentId>,
-    next_batch: Retry,
 }
 
 impl Spreading {
@@ -72,29 +71,29 @@ impl Spreading {
     }
 
     /// A node's rack is fixed for its incarnation, so only a change of holders changes the crowding.
-    pub fn follow(&mut self, segments: &mut Segments, placement: &mut Placement, turn: &Turn) {
-        if placement.renew_homes(turn) {
-            self.unreviewed = segments.ids().collect();
-        }
-        for id in segments.take_moved() {
-            self.review(id, segments, placement, turn);
-        }
-    }
-
-    /// Call this only while no segment awaits a repair.
-    pub fn move_some(
+    /// Returns the segments that it has looked at.
+    pub fn follow(
         &mut self,
         segments: &mut Segments,
         placement: &mut Placement,
-        timing: Timing,
         turn: &Turn,
-    ) {
-        if !self.next_batch.fire(turn.now, timing.spreading()) {
-            return;
+    ) -> Vec<SegmentId> {
+        if placement.renew_homes(turn) {
+            self.unreviewed = segments.ids().collect();
         }
-        for id in (self.unreviewed).split_off(self.unreviewed.len().saturating_sub(REVIEWS)) {
+        let mut ids = segments.take_moved();
+        ids.extend(
+            self.unreviewed
+                .drain(self.unreviewed.len().saturating_sub(REVIEWS)..),
+        );
+        for &id in &ids {
             self.review(id, segments, placement, turn);
         }
+        ids
+    }
+
+    /// Moves one batch. Call this only while no segment awaits a repair.
+    pub fn move_some(&mut self, segments: &mut Segments, placement: &mut Placement, turn: &Turn) {
         let batch = Vec::from_iter(self.improvable(placement).flatten().take(BATCH).copied());
         for &id in &batch {
             let segment = segments.get(id).expect("`follow` has just been called");

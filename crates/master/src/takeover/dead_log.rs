@@ -80,6 +80,8 @@ struct Segment {
     author: usize,
     /// Empty if the segment is lost.
     holders: Vec<usize>,
+    /// A backup that has only its directory.
+    keeper: Option<usize>,
     /// The holder that last answered about it, and so has its block table at hand.
     responsive: Option<usize>,
     stage: Stage,
@@ -143,6 +145,7 @@ impl DeadLog {
             info,
             author: 0,
             holders: Vec::new(),
+            keeper: None,
             responsive: None,
             stage: Stage::Unknown,
         };
@@ -281,6 +284,7 @@ impl DeadLog {
                 let holders = located.holders.iter();
                 let holders = holders.filter_map(|&it| indexes.get(it as usize).copied());
                 self.segments[position].holders = holders.collect();
+                self.segments[position].keeper = located.keeper.map(|it| self.backups.add(it));
                 given_up[position] = self.segments[position].info != located.info;
             }
         }
@@ -639,6 +643,7 @@ impl DeadLog {
         for (position, segment) in self.segments.iter().enumerate() {
             let mut holders = self.backups.up(&segment.holders);
             holders.sort_by_key(|holder| self.backups.is_busy(*holder));
+            holders.extend(self.backups.up(segment.keeper.as_slice()));
             self.directories.set_holders(position, &holders);
         }
     }

@@ -118,6 +118,7 @@ impl Backup {
                     since_lease: Duration::ZERO,
                     seats: Vec::new(),
                     disk_since: None,
+                    directories: Vec::new(),
                     replicas: self.replicas.get(&log).cloned().unwrap_or_default(),
                 };
                 out.send(from, ToCoordinator::Inventory(inventory));

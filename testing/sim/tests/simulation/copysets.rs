@@ -5,6 +5,7 @@ use crate::stage::{SECOND, Stage};
 use scatterback_format::replica::Key;
 use scatterback_protocol::map::copysets::{self, RINGS, Spot};
 use scatterback_protocol::{LogId, SegmentId};
+use scatterback_sim::clients::{KeyKind, Reply};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::id_of;
 use scatterback_sim::{Setup, World, run_script, storms};
@@ -124,4 +125,48 @@ fn large_clusters_keep_their_promises_under_random_faults() {
         };
         run_script(setup, storms).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
     }
+}
+
+#[test]
+fn a_lost_segment_withholds_only_the_keys_that_it_held() {
+    play(|world| {
+        let cold = world.keys(|key| key.kind == KeyKind::Cold);
+        let subject = world.subject_of(cold[0]);
+        world.run_for(SECOND * 12);
+        let (jury, all) = (world.jury_of(subject.log), holders(world));
+        let of_log = || all.iter().filter(|((log, _), _)| *log == subject.log);
+        let spares_jury =
+            |nodes: &&BTreeSet<Id>| nodes.len() == 3 && nodes.iter().any(|it| !jury.contains(it));
+        let lost = of_log().map(|it| it.1).find(spares_jury).unwrap();
+        let mut bytes = Vec::new();
+        for (name, file) in world.processes[*lost.first().unwrap()].disk.files() {
+            let key = Key::from_file_name(name).filter(|it| it.log == subject.log);
+            if key.is_some_and(|it| all.get(&(it.log, it.segment)) == Some(lost)) {
+                bytes.extend_from_slice(file);
+            }
+        }
+        let owner = |&key: &usize| world.observer.owner(world.workload.keys[key].slot);
+        let keys = Vec::from_iter(
+            cold.into_iter()
+                .filter(|it| owner(it) == Some(subject.master)),
+        );
+        lost.iter()
+            .chain([&subject.master])
+            .for_each(|&node| world.kill(node));
+        world.run_for(SECOND * 5);
+
+        let mut counts = [0; 2];
+        for key in keys {
+            let name: &[u8] = world.workload.keys[key].name.as_ref();
+            let was_held = bytes.windows(name.len()).any(|it| it == name);
+            let heir = world.observer.owner(world.workload.keys[key].slot).unwrap();
+            let is_withheld = world
+                .try_get_at(heir, key)
+                .as_ref()
+                .is_none_or(Reply::is_refusal);
+            assert!(was_held || !is_withheld);
+            counts[usize::from(is_withheld)] += 1;
+        }
+        assert!(counts.iter().all(|&count| count > 0), "{counts:?}");
+    });
 }
