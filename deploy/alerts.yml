@@ -51,7 +51,7 @@ groups:
         annotations: {summary: "The free memory can absorb only {{ $value }} failures"}
 
       - alert: MemoryFilling
-        expr: scatterback_live_bytes / scatterback_capacity_bytes > 0.9 or scatterback_failures_absorbed == scatterback_failures_to_absorb
+        expr: scatterback_live_bytes / scatterback_capacity_bytes > 0.9 or scatterback_growth_left_ratio < 0.05 or scatterback_failures_absorbed == scatterback_failures_to_absorb
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "The cluster will soon refuse to grow"}

@@ -53,6 +53,9 @@ master's keys waited until its whole log had been replayed.
 - [without-a-coordinator.md](without-a-coordinator.md): why one crash need not stop every master while the coordinators
   are down
 - [partial-partitions.md](partial-partitions.md): nodes that reach the coordinator, but not each other
+- [zones.md](zones.md): surviving the loss of a zone
+- [copysets.md](copysets.md): keeping segments on a few triples of disks, and their key directories on a fourth
+- [large-slots.md](large-slots.md): balancing and filling a cluster whose slots are large
 - [whole-slots.md](whole-slots.md): keeping room for failures, when a slot cannot be divided
 - [full-memory.md](full-memory.md): recovery in a cluster that is at its limit of memory
 - [handing-slots-on.md](handing-slots-on.md): what happens when a slot's new owner cannot finish taking it over

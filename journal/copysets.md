@@ -32,6 +32,36 @@ On a ring with three zones, a node is in more triples if a long stretch before i
 | the less used of two nodes (180 replicas a disk) | 0.82 to 1.10 | 0.71 to 1.49 |
 | **also counting the node that would complete the triple** (90 a disk) | 0.83 to 1.12 | 0.71 to 1.20 |
 
+## The width
+
+The replay does not depend on the width, since a master's log is on all disks at any. The table has the time until all is in memory, in one run each. The real runs had 61 nodes, a master of 1 GB and disks of 12 MB/s.
+The others are [the full-size model](full-size.md) on a busy machine, where runs differ by a tenth. It draws evenly among the copysets, and *slow* makes 2% of the disks do 10 MB/s.
+
+| rings | four of 400 lose data | ten of 1,000 | real | 400 nodes | 400, slow | 1,000 nodes | the repair of a disk of 216 GB, calculated |
+|---|---|---|---|---|---|---|---|
+| 1 | 0.015% | 0.07% | 1.76 s | 2.9 s | 3.6 s | 7.8 s | 9 minutes or more |
+| 3 | 0.05% | 0.22% | | 2.8 s | | 7.6 s | 3 minutes or more |
+| **12** | 0.18% | 0.86% | 1.74 s | 2.8 s | 3.4 s | 7.1 s | 45 s or more |
+| 48 | 0.7% | 3.4% | | 2.7 s | | | 14 s or more |
+| any three | 69% | 99.6% | 1.77 s | 3.0 s | 3.2 s | 7.8 s | 5 s or more |
+
+We had expected to trade the odds against the replay. The real price is the repair, so we took the widest family that keeps ten of 1,000 under 1%.
+
+## What a lost segment withholds
+
+Without its key directory, a lost segment may hold any key that has no newer entry elsewhere. In the run on 100 nodes, the segments that 33 masters lost made a third of all keys unavailable.
+
+| where else to keep the directory | verdict |
+|---|---|
+| in the digest | It would grow from 170 kB to 1% of the log. Not built. |
+| in the log, as hidden entries | That takes memory, and the cleaner would have to follow them. Not built. |
+| built by a fourth backup from the segment | A third more traffic. Not built. |
+| **sent by a holder to a fourth node, its *keeper*** | Chosen. It adds 1% of bytes, and one small file for each segment. |
+
+The keeper stores it as an ordinary copy under another id, so start-up, scrubbing and freeing needed no change. Inventories list it apart, so no proof of an end can see it. A new owner is then in a state that it knew already: it has the directory of a segment whose holders have died.
+In a second run on 100 nodes, 44 masters lost segments, and 0.22% of the reads got `-UNAVAILABLE`, where 32% had. The lost segments held about 0.1% of the keys.
+A segment has no keeper for the first moments after it is closed, while its master has repairs to make, below feature level 7, or in a cluster without copysets.
+
 ## Limits
 
 - A loss is rarer, but larger: it takes all of one triple, which is a few segments of most masters. In the run above, 33 of 100 masters lost some.

@@ -10,4 +10,4 @@
 
 Segments that are down to one copy were already repaired first, by masters and by the coordinator. But one lost that rank if no backup could be found for it at the first try. That is mended, the order has a test, and `status` counts such segments.
 
-The loss of a zone has been tried only in the simulator, with 12 and 24 nodes under load.
+The loss of a zone has been tried under load with 12 and 24 nodes in the simulator, and with nine real ones. Nothing was timed.

@@ -26,6 +26,28 @@ fn a_killed_master_is_recovered_and_rejoins() {
 }
 
 #[test]
+fn a_whole_zone_is_killed_once_status_allows_it() {
+    let mut fixture = Fixture::start(Settings {
+        nodes: 9,
+        racks: std::num::NonZero::new(9),
+        zones: std::num::NonZero::new(3),
+        absorb_zone: true,
+        ..Settings::default()
+    });
+    let traffic = fixture.traffic();
+    eventually("a zone can be lost", || {
+        let (_, screen) = fixture.home.run("status", "");
+        let line = "3. Can one be lost? By copies: yes. By memory: yes, and growth is limited";
+        screen.contains(line).then_some(()).ok_or(screen)
+    });
+    let zone = ["node-1", "node-4", "node-7", "coordinator-1"];
+    fixture.cluster.kill(&zone).unwrap();
+    fixture.wait_until_ready();
+    traffic.check();
+    fixture.check_data();
+}
+
+#[test]
 fn a_paused_master_that_wakes_answers_nothing() {
     let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
     let traffic = fixture.traffic();
