@@ -60,6 +60,14 @@ fn rare_messages() -> Vec<Message> {
     vec![
         ToBackup::CheckPrefix { log, prefix }.into(),
         ToNode::MoveProposed.into(),
+        ToBackup::KeepDirectory(Box::new(scatterback_protocol::copies::KeepDirectory {
+            log,
+            segment,
+            master: member.addr,
+            keeper: member.addr,
+            bytes: b"directory"[..].into(),
+        }))
+        .into(),
         ToCoordinator::PrefixChecked {
             log,
             prefix,
