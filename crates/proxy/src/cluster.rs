@@ -5,6 +5,7 @@ use crate::hang_ups::HangUps;
 use crate::link::{Dial, Link};
 use crate::machine::{Order, Routes};
 use crate::map::{Map, Node};
+use crate::outlet::SendThreads;
 use crate::stats::Counters;
 use crate::{Access, Config};
 use foldhash::HashMap;
@@ -39,6 +40,7 @@ pub struct Cluster {
     pub departures: RefCell<Departures<Node>>,
     pub hang_ups: HangUps,
     pub order: Rc<Order>,
+    pub send_threads: Rc<SendThreads>,
     started_at: Instant,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
     id: u128,
@@ -196,6 +198,7 @@ impl Cluster {
             departures: RefCell::default(),
             hang_ups: HangUps::new()?,
             order: Rc::default(),
+            send_threads: SendThreads::start()?,
             started_at: Instant::now(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),
             generation: Cell::new(0),
@@ -388,6 +391,7 @@ impl Cluster {
             last_loss: self.last_loss.clone(),
             silence_max: SILENCE_MAX.min(self.timeout),
             clients: self.clients.clone(),
+            send_threads: self.send_threads.clone(),
             lane: None,
             take_unasked: None,
         }

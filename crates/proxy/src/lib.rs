@@ -2,7 +2,7 @@
 //! Through any fault that the cluster recovers from, its clients see only a short wait, and each
 //! write is applied exactly once. `docs/applications.md` says what it promises.
 //!
-//! It runs on one thread, so its parts share their state without locks.
+//! All but its sends runs on one thread, so its parts share their state without locks.
 //!
 //! | file | concept |
 //! |---|---|
@@ -17,6 +17,7 @@
 //! | `last_message` | keeping a dead node's last message from coming after later ones |
 //! | `fence`, `any_node` | requests that `ONCE` cannot guard, and those that need no particular node |
 //! | `cluster`, `link` | connections to nodes |
+//! | `outlet` | the threads that make a busy proxy's sends |
 
 mod any_node;
 mod clients;
@@ -31,6 +32,7 @@ mod last_message;
 mod link;
 mod listener;
 pub mod machine;
+mod outlet;
 mod output;
 mod pipeline;
 mod replies;

@@ -3,11 +3,10 @@
 use crate::Proxy;
 use crate::dated::Dated;
 use crate::hang_ups::Accept;
-use crate::pipeline::{Pipeline, Seat};
+use crate::pipeline::{Pipeline, Seat, TcpParts};
 use crate::session::{self, UNAUTHENTICATED_TIMEOUT};
 use scatterback_runtime::tls::Acceptor;
-use scatterback_runtime::{Arrival, last_traffic, note_arrivals};
-use std::cell::Cell;
+use scatterback_runtime::{last_traffic, note_arrivals};
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
@@ -144,19 +143,19 @@ fn admit_tcp(proxy: &Rc<Proxy>, socket: TcpStream, addr: SocketAddr, greeter: Op
     let _ = socket.set_nodelay(true);
     // It may have connected before the listener asked for that.
     note_arrivals(socket.as_raw_fd());
-    let arrival = Rc::<Cell<Arrival>>::default();
-    let tcp = Some((addr, arrival.clone()));
-    admit(proxy.clone(), Dated { socket, arrival }, tcp, greeter);
+    let socket = Dated::new(socket, &proxy.cluster.send_threads);
+    let tcp = Some((addr, (socket.arrival.clone(), socket.outlet.tray())));
+    admit(proxy.clone(), socket, tcp, greeter);
 }
 
 /// A client on the Unix socket has no address, and its data has no dates.
 fn admit(
     proxy: Rc<Proxy>,
     mut socket: impl AsyncRead + AsyncWrite + AsRawFd + Unpin + 'static,
-    tcp: Option<(SocketAddr, Rc<Cell<Arrival>>)>,
+    tcp: Option<(SocketAddr, TcpParts)>,
     greeter: Option<Rc<Greeter>>,
 ) {
-    let (addr, arrival) = tcp.unzip();
+    let (addr, tcp) = tcp.unzip();
     if !proxy.clients.has_seat() {
         // A new socket has room for this, so the write does not wait.
         spawn_local(async move {
@@ -168,7 +167,7 @@ fn admit(
     }
     let (cluster, raw) = (&proxy.cluster, socket.as_raw_fd());
     let client = (proxy.clients).add(addr.map_or_else(|| "unix".into(), |it| it.to_string()));
-    let seat = Seat::new(cluster.clone(), &client, raw, arrival);
+    let seat = Seat::new(cluster.clone(), &client, raw, tcp);
     // Nothing has been sent to it since the handshake, after which it may have waited to be accepted.
     let [age, ..] = last_traffic(raw);
     let id = cluster.id_of_client(client.id);

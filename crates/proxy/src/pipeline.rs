@@ -7,6 +7,7 @@ use crate::foresight::Change;
 use crate::link::Link;
 use crate::machine::{self, Ask, Host, Keys, Kind, Origin, Place, Routes, waited_in_vain};
 use crate::map::Node;
+use crate::outlet::Tray;
 use crate::output::Output;
 use crate::replies;
 use futures_util::FutureExt;
@@ -18,6 +19,7 @@ use scatterback_runtime::{Arrival, has_gone, sight, unacknowledged_bytes};
 use std::cell::Cell;
 use std::os::fd::RawFd;
 use std::rc::Rc;
+use std::sync::Arc;
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -30,6 +32,9 @@ const TRADES_MAX: usize = 32;
 
 pub type Pipeline = machine::Pipeline<Seat>;
 
+/// What a seat shares with its client's TCP connection.
+pub type TcpParts = (Rc<Cell<Arrival>>, Arc<Tray>);
+
 pub struct Seat {
     pub output: Output,
     pub cluster: Rc<Cluster>,
@@ -37,6 +42,7 @@ pub struct Seat {
     pub socket: Cell<Option<RawFd>>,
     /// That of its last input that was read. None on a Unix socket.
     pub arrival: Option<Rc<Cell<Arrival>>>,
+    tray: Option<Arc<Tray>>,
     pub has_hung_up: Latch,
     /// Later writes no longer wait for the input that it has left.
     pub has_given_way: Latch,
@@ -66,13 +72,15 @@ impl Seat {
         cluster: Rc<Cluster>,
         client: &Rc<Client>,
         socket: RawFd,
-        arrival: Option<Rc<Cell<Arrival>>>,
+        tcp: Option<TcpParts>,
     ) -> Seat {
+        let (arrival, tray) = tcp.unzip();
         Seat {
             output: Output::new(client),
             cluster,
             socket: Cell::new(Some(socket)),
             arrival,
+            tray,
             has_hung_up: Latch::default(),
             has_given_way: Latch::default(),
             awaits_input: Cell::new(true),
@@ -82,6 +90,12 @@ impl Seat {
             stalls: Cell::new(0),
             trades: Semaphore::new(TRADES_MAX),
         }
+    }
+
+    /// The socket, once it has all the replies that count as sent.
+    fn socket_with_replies(&self) -> Option<RawFd> {
+        self.tray.iter().for_each(Tray::send_now);
+        self.socket.get()
     }
 
     pub fn is_tcp(&self) -> bool {
@@ -116,7 +130,7 @@ impl Host for Seat {
     }
 
     fn sight(&self) -> Sighting {
-        self.socket.get().map(sight).unwrap_or(Sighting {
+        self.socket_with_replies().map(sight).unwrap_or(Sighting {
             socket: Socket::Reset,
             ..Sighting::default()
         })
@@ -128,8 +142,7 @@ impl Host for Seat {
     }
 
     fn has_replies_in_socket(&self) -> bool {
-        self.socket
-            .get()
+        self.socket_with_replies()
             .is_some_and(|it| unacknowledged_bytes(it) > 0)
     }
 

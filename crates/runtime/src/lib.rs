@@ -44,8 +44,8 @@ pub use live::Live;
 pub use notes::Notes;
 pub use spin::Spin;
 pub use sys::{
-    HangUps, has_gone, has_hung_up, last_traffic, raise_file_limit, sight, take_short_turns,
-    unacknowledged_bytes, unread_bytes, yield_cpu,
+    HangUps, has_gone, has_hung_up, keep_freed_memory, last_traffic, raise_file_limit, sight,
+    take_short_turns, unacknowledged_bytes, unread_bytes, yield_cpu,
 };
 
 use scatterback_protocol::Addr;

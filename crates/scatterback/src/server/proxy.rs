@@ -64,6 +64,8 @@ pub struct Flags {
 
 pub fn run(flags: Flags) -> Result<()> {
     scatterback_runtime::raise_file_limit();
+    scatterback_runtime::keep_freed_memory();
+    scatterback_runtime::take_short_turns();
     let access = flags.access.clone();
     let access = Live::of_files("the access to the cluster", access.files(), move || {
         let Options { login, tls, .. } = access.options()?;
