@@ -10,6 +10,9 @@ use std::time::Duration;
 
 /// This is less than common clients wait before they send a whole pipeline again on a new connection.
 pub const HOLD_MAX: Duration = Duration::from_secs(2);
+/// Most keys are fetched within this, and the retries of thousands would hold up a proxy's other
+/// requests for longer (journal/where-requests-wait.md).
+const FOR_ONE_FETCH: Duration = Duration::from_millis(20);
 /// Waiting for the backups or the cleaner is backpressure, which a refusal would only turn into
 /// retries.
 const FOR_BACKLOG: Duration = Duration::from_secs(30);
@@ -31,7 +34,8 @@ pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Opti
         // It waits only for itself and for older jobs, which have limits of their own.
         Cause::OwnJob | Cause::Reserved => Time::NEVER,
         Cause::Claimed if session.has_hung_up => since + FOR_BACKLOG,
-        Cause::NotReady | Cause::Claimed if session.no_hold => now,
+        Cause::Claimed if session.no_hold => now,
+        Cause::NotReady if session.no_hold => since + FOR_ONE_FETCH,
         _ => since + HOLD_MAX,
     };
     (now < deadline).then(|| match cause {
