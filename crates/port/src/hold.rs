@@ -22,7 +22,7 @@ pub const JOB_PATIENCE: Duration = Duration::from_millis(100);
 const POLL: Duration = Duration::from_millis(1);
 
 /// When to run a request again at the latest, or `None` if it is to be refused now. It has waited `since`
-/// then. After `CLIENT NO-HOLD ON` a client would rather retry than wait for a slot, and one that has hung up cannot.
+/// then. After `CLIENT NO-HOLD ON` a client would rather retry than wait long for a slot, and one that has hung up cannot.
 pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Option<Time> {
     let deadline = match cause {
         Cause::Kept if session.no_hold => now,

@@ -243,7 +243,7 @@ fn ordered() -> Command {
 impl Dial {
     fn greetings(&self) -> Vec<Command> {
         let mut greetings = vec![
-            // A node then refuses a request for a key that is not back yet, where it would
+            // A node then soon refuses a request for a key that is not back yet, where it would
             // otherwise hold it, and with it every other client's requests on this link.
             Command::keyless("CLIENT").arg("NO-HOLD").arg("ON"),
             // Messages then keep their order, whichever nodes they are published through. An older

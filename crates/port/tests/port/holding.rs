@@ -202,13 +202,16 @@ fn reads_and_deletions_go_on_behind_a_write_that_finds_no_memory() {
 }
 
 #[test]
-fn a_client_may_ask_not_to_be_held() {
+fn a_client_may_ask_to_be_held_only_for_a_moment_however_many_requests_it_has_sent() {
     let mut rig = Rig::new();
     rig.host.access = Access::Wait;
-    assert_eq!(
-        rig.ask("CLIENT NO-HOLD ON; GET a"),
-        format!("+OK {TRY_AGAIN}")
-    );
+    assert_eq!(rig.ask("CLIENT NO-HOLD ON; GET a; GET a"), "+OK");
+    rig.wait_ms(20);
+    assert_eq!(rig.read(0), format!("{TRY_AGAIN} {TRY_AGAIN}"));
+    assert_eq!(rig.ask("GET a"), "");
+    rig.wait_ms(10);
+    rig.host.access = Access::Open;
+    assert_eq!(rig.ask("PING"), "$-1 +PONG");
 }
 
 #[test]
