@@ -41,6 +41,8 @@ pub struct Driver<M> {
     poll: Poll,
     events: Events,
     spin: Option<Spin>,
+    /// How long it sleeps at least, whatever arrives, while those cores are scarce.
+    nap: Option<(Duration, Cores)>,
     /// Its last wait began awake.
     is_spinning: bool,
     send_thread: Rc<SendThread>,
@@ -146,6 +148,7 @@ impl<M: Machine> Driver<M> {
             poll,
             events: Events::with_capacity(EVENTS_MAX),
             spin: None,
+            nap: None,
             is_spinning: false,
             send_thread,
             scratch: vec![0; SCRATCH_BYTES].into(),
@@ -220,6 +223,13 @@ impl<M: Machine> Driver<M> {
         self.send_thread
             .cores
             .replace(Cores::for_spinning(spinning));
+        self
+    }
+
+    /// For a thread that shares its core with many others. Each wake-up then finds more to do, and
+    /// pushes no sender off its core.
+    pub fn with_nap(mut self, nap: Duration) -> Self {
+        self.nap = (!nap.is_zero()).then(|| (nap, Cores::new()));
         self
     }
 
@@ -429,6 +439,12 @@ impl<M: Machine> Driver<M> {
         let awake_until = self.spin.as_mut().map_or(began, |spin| spin.until(began));
         self.is_spinning = awake_until > began;
         let mut now = began;
+        if let Some((nap, cores)) = &mut self.nap
+            && !cores.are_spare(now)
+        {
+            std::thread::sleep((due - now).min(*nap));
+            now = clock::now();
+        }
         loop {
             let timeout = if now < awake_until {
                 Duration::ZERO

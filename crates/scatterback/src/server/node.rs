@@ -129,6 +129,12 @@ pub struct Flags {
     /// test machines that run many nodes on each core
     #[arg(long)]
     yield_cpu: bool,
+    /// While the machine is busy, let messages gather for this long before each turn. This is for test
+    /// machines that run many nodes on each core
+    // It is off because it adds that time to each hop of a request. Among 100 busy nodes on 32 cores it
+    // shortens their waits severalfold (journal/where-requests-wait.md).
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = nap)]
+    nap: Duration,
     /// Clients must authenticate as one of these users. `scatterback add-user` writes the file
     #[arg(long, value_name = "FILE")]
     users_file: Option<PathBuf>,
@@ -279,6 +285,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         .with_datagrams(listen, addr, peer_tls.as_ref())
         .with_tls(peer_tls.clone(), client_tls)
         .with_spinning(spinning)
+        .with_nap(flags.nap)
         .with_page_worker(!flags.yield_cpu);
     // Among a thousand nodes on one machine, even slow pulses take a tenth of the cores
     // (journal/pulse.md).
@@ -328,6 +335,12 @@ fn inherit(node: &mut Node, data_dir: &Path, timing: Timing) {
         }
         Err(error) => tracing::warn!(%error, "starts without the memory of its last process"),
     }
+}
+
+fn nap(text: &str) -> Result<Duration, String> {
+    let nap = humantime::parse_duration(text).ok();
+    (nap.filter(|it| it.as_millis() <= 10))
+        .ok_or_else(|| "expected a time up to 10ms, such as 600us".into())
 }
 
 /// Returns once the node has them.
