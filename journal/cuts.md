@@ -23,6 +23,16 @@ The state of the cluster at any real instant needs no such move, and one such in
 
 [The model](../testing/model/src/cuts.rs) has three slots, two trades and a change of owner, and catches all nine planted flaws. One of those was our first idea: to begin at the copies, and go only as far as the visible trades demand. A trade that has been tidied away before its slot is copied is not visible.
 
+### Measurements
+
+One client incremented 100 pairs of keys through the proxy, and timed a `SET` after each. Five nodes had 200,000 other keys, and shared three cores of a busy machine with the snapshot. The build is that of the tests, and there were three runs of each kind.
+
+| snapshot | unequal pairs | its time, s | `SET`, median, ms | `SET`, p99, ms |
+|---|---|---|---|---|
+| none | | | 0.64, 1.08, 1.02 | 1.8, 3.9, 3.4 |
+| by the program of 0.3.0 | 18, 17, 12 | 1.5, 1.8, 2.1 | 1.26, 1.59, 1.73 | 4.9, 4.2, 6.2 |
+| with a cut | 0, 0, 0 | 1.4, 2.4, 2.3 | 0.98, 1.59, 1.55 | 2.5, 5.2, 5.8 |
+
 ### What it costs
 
 - A write tests one pointer. While a snapshot runs and for 30 s after it, each record is copied once more.

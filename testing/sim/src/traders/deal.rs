@@ -12,7 +12,7 @@ pub(super) const PURSES: [&str; 2] = ["purse", "savings"];
 pub(super) const COUNT: &str = "paid";
 
 /// Its arguments are a number, a lifetime, how many keys it reads, those, and the keys that it writes. It declares
-/// none of them.
+/// none of them. Some hashes are too large for one message, and some take a detour through another key.
 const SCRIPT: &str = "local found, reads = {}, tonumber(ARGV[3])
     for at = 4, #ARGV do
       local key, is_hash = ARGV[at], ARGV[at]:sub(-1) == '2'
@@ -24,7 +24,13 @@ const SCRIPT: &str = "local found, reads = {}, tonumber(ARGV[3])
       elseif ARGV[1] == '' then redis.call('DEL', key)
       else
         if is_hash then
-          for i = 1, 12 do redis.call('HSET', key, i, string.rep('0', 200) .. ARGV[1]) end
+          local value = string.rep('0', ARGV[1] % 3 == 0 and 900 or 200) .. ARGV[1]
+          for i = 1, 12 do redis.call('HSET', key, i, value) end
+          if ARGV[1] % 2 == 0 then
+            redis.call('RENAME', key, ARGV[4] .. 'aside')
+            redis.call('COPY', ARGV[4] .. 'aside', key)
+            redis.call('DEL', ARGV[4] .. 'aside')
+          end
           redis.call('PERSIST', key)
         else redis.call('SET', key, ARGV[1]) end
         if ARGV[2] ~= '' then redis.call('PEXPIRE', key, ARGV[2]) end

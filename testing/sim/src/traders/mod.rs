@@ -5,9 +5,11 @@
 //! | `line` | one client's sockets, routes and timeouts |
 //! | `deal` | the requests, and what their replies say |
 //! | `trader` | which request comes next, and what becomes of one that is not answered |
+//! | `glancer` | the reads that take no locks |
 //! | `photographer` | the snapshots |
 
 mod deal;
+mod glancer;
 mod line;
 mod photographer;
 mod trader;
@@ -19,6 +21,7 @@ use crate::nemesis::Nemesis;
 use crate::setup::Setup;
 use crate::world::World;
 use crate::world::network::Fate;
+use glancer::Glancer;
 use line::Line;
 use photographer::Photographer;
 use scatterback_history::{Transaction, check_transactions};
@@ -75,6 +78,8 @@ impl Traders {
             let trader = Box::new(Trader::new(cx.rng, index));
             self.lines.push(Line::start(cx, index, trader));
         }
+        self.lines
+            .push(Line::start(cx, self.lines.len(), Box::<Glancer>::default()));
     }
 }
 
