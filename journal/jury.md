@@ -97,3 +97,11 @@ So [slow syncs](bugs/slow-syncs-long-freeze.md) remain a known issue. What is le
   Those figures include repeating the orders of slow copies less often. We took that out again, because it starved the cleaner, and did not measure anew.
 - **A passed trial forgave a node.** One that refuses appends passes trials, so a master went round its backups for ever, and never fell back to a head without writes.
 - **A raise that only frees replicas** went to the store just ahead of the recovery's commit. After trouble it now waits 100 ms.
+
+## An empty head on one rebooted spare
+
+With `durability = "memory"`, a head may look empty only because the power took its records. 2ece3bbe therefore proved no earlier end while all of a later head's open replicas had rebooted.
+A seed then left two logs unavailable for good after one power cut and a crash of all processes: the later head had reached only the machine that lost its power.
+
+Now the earlier end stands if the later head's other two backups have nothing of it, and have kept their power since they opened the earlier head. For that to be wrong, both their disks must have gone back, besides the power cut.
+One such backup would do within the fault model. But then two power cuts and one old disk would lose writes in silence, so that case still waits for an operator.

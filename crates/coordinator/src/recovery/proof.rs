@@ -305,14 +305,15 @@ fn may_have_gone_on(
     // A spare's disk shows only a later head, which may have been left while it was empty. The
     // jurors of that one then know more.
     let has_spares = !terms.spares.is_empty();
-    let have_all_rebooted =
-        |id| open_replicas(replica_map, id).all(|(.., it)| it.custody == Custody::Rebooted);
     let mut replicas = (replica_map.replicas()).take_while(|(_, it)| it.segment.id >= id);
     replicas.any(|(_, Replica { segment, state, .. })| match state {
         ReplicaState::Closed => segment.id == id || segment.length > 0 || has_spares,
         ReplicaState::Open(_) if segment.id > id && segment.length > 0 => true,
-        // It may look empty only because the power took its records.
-        ReplicaState::Open(_) if segment.id > id && has_spares && have_all_rebooted(segment.id) => {
+        ReplicaState::Open(later)
+            if segment.id > id
+                && has_spares
+                && may_only_look_empty(replica_map, id, (segment.id, later)) =>
+        {
             true
         }
         ReplicaState::Open(head) => {
@@ -321,6 +322,22 @@ fn may_have_gone_on(
         }
         ReplicaState::Copy | ReplicaState::Damaged => false,
     })
+}
+
+/// Whether the power may have taken the saved records of a head that came after head `id`. It has not if one
+/// of that head's backups never got it, as it shows by having kept its power since it opened head `id`.
+fn may_only_look_empty(
+    replica_map: &ReplicaMap,
+    id: SegmentId,
+    (later, terms): (SegmentId, &OpenHead),
+) -> bool {
+    let never_got_it = open_replicas(replica_map, id).filter(|(answer, _, head)| {
+        head.custody != Custody::Rebooted
+            && terms.backups.contains(&answer.node)
+            && (replica_map.replicas_of(later)).all(|(holder, _)| holder.node != answer.node)
+    });
+    open_replicas(replica_map, later).all(|(.., it)| it.custody == Custody::Rebooted)
+        && never_got_it.count() == 0
 }
 
 /// How many jurors would show it if they had given this head up. An empty or damaged disk would not,
@@ -457,6 +474,21 @@ mod tests {
         Silent,
     }
 
+    fn inventory(log: LogId, node: u32) -> Inventory {
+        Inventory {
+            log,
+            backup: NodeId(node),
+            incarnation: LogId(node.into()),
+            stamp: 1,
+            sealed: Some(Duration::ZERO),
+            since_lease: Duration::ZERO,
+            seats: Vec::new(),
+            disk_since: None,
+            directories: Vec::new(),
+            replicas: Vec::new(),
+        }
+    }
+
     /// The length of the end that is proven, given the log's min open segment and how much of the
     /// head its durable mark covers.
     fn proven(backups: [Says; 3], min_open: u32, mark: u32, restarted: Restarted) -> Option<u32> {
@@ -487,16 +519,8 @@ mod tests {
                 has_digest: true,
             };
             let inventory = Inventory {
-                log,
-                backup: NodeId(node),
-                incarnation: LogId(node.into()),
-                stamp: 1,
-                sealed: Some(Duration::ZERO),
-                since_lease: Duration::ZERO,
-                seats: Vec::new(),
-                disk_since: None,
-                directories: Vec::new(),
                 replicas: Vec::from_iter(held.map(replica)),
+                ..inventory(log, node)
             };
             replica_map.take(inventory, View::new(&store, &detector), &driver.turn());
         }
@@ -518,6 +542,60 @@ mod tests {
                 .head?
                 .length,
         )
+    }
+
+    /// Nodes 1 to 3 have head 5. Nodes 3 and 4 have lost their power, and only node 4 has head 6.
+    #[test]
+    fn a_later_head_that_reached_only_a_rebooted_spare_does_not_hide_the_end() {
+        use Custody::{Rebooted, Restarted as Kept};
+        for (later_backups, is_proven) in [([2, 3, 4], true), ([5, 3, 4], false)] {
+            let (store, mut driver) = (testing::store(6), Driver::new());
+            let (detector, log) = (driver.detector(&store, healthy), LogId(6));
+            let mut replica_map = ReplicaMap::new(log, driver.now);
+            replica_map.take(
+                inventory(log, 5),
+                View::new(&store, &detector),
+                &driver.turn(),
+            );
+            for (node, custody) in (1..).zip([Kept, Kept, Rebooted, Rebooted]) {
+                let (id, backups, spare) = match node {
+                    4 => (6, later_backups, 1),
+                    _ => (5, [1, 2, 3], 4),
+                };
+                let replica = Replica {
+                    segment: SegmentInfo {
+                        id: SegmentId(id),
+                        ..SegmentInfo::default()
+                    },
+                    state: ReplicaState::Open(OpenHead {
+                        backups: backups.map(NodeId).into(),
+                        lease: Duration::ZERO,
+                        custody,
+                        is_whole: false,
+                        spares: vec![Spare {
+                            node: NodeId(spare),
+                            incarnation: LogId(spare.into()),
+                        }],
+                    }),
+                    has_digest: true,
+                };
+                let inventory = Inventory {
+                    disk_since: Some(LogId(1)),
+                    replicas: vec![replica],
+                    ..inventory(log, node)
+                };
+                replica_map.take(inventory, View::new(&store, &detector), &driver.turn());
+            }
+            let record = LogRecord {
+                read_only: None,
+                ..store.committed().logs[&log].clone()
+            };
+            let end = prove(&replica_map, &record, Restarted::Believed, driver.now);
+            assert_eq!(
+                end.and_then(|it| Some(it.head?.id)),
+                is_proven.then_some(SegmentId(5))
+            );
+        }
     }
 
     #[test]
