@@ -114,6 +114,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The wall clock of {{ $labels.instance }} is off by {{ $value }} s"}
 
+      - alert: CertificateExpires
+        expr: (scatterback_certificate_expiry_seconds > 0) - time() < 30 * 24 * 3600
+        labels: {severity: ticket}
+        annotations: {summary: "A certificate of {{ $labels.instance }} expires within 30 days"}
+
       - alert: NodeShunned
         expr: scatterback_nodes_shunned > 0
         for: 5m

@@ -135,6 +135,7 @@ master's keys waited until its whole log had been replayed.
 
 ## Running and upgrading a cluster
 
+- [names.md](names.md): names, addresses that change, and containers
 - [deployment.md](deployment.md): one file for 400 machines, and new users and certificates without a restart
 - [bare-machine.md](bare-machine.md): the README on a bare Debian, and the units under a real systemd
 - [starting-a-thousand-nodes.md](starting-a-thousand-nodes.md): 1,000 nodes on one machine

@@ -269,7 +269,7 @@ This is the first release, with feature levels 1 and 2. No earlier build can be 
 ### Added
 
 - [Any key of a dead master answers](on-demand.md) while its log is still being replayed, and not only the recent ones.
-- [A watcher](../docs/deploying.md#containers-and-the-watcher) proves that a node's process has exited, so its keys need not wait for its lease to end.
+- [A watcher](../docs/deploying.md#the-watcher) proves that a node's process has exited, so its keys need not wait for its lease to end.
 - [A sidecar proxy](../docs/applications.md#through-the-proxy) lets any Redis client ride out a failure without tuning.
 - [Commands](../docs/commands.md) for sets, sorted sets, lists, streams, bits, blocking pops, Lua scripts, publish and subscribe,
   `DUMP` and `RESTORE`.

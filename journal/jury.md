@@ -103,5 +103,5 @@ So [slow syncs](bugs/slow-syncs-long-freeze.md) remain a known issue. What is le
 With `durability = "memory"`, a head may look empty only because the power took its records. 2ece3bbe therefore proved no earlier end while all of a later head's open replicas had rebooted.
 A seed then left two logs unavailable for good after one power cut and a crash of all processes: the later head had reached only the machine that lost its power.
 
-Now the earlier end stands if the later head's other two backups have nothing of it, and have kept their power since they opened the earlier head. For that to be wrong, both their disks must have gone back, besides the power cut.
-One such backup would do within the fault model. But then two power cuts and one old disk would lose writes in silence, so that case still waits for an operator.
+Now the earlier end stands if one of the later head's backups has nothing of it, and has kept its power since it opened the earlier head.
+We first asked for two such backups, so that an old disk could not deceive it. Another seed, with two power cuts, then failed alike. One is enough, since this proof is used only once an operator or a setting has vouched for the disks.

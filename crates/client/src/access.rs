@@ -1,13 +1,14 @@
 //! What it takes to be let in: whom to trust, and who we are.
 
-use crate::Error;
+use crate::also_named::AlsoNamed;
+use crate::{Error, Host};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
-use tokio_rustls::rustls::client::Resumption;
+use tokio_rustls::rustls::client::{Resumption, WebPkiServerVerifier};
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -25,9 +26,10 @@ pub struct Login {
     pub password: Vec<u8>,
 }
 
-/// TLS to every node. A node's certificate must name the IP address at which it is called.
+/// TLS to every node. A node's certificate must name the IP address at which it is called, or a host
+/// that the client was given.
 #[derive(Clone, Debug)]
-pub struct Tls(Arc<ClientConfig>);
+pub struct Tls(Arc<ClientConfig>, Arc<WebPkiServerVerifier>);
 
 impl Tls {
     /// Trusts the authorities in this PEM text, such as a cluster's `client-ca.pem`, and no others.
@@ -37,12 +39,26 @@ impl Tls {
         if roots.is_empty() {
             return Err(Error::NoEffect("there is no certificate to trust".into()));
         }
-        let builder = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone());
+        let verifier = (verifier.build()).map_err(|error| Error::NoEffect(error.to_string()))?;
+        let builder = ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .map_err(|error| Error::NoEffect(error.to_string()))?;
-        let mut config = builder.with_root_certificates(roots).with_no_client_auth();
+        let mut config = builder
+            .with_webpki_verifier(verifier.clone())
+            .with_no_client_auth();
         config.resumption = Resumption::in_memory_sessions(TICKETS_MAX);
-        Ok(Tls(Arc::new(config)))
+        Ok(Tls(Arc::new(config), verifier))
+    }
+
+    /// Also accepts, from any node, a certificate for the name of one of these hosts.
+    pub fn also_named(mut self, hosts: &[Host]) -> Tls {
+        let verifier = Arc::new(AlsoNamed::new(self.1.clone(), hosts));
+        Arc::make_mut(&mut self.0)
+            .dangerous()
+            .set_certificate_verifier(verifier);
+        self
     }
 
     pub(crate) async fn connect(

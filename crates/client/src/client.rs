@@ -8,12 +8,13 @@ use crate::once::Senders;
 use crate::request::{Request, result_of};
 use crate::watch::{Verdict, Watch};
 use crate::{Command, Error, Login, Reply, Slot, Tls};
+use scatterback_names::{Host, first_addresses};
 use scatterback_protocol::ALONE;
 use scatterback_protocol::trade::{NEEDS_LEVEL, OTHER_SLOT};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
 /// Stands for any longer timeout, which could not be added to the time.
@@ -64,10 +65,26 @@ impl Client {
     /// Reads the cluster's map from any of these nodes. A refused login or certificate is reported
     /// at once, and so are nodes of more than one cluster.
     pub async fn connect(seeds: &[SocketAddr], options: Options) -> Result<Client, Error> {
-        let first = seeds
-            .first()
+        Client::connect_to(&Vec::from_iter(seeds.iter().map(|&it| it.into())), options).await
+    }
+
+    /// The same for hosts that may have names, such as `"kv.example.com:7000".parse()?`. The client follows
+    /// those to new addresses, and accepts a node's certificate if it has one of them.
+    pub async fn connect_to(seeds: &[Host], options: Options) -> Result<Client, Error> {
+        if seeds.iter().any(|it| it.name().is_some()) {
+            let seeds = seeds.to_vec();
+            drop(
+                timeout(
+                    options.timeout,
+                    spawn_blocking(move || first_addresses(&seeds)),
+                )
+                .await,
+            );
+        }
+        let first = (seeds.iter().find(|it| !it.addresses().is_empty()))
             .ok_or_else(|| Error::NoEffect("no address to connect to".into()))?;
         let options = Options {
+            tls: options.tls.map(|it| it.also_named(seeds)),
             timeout: options.timeout.min(TIMEOUT_MAX),
             ..options
         };

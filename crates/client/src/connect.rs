@@ -47,8 +47,12 @@ pub async fn survey_seeds(
     tls: Option<&Tls>,
     login: Option<&Login>,
 ) -> Result<(), String> {
+    // A name never loses its last address, so there is one from here on.
+    while home.seeds().is_empty() {
+        tokio::time::sleep(STAGGER).await;
+    }
     let (mut meetings, patience) = (JoinSet::new(), STAGGER * ATTEMPTS_MAX as u32);
-    for &seed in home.seeds() {
+    for seed in home.seeds() {
         let (tls, login) = (tls.cloned(), login.cloned());
         meetings.spawn(async move {
             let met = meet(seed, tls.as_ref(), login.as_ref(), patience).await;

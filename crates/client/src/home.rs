@@ -5,6 +5,7 @@
 
 use crate::Reply;
 use crate::access::denied;
+use scatterback_names::{Host, addresses};
 use scatterback_protocol::level::{FeatureLevel, FeatureLevels, OLDEST_PEER, UPGRADE_STEP};
 use std::net::SocketAddr;
 use std::sync::{Mutex, MutexGuard};
@@ -16,7 +17,7 @@ const OUTDATED: &str = "ERR unknown subcommand or wrong number of arguments for 
 /// The cluster that a set of connections keeps to.
 #[derive(Debug)]
 pub struct Home {
-    seeds: Vec<SocketAddr>,
+    seeds: Vec<Host>,
     known: Mutex<Known>,
 }
 
@@ -65,16 +66,16 @@ impl Identity {
 
 impl Home {
     /// It becomes the cluster of the first node that answers.
-    pub fn new(seeds: &[SocketAddr]) -> Home {
+    pub fn new(seeds: &[Host]) -> Home {
         Home {
             seeds: seeds.to_vec(),
             known: Mutex::default(),
         }
     }
 
-    /// The addresses that were given at the start.
-    pub fn seeds(&self) -> &[SocketAddr] {
-        &self.seeds
+    /// The present addresses of the hosts that were given at the start. There may be none.
+    pub fn seeds(&self) -> Vec<SocketAddr> {
+        addresses(&self.seeds)
     }
 
     /// Whether requests may have keys in several slots, as far as the connections so far have shown.
@@ -152,7 +153,7 @@ mod tests {
 
     #[test]
     fn only_nodes_of_the_first_cluster_are_admitted() {
-        let home = Home::new(&[at(1)]);
+        let home = Home::new(&[at(1).into()]);
         let answers = [named("a"), named("b"), OtherProduct, named("a")];
         let admitted = answers.map(|theirs| home.admit(at(1), theirs).is_ok());
         assert_eq!(admitted, [true, false, false, true]);

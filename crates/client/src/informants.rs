@@ -150,8 +150,8 @@ impl Informants {
     fn choose(&self, seat: usize, follower: &impl Follower) -> Node {
         let mut candidates = follower.map().nodes().to_vec();
         if candidates.is_empty() || self.is_stale() && fastrand::bool() {
-            let seeds = follower.home().seeds().iter();
-            candidates = Vec::from_iter(seeds.map(|&addr| Node { addr, log: None }));
+            let seeds = follower.home().seeds().into_iter();
+            candidates = Vec::from_iter(seeds.map(|addr| Node { addr, log: None }));
         }
         fastrand::shuffle(&mut candidates);
         let chosen = &mut self.state().chosen;

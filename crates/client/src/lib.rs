@@ -49,6 +49,7 @@
 
 mod abandoned;
 mod access;
+mod also_named;
 mod client;
 mod command;
 mod connect;
@@ -68,6 +69,7 @@ pub use access::{Login, Tls};
 pub use client::{Client, Options};
 pub use command::Command;
 pub use reply::Reply;
+pub use scatterback_names::Host;
 pub use scatterback_protocol::Slot;
 
 /// The parts of the client on which Scatterback's proxy is built too. Applications need none of them.

@@ -9,6 +9,7 @@ use crate::link::{Answer, Dialer, Frames, Link, Outcome};
 use crate::pushed_map::{self, Node};
 use crate::retry::{Departures, address};
 use crate::{Command, Options, Reply, Slot};
+use scatterback_names::{Host, addresses};
 use scatterback_protocol::slot::SLOT_COUNT;
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -77,9 +78,9 @@ impl Lane {
 }
 
 impl Map {
-    /// `seeds` must not be empty. Until a map has been read, the first stands for the owner of
+    /// Some seed must have an address. Until a map has been read, the first stands for the owner of
     /// every slot.
-    pub fn new(seeds: &[SocketAddr], options: Options) -> Map {
+    pub fn new(seeds: &[Host], options: Options) -> Map {
         Map {
             departures: Mutex::default(),
             dialer: Arc::new(Dialer {
@@ -89,7 +90,7 @@ impl Map {
                 failure: Default::default(),
             }),
             owners: watch::Sender::new(Owners {
-                by_slot: vec![seeds[0]; SLOT_COUNT],
+                by_slot: vec![addresses(seeds)[0]; SLOT_COUNT],
                 nodes: Vec::new(),
             }),
             pushed: watch::Sender::new(Arc::new(pushed_map::Map::empty())),

@@ -12,7 +12,9 @@ use std::time::{Duration, Instant};
 fn main() -> Result<(), Box<dyn Error>> {
     let mut words = std::env::args().skip(1);
     let duration = Duration::from_secs_f64(words.next().ok_or("give the seconds")?.parse()?);
-    let members = words.map(|word| word.parse()).collect::<Result<_, _>>()?;
+    let members = words
+        .map(|word| word.parse())
+        .collect::<Result<Vec<scatterback_names::Host>, _>>()?;
     let mut etcd = Etcd::new(members, Timing::default(), None);
     etcd.surveyor().survey();
     let StoreReply::Loaded { counter, .. } = etcd.answer(StoreRequest::Load) else {

@@ -13,9 +13,10 @@ use crate::gateway::{self, Gateway, to_base64};
 use crate::survey::{Addresses, Surveyor};
 use crate::tls::StoreTls;
 use bytes::Bytes;
+use scatterback_names::Host;
+use scatterback_protocol::Timing;
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::store::{Store, StoreReply, StoreRequest};
-use scatterback_protocol::{Addr, Timing};
 use serde_json::{Value, json};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
@@ -33,9 +34,9 @@ const PART_BYTES: usize = (3 << 19) - 4096;
 pub struct Etcd {
     addresses: Addresses,
     /// The member that answered last.
-    favourite: Addr,
+    favourite: Host,
     /// The last member whose records were damaged. It is not preferred, even as the leader.
-    damaged: Option<Addr>,
+    damaged: Option<Host>,
     /// Whether a record may be the first of all.
     may_be_first: fn(&[u8]) -> bool,
     /// The last load got no answer, perhaps because there was too much to read at once.
@@ -58,8 +59,9 @@ struct Answer {
 impl Etcd {
     /// Takes the members' client addresses. Nothing else may use this etcd, because its history is
     /// discarded.
-    pub fn new(members: Vec<Addr>, timing: Timing, tls: Option<&StoreTls>) -> Etcd {
+    pub fn new(members: Vec<impl Into<Host>>, timing: Timing, tls: Option<&StoreTls>) -> Etcd {
         let timeout = (timing.failure_timeout * 5).max(Duration::from_secs(2));
+        let members = Vec::from_iter(members.into_iter().map(Into::into));
         Etcd {
             favourite: *members.first().expect("a store has a member"),
             damaged: None,
@@ -141,7 +143,7 @@ impl Etcd {
     }
 
     /// Turns to another member than this one, and returns the complaint.
-    fn shun(&mut self, member: Addr, why: &str) -> String {
+    fn shun(&mut self, member: Host, why: &str) -> String {
         (self.favourite, self.damaged) = (member, Some(member));
         self.change_favourite();
         format!("{member} {why}")
@@ -288,7 +290,7 @@ impl Store for Etcd {
 }
 
 /// Whether this member is part of a quorum. Only then can it answer a read.
-pub(crate) fn has_quorum(gateway: &Gateway, member: Addr) -> bool {
+pub(crate) fn has_quorum(gateway: &Gateway, member: Host) -> bool {
     let read = json!({ "key": to_base64(COUNTER_KEY) });
     gateway.post(member, "/v3/kv/range", &read).is_ok()
 }

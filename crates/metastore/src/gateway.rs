@@ -4,12 +4,14 @@
 use crate::tls::StoreTls;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use scatterback_protocol::Addr;
+use scatterback_names::Host;
 use scatterback_runtime::Live;
 use scatterback_runtime::tls::Realm;
 use serde_json::Value;
 use std::time::Duration;
-use ureq::Agent;
+use ureq::unversioned::resolver::{ResolvedSocketAddrs, Resolver};
+use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
+use ureq::{Agent, config::Config, http::Uri};
 
 const REPLY_BYTES_MAX: u64 = 1 << 30;
 /// A machine that is switched off refuses no connection, and each look at it would take whole timeouts.
@@ -35,7 +37,7 @@ impl Gateway {
         }
     }
 
-    pub fn post(&self, member: Addr, path: &str, body: &Value) -> Result<Value, String> {
+    pub fn post(&self, member: Host, path: &str, body: &Value) -> Result<Value, String> {
         read(
             member,
             self.agent
@@ -45,13 +47,13 @@ impl Gateway {
         )
     }
 
-    pub fn get(&self, member: Addr, path: &str) -> Result<Value, String> {
+    pub fn get(&self, member: Host, path: &str) -> Result<Value, String> {
         self.get_with(member, path, None)
     }
 
     pub fn get_with(
         &self,
-        member: Addr,
+        member: Host,
         path: &str,
         header: Option<(&str, String)>,
     ) -> Result<Value, String> {
@@ -71,7 +73,28 @@ fn agent(timeout: Duration, tls: Option<&StoreTls>) -> Agent {
     let config = config.tls_config(tls.map(|tls| tls.caller.clone()).unwrap_or_default());
     // Over TLS, etcd logs a warning for each request that has an `Accept` header.
     let config = config.accept("");
-    config.proxy(None).build().into()
+    Agent::with_parts(config.proxy(None).build(), DefaultConnector::new(), Known)
+}
+
+/// Takes a name's last known addresses, so that no commit waits for DNS.
+#[derive(Debug)]
+struct Known;
+
+impl Resolver for Known {
+    fn resolve(
+        &self,
+        uri: &Uri,
+        _: &Config,
+        _: NextTimeout,
+    ) -> Result<ResolvedSocketAddrs, ureq::Error> {
+        let host = uri
+            .authority()
+            .and_then(|it| it.as_str().parse::<Host>().ok());
+        let addr = host.and_then(|it| it.addresses().first().copied());
+        let mut found = self.empty();
+        found.push(addr.ok_or(ureq::Error::HostNotFound)?);
+        Ok(found)
+    }
 }
 
 /// Calls several members side by side, so that the silent ones cost one timeout between them.
@@ -87,7 +110,7 @@ pub fn at_once<Member: Send, Answer: Send>(
     })
 }
 
-pub fn url(addr: Addr, is_tls: bool) -> String {
+pub fn url(addr: Host, is_tls: bool) -> String {
     format!("{}://{addr}", if is_tls { "https" } else { "http" })
 }
 
@@ -111,7 +134,7 @@ pub fn list(value: &Value) -> &[Value] {
 }
 
 fn read(
-    member: Addr,
+    member: Host,
     response: Result<ureq::http::Response<ureq::Body>, ureq::Error>,
 ) -> Result<Value, String> {
     let failed = |error: ureq::Error| format!("{member}: {error}");

@@ -9,7 +9,7 @@ use crate::member::{
     waiting,
 };
 use crate::tls::StoreTls;
-use scatterback_protocol::Addr;
+use scatterback_names::Host;
 use scatterback_protocol::admin::{StoreAlarm, StoreMember, StoreMemberState};
 use serde_json::{Value, json};
 use std::sync::{Arc, Mutex};
@@ -20,9 +20,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The members' client addresses, of which there is always at least one. Clones share them.
 #[derive(Clone)]
 pub struct Addresses {
-    members: Arc<Mutex<Vec<Addr>>>,
+    members: Arc<Mutex<Vec<Host>>>,
     /// The leader at the last survey, unless that has been taken since.
-    leader: Arc<Mutex<Option<Addr>>>,
+    leader: Arc<Mutex<Option<Host>>>,
 }
 
 pub struct Surveyor {
@@ -31,32 +31,32 @@ pub struct Surveyor {
 }
 
 impl Addresses {
-    pub fn new(members: Vec<Addr>) -> Addresses {
+    pub fn new(members: Vec<Host>) -> Addresses {
         Addresses {
             members: Arc::new(Mutex::new(members)),
             leader: Arc::default(),
         }
     }
 
-    pub fn take_leader(&self) -> Option<Addr> {
+    pub fn take_leader(&self) -> Option<Host> {
         self.leader.lock().unwrap().take()
     }
 
     /// All the addresses, in a ring that begins with `first` if that is still among them.
-    pub fn starting_with(&self, first: Addr) -> Vec<Addr> {
+    pub fn starting_with(&self, first: Host) -> Vec<Host> {
         let mut members = self.get();
         let position = members.iter().position(|&member| member == first);
         members.rotate_left(position.unwrap_or(0));
         members
     }
 
-    fn get(&self) -> Vec<Addr> {
+    fn get(&self) -> Vec<Host> {
         self.members.lock().unwrap().clone()
     }
 
     /// Takes the addresses from etcd's own list. That list lacks a member that is being replaced,
     /// and it is of no use if the members are called by other addresses than they publish.
-    fn follow(&self, listed: Vec<Addr>) {
+    fn follow(&self, listed: Vec<Host>) {
         let mut members = self.members.lock().unwrap();
         if listed.len() >= members.len() && listed.iter().any(|it| members.contains(it)) {
             *members = listed;
@@ -75,22 +75,21 @@ impl Surveyor {
 
     /// Asks every member how it is. This takes a few seconds if some do not answer.
     pub fn survey(&self) -> Vec<StoreMember> {
-        let members = gateway::at_once(self.addresses.get(), |addr| {
-            let status = self.call(addr, "/v3/maintenance/status", json!({}));
+        let hosts = self.addresses.get();
+        let members = gateway::at_once(&hosts, |&host| {
+            let status = self.call(host, "/v3/maintenance/status", json!({}));
             StoreMember {
-                addr,
+                addr: *host.addresses().first().unwrap_or(&([0; 4], 0).into()),
                 alarm: status.as_ref().and_then(alarm),
-                state: self.state(addr, status),
+                state: self.state(host, status),
             }
         });
-        let leader = members
-            .iter()
-            .find(|it| it.state == StoreMemberState::Leader);
-        *self.addresses.leader.lock().unwrap() = leader.map(|it| it.addr);
-        let listed = members
-            .iter()
-            .filter(|member| member.state.is_in_quorum())
-            .find_map(|member| self.call(member.addr, "/v3/cluster/member/list", json!({})));
+        let states = || hosts.iter().zip(members.iter().map(|it| it.state));
+        let leader = states().find(|it| it.1 == StoreMemberState::Leader);
+        *self.addresses.leader.lock().unwrap() = leader.map(|it| *it.0);
+        let listed = states()
+            .filter(|it| it.1.is_in_quorum())
+            .find_map(|it| self.call(*it.0, "/v3/cluster/member/list", json!({})));
         if let Some(listed) = listed {
             let addrs = gateway::list(&listed["members"]).iter().map(client_addr);
             self.addresses.follow(addrs.flatten().collect());
@@ -98,7 +97,7 @@ impl Surveyor {
         members
     }
 
-    fn state(&self, member: Addr, status: Option<Value>) -> StoreMemberState {
+    fn state(&self, member: Host, status: Option<Value>) -> StoreMemberState {
         let Some(status) = status else {
             return match waiting::ask(&self.gateway, member, None).and_then(Seen::log) {
                 Some(Log::Ends { .. }) => StoreMemberState::Waiting,
@@ -115,7 +114,7 @@ impl Surveyor {
         }
     }
 
-    fn call(&self, member: Addr, path: &str, body: Value) -> Option<Value> {
+    fn call(&self, member: Host, path: &str, body: Value) -> Option<Value> {
         self.gateway.post(member, path, &body).ok()
     }
 }
@@ -130,7 +129,7 @@ fn alarm(status: &Value) -> Option<StoreAlarm> {
     raised.map(|(_, alarm)| alarm)
 }
 
-fn client_addr(listed: &Value) -> Option<Addr> {
+fn client_addr(listed: &Value) -> Option<Host> {
     let (_, addr) = listed["clientURLs"][0].as_str()?.split_once("://")?;
     addr.parse().ok()
 }

@@ -55,11 +55,10 @@ use commands::transit;
 use futures_util::future::join_all;
 use scatterback_client::routing::Follower;
 use scatterback_client::routing::{Informants, map};
-use scatterback_client::{Login, Tls};
+use scatterback_client::{Host, Login, Tls};
 use scatterback_runtime::Live;
 use scatterback_runtime::tls::Acceptor;
 use std::io;
-use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 use tokio::sync::Notify;
@@ -73,7 +72,7 @@ const LEVEL_POLL: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Config {
     /// The client addresses of some nodes. There must be at least one.
-    pub seeds: Vec<SocketAddr>,
+    pub seeds: Vec<Host>,
     /// Whether writes may span slots. They may by default. If it is given as true, this proxy may be taking
     /// the place of one of release 0.3 that split writes, and settles the moves that such proxies have left.
     pub splits_writes: Option<bool>,

@@ -519,7 +519,7 @@ fn run_proxy(
     login: Option<Login>,
 ) {
     let config = Config {
-        seeds: vec![node],
+        seeds: vec![node.into()],
         splits_writes: Some(true),
         timeout,
         clients_max: 10,

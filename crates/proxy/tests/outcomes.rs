@@ -351,7 +351,7 @@ impl Connection {
 
 fn run_proxy(listener: TcpListener, node: SocketAddr) {
     let config = Config {
-        seeds: vec![node],
+        seeds: vec![node.into()],
         splits_writes: None,
         timeout: TIMEOUT,
         clients_max: 10,

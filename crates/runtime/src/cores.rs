@@ -34,8 +34,8 @@ pub struct Cores {
     busy_share_max: f32,
     /// How many this process may use, whichever they are.
     count: f32,
-    /// The processor time that its control group allows, in whole cores.
-    quota: usize,
+    /// Its control group allows it less processor time than its cores have.
+    has_quota: bool,
     average_runnable: f32,
     next_count: Time,
     pub loadavg: Option<File>,
@@ -68,7 +68,7 @@ impl Cores {
         let count = std::thread::available_parallelism().map_or(1, usize::from);
         let allowed = sched_getaffinity(None).map_or(0, |set| set.count() as usize);
         Cores {
-            quota: if count < allowed { count } else { usize::MAX },
+            has_quota: count < allowed,
             own: Some(OwnCores::default()),
             ..Cores::with(allowed.max(count), File::open("/proc/loadavg").ok())
         }
@@ -90,7 +90,7 @@ impl Cores {
             are_always_spare: false,
             busy_share_max: BUSY_SHARE_MAX,
             count: count as f32,
-            quota: usize::MAX,
+            has_quota: false,
             average_runnable: count as f32,
             next_count: Time(0),
             loadavg,
@@ -110,7 +110,7 @@ impl Cores {
             self.look_at_own_cores(now);
         }
         // A thread that waits awake uses up a whole core's quota, and then the process is stopped.
-        let may_take_one = self.count >= 2.0 && self.quota >= 2;
+        let may_take_one = self.count >= 2.0 && !self.has_quota;
         let own_are_idle = self.own.as_ref().is_some_and(|own| own.were_idle);
         self.are_always_spare || may_take_one && (self.computer_is_quiet() || own_are_idle)
     }
@@ -198,12 +198,12 @@ mod tests {
     }
 
     #[test]
-    fn a_quota_of_one_core_leaves_none_to_spare_unless_an_operator_says_so() {
-        let are_spare = |quota, are_always_spare| {
+    fn a_quota_leaves_no_core_to_spare_unless_an_operator_says_so() {
+        let are_spare = |has_quota, are_always_spare| {
             let cores = Cores::with(32, None);
             let (average_runnable, next_count) = (1.0, Time::NEVER);
             Cores {
-                quota,
+                has_quota,
                 are_always_spare,
                 average_runnable,
                 next_count,
@@ -211,6 +211,6 @@ mod tests {
             }
             .are_spare(Time(0))
         };
-        assert!(are_spare(2, false) && !are_spare(1, false) && are_spare(1, true));
+        assert!(are_spare(false, false) && !are_spare(true, false) && are_spare(true, true));
     }
 }

@@ -317,7 +317,17 @@ pub fn read_secret(path: &Path) -> Result<Vec<u8>, Error> {
             "it is a secret, but open to all users: run chmod 600 on it",
         ));
     }
-    std::fs::read(path).map_err(unusable(path))
+    read_text(path)
+}
+
+/// Leaves out the mark with which some editors begin a file.
+pub fn read_text(path: &Path) -> Result<Vec<u8>, Error> {
+    match &std::fs::read(path).map_err(unusable(path))?[..] {
+        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
+            Err(unusable(path)("it is in UTF-16: save it as UTF-8"))
+        }
+        [0xef, 0xbb, 0xbf, text @ ..] | text => Ok(text.into()),
+    }
 }
 
 /// Whether the other end has shown the certificate of a node or coordinator, and not just an
@@ -370,7 +380,7 @@ fn read_roots(dir: &Path, realm: Realm) -> Result<RootCertStore, Error> {
 
 /// Returns at least one.
 pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
-    let text = std::fs::read(path).map_err(unusable(path))?;
+    let text = read_text(path)?;
     let all = CertificateDer::pem_slice_iter(&text)
         .collect::<Result<Vec<_>, _>>()
         .ok();

@@ -10,6 +10,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{PidfdFlags, getpid, pidfd_open};
 use rustix::rand::{GetRandomFlags, getrandom};
+use scatterback_names::{Host, addresses};
 use scatterback_protocol::exit::{ExitHash, ExitSecret, Watch};
 use scatterback_protocol::message::{Lane, Message, ToCoordinator, ToNode};
 use scatterback_protocol::{Addr, ClusterId};
@@ -34,7 +35,7 @@ pub struct Watcher {
     pub data_dir: PathBuf,
     /// It calls from the node's address, so that firewalls treat both alike.
     pub own_ip: IpAddr,
-    pub coordinators: Vec<Addr>,
+    pub coordinators: Vec<Host>,
     pub tls: Option<PeerTls>,
     /// How long one attempt to tell a coordinator may take.
     pub timeout: Duration,
@@ -80,15 +81,17 @@ impl Watcher {
         let file = self.new_secret_file();
         io::stdout().write_all(&secret.hash().0)?;
         io::stdout().flush()?;
-        if let Some((tls, &to)) = self.tls.as_ref().zip(self.coordinators.first()) {
+        // The names are followed from now on, so that the report waits for no look-up.
+        addresses(&self.coordinators);
+        if let Some(tls) = &self.tls {
             // The first handshake seeds a random generator, which takes many milliseconds.
-            tls.dial(to)?;
+            tls.dial(Addr::new(self.own_ip, 1))?;
         }
 
         await_exit(io::stdin())?;
         std::thread::scope(|scope| {
             let watcher = &self;
-            for &coordinator in &self.coordinators {
+            for coordinator in addresses(&self.coordinators) {
                 scope.spawn(move || watcher.tell(coordinator, secret));
             }
             if let Err(error) = file.and_then(|file| file.write_all_at(&secret.0, 0)) {

@@ -267,15 +267,19 @@ fn describe(title: &str, names: Vec<String>, lifetime: Duration) -> Result<Certi
     Ok(params)
 }
 
-/// The map names nodes by address, so a name alone would not do.
+/// The map names nodes by address, and most stock clients check that.
 fn names_of(host: &str) -> Result<Vec<String>> {
     if host.parse::<IpAddr>().is_ok() {
         return Ok(vec![host.into()]);
     }
-    let found = (host, 0)
-        .to_socket_addrs()
-        .with_context(|| format!("cannot look up {host}"))?;
+    let found = (host, 0).to_socket_addrs().inspect_err(|_| {
+        println!(
+            "{host} has no address here, so only those who call it by that name will accept it."
+        )
+    });
     Ok(found
+        .into_iter()
+        .flatten()
         .map(|addr| addr.ip().to_string())
         .chain([host.into()])
         .collect())

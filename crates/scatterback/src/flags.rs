@@ -1,18 +1,18 @@
 //! Values and flags that several commands share.
 
 use crate::config::PASSWORD_ENV;
-use crate::{local, users};
+use crate::{expiry, local, users};
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
 use scatterback_client::{Login, Options, Tls};
+use scatterback_names::{Host, first_addresses};
 use scatterback_protocol::segment::SEGMENT_BYTES_MAX;
 use scatterback_protocol::{Addr, FeatureLevel, FeatureLevels};
 use scatterback_runtime::admin::Admin;
 use scatterback_runtime::tls::PeerTls;
 use serde::{Deserialize, Serialize};
-use std::net::ToSocketAddrs;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -36,8 +36,8 @@ pub enum Choice {
 #[derive(Args)]
 pub struct Target {
     /// The coordinators' peer addresses, for a cluster that `local up` did not start
-    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = address)]
-    coordinators: Vec<Addr>,
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    coordinators: Vec<Host>,
     /// An operator's folder from `scatterback certs`, if the cluster has TLS
     #[arg(long, value_name = "DIR")]
     tls_dir: Option<PathBuf>,
@@ -72,8 +72,7 @@ impl ClientAccess {
     pub fn options(&self) -> anyhow::Result<Options> {
         let mut options = Options::default();
         if let Some(path) = &self.ca_file {
-            let pem =
-                std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+            let pem = scatterback_runtime::tls::read_text(path)?;
             options.tls = Some(Tls::trusting(&pem)?);
         }
         if let Some(user) = self.user.clone() {
@@ -92,8 +91,11 @@ impl ClientAccess {
 impl Target {
     pub fn admin(&self) -> anyhow::Result<Admin> {
         if self.dir.is_none() && !self.coordinators.is_empty() {
+            self.tls_dir
+                .as_deref()
+                .inspect(|dir| expiry::warn_if_near(dir));
             let tls = self.tls_dir.as_deref().map(PeerTls::load).transpose()?;
-            let admin = Admin::new(self.coordinators.clone()).with_tls(tls);
+            let admin = Admin::new(some_addresses(&self.coordinators)?).with_tls(tls);
             admin.survey().map_err(anyhow::Error::msg)?;
             return Ok(admin);
         }
@@ -122,15 +124,24 @@ pub fn check_exposure(listen: Addr, is_allowed: bool, guard: &str) -> anyhow::Re
     Ok(())
 }
 
-/// A name is looked up once, here. IPv4 comes first, so that `localhost` means the same to
-/// everyone.
+/// For an address of this process, which is looked up only once.
 pub fn address(text: &str) -> Result<Addr, String> {
-    let found = text
-        .to_socket_addrs()
-        .map_err(|error| format!("expected HOST:PORT ({error})"))?;
-    found
-        .min_by_key(|addr| (addr.is_ipv6(), *addr))
-        .ok_or_else(|| "that host has no address".into())
+    own_address(text.parse()?)
+}
+
+/// A container's name can take some seconds to get its address.
+pub fn own_address(host: Host) -> Result<Addr, String> {
+    if first_addresses(&[host]).is_empty() {
+        eprintln!("waiting for {host} to get an address");
+    }
+    host.await_address(Duration::from_secs(60))
+}
+
+/// For a tool, which goes on if any of them has an address.
+pub fn some_addresses(hosts: &[Host]) -> anyhow::Result<Vec<Addr>> {
+    let found = first_addresses(hosts);
+    anyhow::ensure!(!found.is_empty(), "none of {hosts:?} has an address");
+    Ok(found)
 }
 
 pub fn on_or_off() -> impl TypedValueParser<Value = bool> {

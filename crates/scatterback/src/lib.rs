@@ -2,12 +2,17 @@
 //!
 //! It is a library so that benchmarks and tests can start clusters through [`local::Cluster`].
 
+// Unlike the standard ones, these do not panic when their reader has gone, as `head` does.
+#[macro_use(eprintln, print, println)]
+extern crate anstream;
+
 mod accept_loss;
 mod certs;
 pub mod cli;
 mod config;
 mod confirm_disks;
 pub mod drain;
+mod expiry;
 pub mod flags;
 mod generate;
 pub mod local;
@@ -18,4 +23,4 @@ mod server;
 mod snapshots;
 mod status;
 mod store_member;
-mod users;
+pub mod users;

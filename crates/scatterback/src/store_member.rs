@@ -5,7 +5,7 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use scatterback_metastore::StoreTls;
 use scatterback_metastore::member::{Launcher, Member};
-use scatterback_protocol::Addr;
+use scatterback_names::{Host, first_addresses};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -21,8 +21,8 @@ pub struct Flags {
     members: Vec<Member>,
     /// Replace a member that is stopped for good. Give the address at which it listened for other
     /// members
-    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
-    replaces: Option<Addr>,
+    #[arg(long, value_name = "HOST:PORT")]
+    replaces: Option<Host>,
     /// Ignored. Members once needed the coordinators' addresses, and scripts still give them
     #[arg(long = "coordinators", hide = true, value_delimiter = ',')]
     _coordinators: Vec<String>,
@@ -71,16 +71,25 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         .pop()
         .filter(|_| mine.is_empty())
         .with_context(|| format!("one --member must be {name}"))?;
-    for listen in [myself.peer_addr, myself.client_addr] {
+    let own = |host| flags::own_address(host).map_err(anyhow::Error::msg);
+    let listen = [own(myself.peer_addr)?, own(myself.client_addr)?];
+    first_addresses(&Vec::from_iter(
+        others.iter().flat_map(|it| [it.peer_addr, it.client_addr]),
+    ));
+    for listen in listen {
         flags::check_exposure(
             listen,
             tls_dir.is_some() || allow_unauthenticated,
             "--tls-dir",
         )?;
     }
+    tls_dir
+        .as_deref()
+        .inspect(|dir| crate::expiry::warn_if_near(dir));
     let tls = tls_dir.as_deref().map(StoreTls::load).transpose()?;
     let Err(error) = Launcher {
         myself,
+        listen,
         others,
         replaces,
         data_dir,
@@ -100,7 +109,7 @@ fn member(text: &str) -> Result<Member, String> {
     let (name, (peer, client)) = parts.ok_or("expected NAME=HOST:PORT,HOST:PORT")?;
     Ok(Member {
         name: name.into(),
-        peer_addr: flags::address(peer)?,
-        client_addr: flags::address(client)?,
+        peer_addr: peer.parse()?,
+        client_addr: client.parse()?,
     })
 }

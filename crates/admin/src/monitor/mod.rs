@@ -12,6 +12,7 @@ pub use metrics::Metrics;
 use crate::http::{self, NOT_FOUND, OK, Request, Response, UNAVAILABLE};
 use crate::web::Site;
 use std::net::TcpListener;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 /// What a server says of itself at one instant.
 pub trait Snapshot: Send + 'static {
@@ -26,28 +27,35 @@ pub trait Snapshot: Send + 'static {
 pub fn serve<S: Snapshot>(
     listener: &TcpListener,
     take_snapshot: impl Fn() -> Option<S> + Send + Sync + 'static,
+    expiry: impl Fn() -> Option<SystemTime> + Send + Sync + 'static,
     site: Option<Site>,
 ) {
     let answer = move |request: &Request| {
-        answer(&request.path, &take_snapshot)
+        answer(&request.path, &take_snapshot, &expiry)
             .or_else(|| Some(site.as_ref()?.answer_on_loopback(request)))
             .unwrap_or_else(|| Response::text(NOT_FOUND, "try /metrics, /health or /ready"))
     };
     http::serve(listener, None, answer);
 }
 
-fn answer<S: Snapshot>(path: &str, take_snapshot: impl FnOnce() -> Option<S>) -> Option<Response> {
-    let answer: fn(S) -> Response = match path {
-        "/health" => |_| Response::text(OK, "running"),
-        "/ready" => |snapshot| match snapshot.readiness() {
+fn answer<S: Snapshot>(
+    path: &str,
+    take_snapshot: impl FnOnce() -> Option<S>,
+    expiry: impl Fn() -> Option<SystemTime>,
+) -> Option<Response> {
+    let answer: &dyn Fn(S) -> Response = match path {
+        "/health" => &|_| Response::text(OK, "running"),
+        "/ready" => &|snapshot| match snapshot.readiness() {
             Ok(()) => Response::text(OK, "ready"),
             Err(why) => Response::text(UNAVAILABLE, why),
         },
-        "/metrics" => |snapshot| {
+        "/metrics" => &|snapshot| {
             let mut metrics = Metrics::default();
             metrics.build_info();
             let is_ready = snapshot.readiness().is_ok();
             metrics.gauge("ready", is_ready, "Whether /ready says so");
+            let end = expiry().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+            metrics.gauge("certificate_expiry_seconds", end.unwrap_or_default().as_secs(), "The Unix time at which a node's or coordinator's first certificate expires, or else 0");
             snapshot.write_metrics(&mut metrics);
             Response::of(prometheus::TEXT_FORMAT, metrics.encode())
         },

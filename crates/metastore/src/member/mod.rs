@@ -20,7 +20,7 @@ use crate::etcd;
 use crate::gateway::{self, Gateway};
 use crate::tls::StoreTls;
 use rule::{Decision, Delay, Log, Seen};
-use scatterback_protocol::Addr;
+use scatterback_names::Host;
 use scatterback_protocol::store::WAIT_IF_BEHIND;
 use scatterback_runtime::tls::Realm;
 use scatterback_runtime::{DataDir, Error};
@@ -28,7 +28,7 @@ use serde_json::{Value, json};
 use starts::Starts;
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -50,15 +50,17 @@ const ACCEPT_LOSS_FILE: &str = "accept-loss";
 #[derive(Clone, Debug)]
 pub struct Member {
     pub name: String,
-    pub peer_addr: Addr,
-    pub client_addr: Addr,
+    pub peer_addr: Host,
+    pub client_addr: Host,
 }
 
 pub struct Launcher {
     pub myself: Member,
+    /// Where it listens for members and for clients.
+    pub listen: [SocketAddr; 2],
     pub others: Vec<Member>,
     /// The peer address of a member whose place this one takes.
-    pub replaces: Option<Addr>,
+    pub replaces: Option<Host>,
     pub data_dir: PathBuf,
     pub election_timeout: Duration,
     /// How long silent members are waited for, when there is no quorum.
@@ -88,7 +90,7 @@ impl Launcher {
         let log =
             wal::read(&self.data_dir.join(LOG_FOLDER)).map_err(|error| self.folder_error(error))?;
         tracing::info!(etcd = version, ?log, "this member's log");
-        let addr = self.myself.client_addr;
+        let [_, addr] = self.listen;
         let gateway = Gateway::new(CALL_TIMEOUT, self.tls.as_ref());
         let others_run = || (self.look_around(&gateway, None).iter()).any(|it| it.1.runs_etcd());
         let starts = Starts::read(&self.data_dir, log, self.start_timeout(), others_run);
@@ -317,7 +319,7 @@ impl Launcher {
     }
 
     /// The client address of a member that is part of a quorum, if it is this one's turn to join.
-    fn find_quorum(&self, gateway: &Gateway, seen: &[(&str, Seen)]) -> Option<Addr> {
+    fn find_quorum(&self, gateway: &Gateway, seen: &[(&str, Seen)]) -> Option<Host> {
         if !self.is_next_to_join(seen) {
             return None;
         }
@@ -331,7 +333,7 @@ impl Launcher {
 
     /// The members, once no other is about to join. One that was added a moment ago is silent while
     /// it becomes etcd. If it stays so, it has crashed, and is passed over.
-    fn await_settled_members(&self, gateway: &Gateway, via: Addr) -> Option<Value> {
+    fn await_settled_members(&self, gateway: &Gateway, via: Host) -> Option<Value> {
         let began = Instant::now();
         loop {
             let seen = self.look_around(gateway, None);
@@ -355,7 +357,7 @@ impl Launcher {
     }
 
     /// Has the quorum that `via` is part of remove this member, and add it under a new identity.
-    fn join_anew(&self, gateway: &Gateway, via: Addr) -> Result<Option<Command>, Error> {
+    fn join_anew(&self, gateway: &Gateway, via: Host) -> Result<Option<Command>, Error> {
         let Some(members) = self.await_settled_members(gateway, via) else {
             return Ok(None);
         };
@@ -407,7 +409,7 @@ impl Launcher {
             }
             return Ok(Some(replaced));
         }
-        let is_known = |url: &String| self.everyone().any(|it| self.url(it.peer_addr) == *url);
+        let is_known = |url: &String| self.everyone().any(|it| self.is_url_of(it.peer_addr, url));
         match peer_urls(members).into_iter().find(|url| !is_known(url)) {
             Some(unknown) => Err(Error::Machine(format!(
                 "this member is not in the store, and {unknown} is. If that one has replaced this \
@@ -420,7 +422,7 @@ impl Launcher {
 
     /// The peer address of another member that has been removed and not added again, as happens if
     /// it crashes while it joins. Settings that are out of date cannot tell which member that is.
-    fn unlisted(&self, members: &Value) -> Option<Addr> {
+    fn unlisted(&self, members: &Value) -> Option<Host> {
         let addrs = self.others.iter().map(|other| other.peer_addr);
         let missing: Vec<_> = addrs
             .filter(|&it| self.find(members, it).is_none())
@@ -501,8 +503,9 @@ impl Launcher {
             self.url(self.myself.peer_addr),
             self.url(self.myself.client_addr),
         );
+        let [peer_listen, client_listen] = self.listen.map(|it| self.url(it.into()));
         let named = |url: &String| {
-            let known = self.everyone().find(|it| self.url(it.peer_addr) == *url);
+            let known = self.everyone().find(|it| self.is_url_of(it.peer_addr, url));
             format!("{}={url}", known.map_or(url, |member| &member.name))
         };
         let members: Vec<_> = peers.iter().map(named).collect();
@@ -510,9 +513,9 @@ impl Launcher {
         let mut command = Command::new("etcd");
         command.arg("--data-dir").arg(&self.data_dir).args([
             format!("--name={}", self.myself.name),
-            format!("--listen-peer-urls={peer_url}"),
+            format!("--listen-peer-urls={peer_listen}"),
             format!("--initial-advertise-peer-urls={peer_url}"),
-            format!("--listen-client-urls={client_url}"),
+            format!("--listen-client-urls={client_listen}"),
             format!("--advertise-client-urls={client_url}"),
             format!("--initial-cluster={}", members.join(",")),
             format!("--initial-cluster-state={state}"),
@@ -544,14 +547,18 @@ impl Launcher {
         command
     }
 
-    fn find<'a>(&self, members: &'a Value, peer_addr: Addr) -> Option<&'a Value> {
-        let url = self.url(peer_addr);
-        gateway::list(members)
-            .iter()
-            .find(|listed| listed["peerURLs"][0] == url)
+    fn find<'a>(&self, members: &'a Value, peer_addr: Host) -> Option<&'a Value> {
+        let is_it = |url: &str| self.is_url_of(peer_addr, url);
+        (gateway::list(members).iter()).find(|it| it["peerURLs"][0].as_str().is_some_and(is_it))
     }
 
-    fn url(&self, addr: Addr) -> String {
+    /// A member that has joined by its address is listed so until it joins anew.
+    fn is_url_of(&self, host: Host, url: &str) -> bool {
+        let addresses = host.addresses().into_iter().map(Host::from);
+        addresses.chain([host]).any(|it| self.url(it) == url)
+    }
+
+    fn url(&self, addr: Host) -> String {
         gateway::url(addr, self.tls.is_some())
     }
 

@@ -6,7 +6,7 @@
 use super::rule::{Log, Seen};
 use crate::gateway::Gateway;
 use crate::tls::StoreTls;
-use scatterback_protocol::Addr;
+use scatterback_names::Host;
 use serde_json::json;
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -30,7 +30,7 @@ pub struct Announcer(Arc<Mutex<Board>>);
 struct Board {
     state: Seen,
     /// By the other members' peer addresses.
-    heard: BTreeMap<Addr, Heard>,
+    heard: BTreeMap<String, Heard>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -47,9 +47,11 @@ impl Announcer {
         listener: TcpListener,
         tls: Option<StoreTls>,
         state: Seen,
-        others: impl Iterator<Item = Addr>,
+        others: impl Iterator<Item = Host>,
     ) -> io::Result<Announcer> {
-        let heard = others.map(|other| (other, Heard::default())).collect();
+        let heard = others
+            .map(|other| (other.to_string(), Heard::default()))
+            .collect();
         let announcer = Announcer(Arc::new(Mutex::new(Board { state, heard })));
         let server = announcer.clone();
         std::thread::Builder::new().spawn(move || server.serve(&listener, tls))?;
@@ -61,15 +63,19 @@ impl Announcer {
     }
 
     /// Notes a sign of life from the member with this peer address.
-    pub fn hear(&self, member: Addr, log: Option<Log>) {
-        if let Some(heard) = self.0.lock().unwrap().heard.get_mut(&member) {
+    pub fn hear(&self, member: impl ToString, log: Option<Log>) {
+        if let Some(heard) = self.0.lock().unwrap().heard.get_mut(&member.to_string()) {
             (heard.at, heard.log) = (Some(Instant::now()), log.or(heard.log));
         }
     }
 
-    pub fn last_heard(&self, member: Addr) -> Heard {
+    pub fn last_heard(&self, member: Host) -> Heard {
         let board = self.0.lock().unwrap();
-        board.heard.get(&member).copied().unwrap_or_default()
+        board
+            .heard
+            .get(&member.to_string())
+            .copied()
+            .unwrap_or_default()
     }
 
     fn serve(&self, listener: &TcpListener, tls: Option<StoreTls>) {
@@ -111,7 +117,7 @@ impl Announcer {
         let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
         let member = |line: &String| {
             let value = line.strip_prefix(MEMBER_HEADER)?.strip_prefix(": ")?;
-            serde_json::from_str(value).ok()
+            serde_json::from_str::<(String, _)>(value).ok()
         };
         if let Some((member, log)) = head.iter().find_map(member) {
             self.hear(member, Some(log));
@@ -135,8 +141,9 @@ impl Announcer {
 
 /// What the member at this client address says of itself, if it has yet to start etcd. A member
 /// that asks gives its own peer address and its log as `asker`.
-pub fn ask(gateway: &Gateway, member: Addr, asker: Option<(Addr, Log)>) -> Option<Seen> {
-    let header = asker.map(|asker| (MEMBER_HEADER, json!(asker).to_string()));
+pub fn ask(gateway: &Gateway, member: Host, asker: Option<(Host, Log)>) -> Option<Seen> {
+    let header =
+        asker.map(|(host, log)| (MEMBER_HEADER, json!((host.to_string(), log)).to_string()));
     serde_json::from_value(gateway.get_with(member, PATH, header).ok()?).ok()
 }
 
@@ -147,11 +154,11 @@ mod tests {
 
     const STATE: Seen = Seen::Waiting(Log::Empty);
 
-    fn other() -> Addr {
-        ([10, 0, 0, 2], 2380).into()
+    fn other() -> Host {
+        "10.0.0.2:2380".parse().unwrap()
     }
 
-    fn start() -> (Announcer, Addr, Gateway) {
+    fn start() -> (Announcer, std::net::SocketAddr, Gateway) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let addr = listener.local_addr().unwrap();
         let announcer = Announcer::start(listener, None, STATE, [other()].into_iter());
@@ -172,7 +179,7 @@ mod tests {
                     std::thread::sleep(Duration::from_millis(50));
                 }
             });
-            let seen = ask(&gateway, addr, None);
+            let seen = ask(&gateway, addr.into(), None);
             is_over.store(true, Ordering::Relaxed);
             seen
         });
@@ -182,10 +189,13 @@ mod tests {
     #[test]
     fn a_member_that_asks_is_remembered() {
         let (announcer, addr, gateway) = start();
-        assert_eq!(ask(&gateway, addr, None), Some(STATE));
+        assert_eq!(ask(&gateway, addr.into(), None), Some(STATE));
         assert!(announcer.last_heard(other()).at.is_none());
         let log = Log::Ends { term: 2, index: 3 };
-        assert_eq!(ask(&gateway, addr, Some((other(), log))), Some(STATE));
+        assert_eq!(
+            ask(&gateway, addr.into(), Some((other(), log))),
+            Some(STATE)
+        );
         let heard = announcer.last_heard(other());
         assert!(heard.at.is_some() && heard.log == Some(log));
     }

@@ -110,7 +110,7 @@ impl Rig {
     fn before(nodes: Arc<Nodes>, adjust: impl FnOnce(&mut Config)) -> Rig {
         let proxy = bind();
         let mut config = Config {
-            seeds: nodes.addrs.clone(),
+            seeds: nodes.addrs.iter().map(|&it| it.into()).collect(),
             splits_writes: None,
             timeout: PATIENCE / 2,
             clients_max: 1000,

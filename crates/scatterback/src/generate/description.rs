@@ -1,7 +1,6 @@
 //! The file that describes a cluster. `deploy/cluster.toml` is an example that explains each key.
 
 use super::ranges::{check_name, expand, expand_all};
-use crate::flags;
 use anyhow::{Context, Result, anyhow, ensure};
 use scatterback_protocol::map::spelling;
 use serde::Deserialize;
@@ -263,7 +262,9 @@ fn look_up(name: &str) -> Result<IpAddr> {
     if let Ok(ip) = name.parse() {
         return Ok(ip);
     }
-    let found = flags::address(&format!("{name}:1")).map(|addr| addr.ip());
+    let found = (format!("{name}:1").parse().ok())
+        .and_then(|host| Some(scatterback_names::first_addresses(&[host]).first()?.ip()))
+        .ok_or(());
     let ip = found.map_err(|_| anyhow!("cannot look up {name}: see [addresses]"))?;
     ensure!(
         !ip.is_loopback(),

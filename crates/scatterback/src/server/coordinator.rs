@@ -6,7 +6,7 @@ use clap::{ArgGroup, Args};
 use scatterback_coordinator::{Config, ConfirmDisks, Coordinator, Record};
 use scatterback_metastore::StoreTls;
 use scatterback_metastore::{ChildStore, Etcd, Surveyor};
-use scatterback_protocol::Addr;
+use scatterback_names::{Host, first_addresses};
 use scatterback_protocol::store::Store;
 use scatterback_runtime::{DataDir, Driver, Inspector};
 use std::net::IpAddr;
@@ -24,8 +24,8 @@ pub struct Flags {
     #[command(flatten)]
     common: Common,
     /// Keep the cluster's state in etcd, whose members listen for clients at these addresses
-    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = flags::address)]
-    etcd: Vec<Addr>,
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    etcd: Vec<Host>,
     /// Keep the cluster's state in this SQLite file instead. All coordinators must then be on one
     /// machine
     #[arg(long, value_name = "FILE")]
@@ -45,7 +45,7 @@ pub struct Flags {
     absorb_zone: bool,
     /// The racks of coordinators and store members whose hosts run no node, for `status`
     #[arg(long, value_delimiter = ',', value_name = "HOST=RACK,...", value_parser = host_rack)]
-    host_racks: Vec<(IpAddr, String)>,
+    host_racks: Vec<(Host, String)>,
     /// Whether slots move between nodes to even out memory and load. With off, they move only off
     /// nodes that die, stop or are drained
     #[arg(long, default_value = "on", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
@@ -76,6 +76,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         }
         None => {
             let tls = common.tls_dir.as_deref().map(StoreTls::load).transpose()?;
+            first_addresses(&flags.etcd);
             let etcd =
                 Etcd::new(flags.etcd, timing, tls.as_ref()).beginning_with(Record::may_be_first);
             surveyor = Some(etcd.surveyor());
@@ -89,7 +90,9 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         absorb: flags.absorb,
         absorb_rack: flags.absorb_rack,
         absorb_zone: flags.absorb_zone,
-        host_racks: flags.host_racks.into_iter().collect(),
+        host_racks: (flags.host_racks.into_iter())
+            .filter_map(|(host, rack)| Some((first_addresses(&[host]).first()?.ip(), rack)))
+            .collect(),
         feature_levels: common.feature_levels(),
         rebalance: flags.rebalance,
         confirm_disks: match flags.confirm_disks {
@@ -110,7 +113,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         .with_tls(tls.clone(), None);
     let site = flags.page.start(common, addr, tls)?;
     let snapshot = |it: &mut Coordinator| (it.status(), it.store_status());
-    (common.monitor).start(&mut driver, snapshot, site)?;
+    (common.monitor).start(common.tls_dir.clone(), &mut driver, snapshot, site)?;
     if let Some(surveyor) = surveyor {
         let inspector = driver.inspector();
         std::thread::Builder::new()
@@ -121,12 +124,12 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     Ok(driver.run().map(drop)?)
 }
 
-fn host_rack(text: &str) -> Result<(IpAddr, String), String> {
+fn host_rack(text: &str) -> Result<(Host, String), String> {
     let (host, rack) = text.split_once('=').ok_or("expected HOST=RACK")?;
-    let ip = host
-        .parse()
-        .or_else(|_| flags::address(&format!("{host}:1")).map(|it| it.ip()))?;
-    Ok((ip, rack.into()))
+    let addr = host
+        .parse::<IpAddr>()
+        .map(|ip| Host::Address((ip, 1).into()));
+    Ok((addr.or_else(|_| format!("{host}:1").parse())?, rack.into()))
 }
 
 /// Keeps the coordinator told how the store's members are.

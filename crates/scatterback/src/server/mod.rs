@@ -1,5 +1,6 @@
 //! The servers. A node and a coordinator are each a state machine, handed to the real driver.
 
+mod container;
 pub mod coordinator;
 mod monitor;
 pub mod node;

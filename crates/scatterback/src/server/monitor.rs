@@ -1,6 +1,6 @@
 //! The flags that open a server's port for metrics and health checks.
 
-use crate::flags;
+use crate::{expiry, flags};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use scatterback_admin::monitor::{self, Snapshot};
@@ -9,6 +9,7 @@ use scatterback_protocol::Addr;
 use scatterback_protocol::machine::Machine;
 use scatterback_runtime::Driver;
 use std::net::TcpListener;
+use std::path::PathBuf;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -38,12 +39,18 @@ impl Options {
 
     pub fn start<M: Machine + 'static, S: Snapshot>(
         &self,
+        tls_dir: Option<PathBuf>,
         driver: &mut Driver<M>,
         take_snapshot: fn(&mut M) -> S,
         site: Option<Site>,
     ) -> Result<()> {
         let inspector = driver.inspector();
-        self.start_with(move |timeout| inspector.ask(timeout, take_snapshot), site)
+        tls_dir.iter().cloned().for_each(expiry::warn_daily);
+        self.start_with(
+            move |timeout| inspector.ask(timeout, take_snapshot),
+            site,
+            tls_dir,
+        )
     }
 
     /// `ask` is called on other threads, and returns None if it has no answer in the time given.
@@ -51,6 +58,7 @@ impl Options {
         &self,
         ask: impl Fn(Duration) -> Option<S> + Send + 'static,
         site: Option<Site>,
+        tls_dir: Option<PathBuf>,
     ) -> Result<()> {
         let Some(addr) = self.metrics_addr else {
             return Ok(());
@@ -68,7 +76,8 @@ impl Options {
             ask(TIMEOUT)
         };
         let site = site.filter(|_| self.is_on_loopback());
-        let serve = move || monitor::serve(&listener, ask, site);
+        let expiry = move || Some(expiry::earliest(tls_dir.as_ref()?)?.0);
+        let serve = move || monitor::serve(&listener, ask, expiry, site);
         std::thread::Builder::new()
             .name("monitor".into())
             .spawn(serve)?;

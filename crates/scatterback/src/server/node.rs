@@ -1,11 +1,12 @@
 //! `scatterback node`
 
-use super::{Common, hostname, public_addr, random_seed, watcher};
+use super::{Common, container, hostname, public_addr, random_seed, watcher};
 use crate::flags::{self, Choice, Durability};
 use crate::users;
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
 use scatterback_commands::{TimeLimit, User, jobs};
+use scatterback_names::{Host, addresses, first_addresses};
 use scatterback_node::{Config, Node};
 use scatterback_probes::Stopwatch;
 use scatterback_protocol::exit::Watch;
@@ -21,7 +22,7 @@ use std::sync::{Arc, OnceLock};
 use std::task::Wake;
 use std::time::Duration;
 
-const USERS_PAUSE: Duration = Duration::from_millis(250);
+const NEWS_PAUSE: Duration = Duration::from_millis(250);
 /// Both threads wait awake, and the disk's workers and the kernel need cores too.
 const CORES_FOR_TWO_THREADS: usize = 4;
 /// The least that `--job-memory` is by default. A union of a million members takes about half of that.
@@ -57,8 +58,13 @@ pub struct Flags {
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     advertise_client_addr: Option<Addr>,
     /// The coordinators' peer addresses
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = flags::address)]
-    coordinators: Vec<Addr>,
+    #[arg(
+        long,
+        required = true,
+        value_delimiter = ',',
+        value_name = "HOST:PORT,..."
+    )]
+    coordinators: Vec<Host>,
     /// The folder in which this node keeps backup copies (replicas) of other nodes' data
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
@@ -195,6 +201,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         scatterback_runtime::take_short_turns();
     }
     let default_bytes = (flags.memory.clamp(JOB_BYTES_MIN, JOB_BYTES_AMPLE)).max(flags.memory / 16);
+    container::check_memory(flags.memory, flags.job_memory.unwrap_or(default_bytes))?;
     let jobs = jobs::Config {
         limits: Limits {
             time: Some(flags.job_time)
@@ -223,7 +230,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let has_notes = notes.is_some();
     let mut node = Node::new(Config {
         profile: profile.clone(),
-        coordinators: flags.coordinators,
+        coordinators: first_addresses(&flags.coordinators),
         segment_bytes: flags.segment_size as usize,
         journal_bytes: scatterback_backup::JOURNAL_BYTES_MAX,
         small_write_bytes: scatterback_backup::SMALL_WRITE_BYTES,
@@ -292,10 +299,16 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     if !flags.yield_cpu {
         driver = driver.with_pulse(listen, addr, peer_tls.as_ref());
     }
-    common
-        .monitor
-        .start(&mut driver, |node| node.report(clock::now()), None)?;
+    common.monitor.start(
+        common.tls_dir.clone(),
+        &mut driver,
+        |node| node.report(clock::now()),
+        None,
+    )?;
     inspector.get_or_init(|| driver.inspector());
+    if flags.coordinators.iter().any(|it| it.name().is_some()) {
+        std::thread::spawn(move || follow_coordinators(&flags.coordinators, inspector.wait()));
+    }
     let Profile {
         name,
         machine,
@@ -343,13 +356,25 @@ fn nap(text: &str) -> Result<Duration, String> {
         .ok_or_else(|| "expected a time up to 10ms, such as 600us".into())
 }
 
+fn follow_coordinators(hosts: &[Host], node: &Inspector<Node>) {
+    let mut told = None;
+    loop {
+        let found = addresses(hosts);
+        if told.as_ref() != Some(&found) {
+            let copy = found.clone();
+            told = (node.ask(NEWS_PAUSE, |node| node.set_coordinators(copy))).map(|()| found);
+        }
+        std::thread::sleep(NEWS_PAUSE);
+    }
+}
+
 /// Returns once the node has them.
 fn pass_on_users(users: &[User], node: &Inspector<Node>) {
     loop {
         let users = users.to_vec();
-        match node.ask(USERS_PAUSE, |node| node.clients().replace_users(users)) {
+        match node.ask(NEWS_PAUSE, |node| node.clients().replace_users(users)) {
             Some(()) => return,
-            None => std::thread::sleep(USERS_PAUSE),
+            None => std::thread::sleep(NEWS_PAUSE),
         }
     }
 }

@@ -5,6 +5,7 @@ use crate::flags::{self, ClientAccess};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use scatterback_client::Options;
+use scatterback_names::Host;
 use scatterback_protocol::Addr;
 use scatterback_proxy::{Access, Config, Listener, Proxy, Stats};
 use scatterback_runtime::tls::Acceptor;
@@ -31,8 +32,13 @@ pub struct Flags {
     #[arg(long, value_name = "PATH")]
     unix_socket: Option<PathBuf>,
     /// The client addresses of some nodes. The proxy learns of the others from them
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = flags::address)]
-    cluster: Vec<Addr>,
+    #[arg(
+        long,
+        required = true,
+        value_delimiter = ',',
+        value_name = "HOST:PORT,..."
+    )]
+    cluster: Vec<Host>,
     /// Writes may span slots, atomically, unless this is `off`
     #[arg(long, value_name = "on|off", num_args = 0..=1, default_missing_value = "on", value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
     split_writes: Option<bool>,
@@ -66,9 +72,11 @@ pub fn run(flags: Flags) -> Result<()> {
     scatterback_runtime::raise_file_limit();
     scatterback_runtime::keep_freed_memory();
     scatterback_runtime::take_short_turns();
-    let access = flags.access.clone();
+    scatterback_names::first_addresses(&flags.cluster);
+    let (access, seeds) = (flags.access.clone(), flags.cluster.clone());
     let access = Live::of_files("the access to the cluster", access.files(), move || {
         let Options { login, tls, .. } = access.options()?;
+        let tls = tls.map(|it| it.also_named(&seeds));
         anyhow::Ok(Access { login, tls })
     })?;
     let client_tls = flags
@@ -185,7 +193,7 @@ fn start_monitor(options: &monitor::Options, proxy: Rc<Proxy>) -> Result<()> {
         questions.try_send(answer).ok()?;
         answered.recv_timeout(timeout).ok()
     };
-    options.start_with(ask, None)
+    options.start_with(ask, None, None)
 }
 
 /// Nodes keep receipts for ten minutes, and a write cannot be tried for longer than they do.

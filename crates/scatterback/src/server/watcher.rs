@@ -2,7 +2,7 @@
 
 use super::Common;
 use clap::Args;
-use scatterback_protocol::Addr;
+use scatterback_names::Host;
 use scatterback_protocol::exit::Watch;
 use scatterback_runtime::tls::PeerTls;
 use scatterback_runtime::watcher::{self, Watcher};
@@ -19,14 +19,14 @@ pub struct Flags {
     #[arg(long)]
     from: IpAddr,
     #[arg(long)]
-    tell: Vec<Addr>,
+    tell: Vec<Host>,
     #[arg(long)]
     certificates: Option<PathBuf>,
     #[arg(long)]
     timeout_ms: u64,
 }
 
-pub(super) fn start(node: &Common, data_dir: &Path, coordinators: &[Addr]) -> Watch {
+pub(super) fn start(node: &Common, data_dir: &Path, coordinators: &[Host]) -> Watch {
     // This path leads to the running program even if its file has been replaced by an upgrade.
     let mut command = Command::new("/proc/self/exe");
     command.arg0("scatterback").arg("watcher");

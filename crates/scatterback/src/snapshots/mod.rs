@@ -31,7 +31,7 @@ use anyhow::{Context, anyhow};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use scatterback_client::{Client, Options};
-use scatterback_protocol::Addr;
+use scatterback_names::Host;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
@@ -48,8 +48,7 @@ struct ClusterFlags {
         value_delimiter = ',',
         value_name = "HOST:PORT,..."
     )]
-    #[arg(value_parser = flags::address)]
-    cluster: Vec<Addr>,
+    cluster: Vec<Host>,
     #[command(flatten)]
     access: ClientAccess,
 }
@@ -67,7 +66,8 @@ impl ClusterFlags {
             Some(_) => "",
             None => ", or it has TLS and needs --ca-file",
         };
-        let connect = Client::connect(&self.cluster, options);
+        flags::some_addresses(&self.cluster)?;
+        let connect = Client::connect_to(&self.cluster, options);
         let client = runtime.block_on(async { tokio::time::timeout(FIRST_CONTACT, connect).await });
         let client = client
             .ok()

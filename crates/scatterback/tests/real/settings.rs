@@ -169,6 +169,44 @@ fn later_certificates_come_from_the_same_authority() {
     );
 }
 
+#[test]
+fn a_password_file_is_read_as_an_editor_saves_it() {
+    let dir = TempDir::new().unwrap();
+    let path = dir.path().join("password");
+    let read = |bytes: &[u8]| {
+        std::fs::write(&path, bytes).unwrap();
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o600)).unwrap();
+        scatterback::users::read_password(&path).map_err(|it| it.to_string())
+    };
+    for bytes in [&b"secret"[..], b"secret \n", b"\xef\xbb\xbfsecret\r\n\r\n"] {
+        assert_eq!(read(bytes).unwrap(), b"secret");
+    }
+    assert!(read(b"\xff\xfes\0e\0").unwrap_err().contains("UTF-16"));
+}
+
+#[test]
+fn a_certificate_is_warned_of_in_its_last_month() {
+    for (days, is_warned_of) in [(29, true), (31, false)] {
+        let machine = Machine::new();
+        machine.run(&format!("certs tls --stores 127.0.0.1 --days {days}"));
+        let member = "--member a=127.0.0.1:1,127.0.0.1:2 --tls-dir tls/store-127.0.0.1";
+        let said = machine.start(&format!("store-member {member}"), &[]);
+        assert_eq!(
+            said.contains("a certificate expires"),
+            is_warned_of,
+            "{said}"
+        );
+    }
+}
+
+#[test]
+fn a_command_finishes_although_nobody_reads_its_output() {
+    let (machine, (_, closed)) = (Machine::new(), std::io::pipe().unwrap());
+    let mut command = machine.command("certs tls --operators a,b");
+    assert!(command.stdout(closed).status().unwrap().success());
+    assert!(machine.dir.path().join("tls/operator-b").exists());
+}
+
 impl Machine {
     fn new() -> Machine {
         let machine = Machine {

@@ -1,0 +1,41 @@
+{{- if lt (int .Values.node.count) 6 }}
+{{- fail "node.count must be at least 6, so that writes go on while one node is evicted and another fails" }}
+{{- end -}}
+{{ include "scatterback.set" (list . "node") }}
+        {{- if .Values.node.hostMemory }}
+        - {name: notes, hostPath: {path: {{ quote .Values.node.hostMemory }}, type: Directory}}
+        {{- else }}
+        - {name: notes, emptyDir: {medium: Memory}}
+        {{- end }}
+      # On SIGTERM it hands its slots to other nodes, and gives up by itself if that makes no progress.
+      terminationGracePeriodSeconds: 1800
+      containers:
+        - {{ include "scatterback.container" (list . "node") | indent 10 | trim }}
+            - {name: SCATTERBACK_MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            {{- with .Values.node.rackLabel }}
+            - {name: SCATTERBACK_RACK, valueFrom: {fieldRef: {fieldPath: "metadata.labels['{{ . }}']"}}}
+            {{- end }}
+          args:
+            - node
+            - --name=$(POD_NAME)
+            - --peer-addr=$(POD_IP):7100
+            - --client-addr=$(POD_IP):7000
+            - --metrics-addr=$(POD_IP):7300
+            - --public-metrics
+            - --coordinators={{ include "scatterback.coordinators" . }}
+            # The path names its notes in /dev/shm, which the nodes of other clusters may share.
+            - --data-dir=/var/lib/scatterback/{{ .Release.Namespace }}.$(POD_NAME)
+            - --memory={{ .Values.node.memory }}
+            - --tls-dir=/run/scatterback
+            - --users-file=/run/scatterback/users.toml
+            {{- range .Values.node.flags }}
+            - {{ quote . }}
+            {{- end }}
+          resources:
+            requests: {cpu: {{ quote .Values.node.cpu }}, memory: {{ quote .Values.node.containerMemory }}}
+            limits: {memory: {{ quote .Values.node.containerMemory }}}
+          volumeMounts:
+            - {name: secrets, mountPath: /run/scatterback, readOnly: true}
+            - {name: data, mountPath: /var/lib/scatterback}
+            - {name: notes, mountPath: /dev/shm}
+          {{- include "scatterback.probes" 7300 | nindent 10 }}
