@@ -73,6 +73,7 @@ impl Command {
         is_transaction: bool,
     ) -> Command {
         let mut all = Command::keyless("ACROSS").number(home.index() as i64);
+        let front = all.clone();
         for [key, token] in watched {
             all = all.arg("WATCHED").arg(key).arg(token);
         }
@@ -83,6 +84,11 @@ impl Command {
             }
             all.words.extend_from_slice(&command.words);
             all.word_count += command.word_count;
+        }
+        // A transaction may have more words than one request.
+        if all.word_count > scatterback_resp::parser::ARGUMENTS_MAX / 2 {
+            let rest = &all.words[front.words.len()..];
+            all = front.arg("PACKED").arg(rest);
         }
         Command {
             slot: home,

@@ -66,6 +66,17 @@ impl Borrowed {
         self.place(key, &BTreeMap::new())
     }
 
+    /// If this is a page's key: those of so many pages with the nearest numbers, as far as they are not borrowed.
+    pub fn near(&self, key: &[u8], count: usize) -> Vec<Vec<u8>> {
+        let page = key.strip_prefix(&MARK).and_then(split);
+        let keys = page.and_then(|(purpose, alias, mut rest)| {
+            let first = Varint::read(&mut rest)?.saturating_sub(count as u64 / 2);
+            let numbers = (first..).take(count);
+            Some(numbers.map(move |it| join(&MARK, purpose, alias, &Varint::new(it))))
+        });
+        Vec::from_iter(keys.into_iter().flatten().filter(|it| !self.has(it)))
+    }
+
     /// Sorts the view's writes by slot, as they are to be stored. `new_id` gives the id for a new
     /// collection in a slot. Returns `None` if it has none.
     pub fn share_out(

@@ -64,6 +64,7 @@ pub struct Progress {
     pub marks: BTreeMap<Vec<u8>, u64>,
     /// A participant has said no, perhaps with an error for the client.
     pub failure: Option<Option<String>>,
+    pub runs: u32,
     /// While its commands are running as a job.
     pub run: Option<Arc<Run>>,
     /// With the writes of the home's own record.

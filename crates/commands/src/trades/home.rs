@@ -25,6 +25,8 @@ use std::sync::Arc;
 const PATIENCES_MAX: u32 = 32;
 /// A first attempt may make so many collections in each slot.
 const NEW_IDS: u32 = 64;
+/// A few commands on deep trees need no more.
+const RUNS_WITHOUT_GUESSES: u32 = 16;
 
 pub fn across(request: &mut Request) -> Outcome {
     check_level(request)?;
@@ -60,7 +62,7 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
         }
         left_over => {
             left_over.inspect(|it| it.abort(&mut trades.outbox));
-            Attempt::first(request, &Order::parse(args, session.role)?)
+            Attempt::first(request, &Order::parse(args, session.role, request.arena)?)
         }
     };
     let outcome = (request.admit(attempt.id.home)).and_then(|_| attempt.advance(request, args, id));
@@ -201,10 +203,20 @@ impl Attempt {
         id: Option<RequestId>,
     ) -> Outcome<Option<Finding>> {
         let (progress, count) = (&mut self.progress, u64::from(self.terms.new_ids));
+        let limits = request.shared.config.jobs.limits;
+        let age = request.clock.now - request.session.began.unwrap_or(request.clock.now);
+        let guesses = progress.runs > RUNS_WITHOUT_GUESSES;
+        if guesses && age > limits.time {
+            let limit = format!("--job-time {:?}", limits.time);
+            let text = format!("ERR the request ran for too long ({limit}), and has had no effect");
+            return Err(Stop::Refused(text.into()));
+        }
         let run = progress.run.take().unwrap_or_else(|| {
             let loans =
                 (progress.parties.iter()).filter_map(|(&slot, it)| Some((slot, it.loan?.1 + 1)));
+            progress.runs += 1;
             Arc::new(Run {
+                guesses: guesses && progress.bytes < limits.bytes / 2,
                 borrowed: progress.borrowed.clone().expect("it has begun"),
                 marks: progress.marks.clone(),
                 new_ids: loans

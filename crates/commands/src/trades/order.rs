@@ -1,4 +1,6 @@
 //! `ACROSS home-slot [WATCHED key token ...] CALL command ... | EXEC [count command ...] ...`
+//!
+//! All that follows the slot may also come as `PACKED strings`, one argument in which each word is encoded.
 
 use crate::arguments::{Args, Keyword, integer};
 use crate::outcome::{Outcome, SYNTAX, Stop, refused};
@@ -6,7 +8,9 @@ use crate::request::Call;
 use crate::table::Command;
 use crate::users::Role;
 use crate::written::Overwrites;
+use bumpalo::Bump;
 use scatterback_protocol::Slot;
+use scatterback_resp::frames;
 use std::collections::BTreeSet;
 
 /// What a trade is to do.
@@ -19,16 +23,27 @@ pub struct Order<'a> {
 }
 
 pub fn has_script(args: Args) -> bool {
-    Order::parse(args, Some(Role::Admin))
+    Order::parse(args, Some(Role::Admin), &Bump::new())
         .is_ok_and(|it| it.commands.iter().any(|it| it.0.is_script()))
 }
 
 impl<'a> Order<'a> {
-    pub fn parse(args: Args<'a>, role: Option<Role>) -> Outcome<Order<'a>> {
+    pub fn parse(args: Args<'a>, role: Option<Role>, arena: &'a Bump) -> Outcome<Order<'a>> {
         let home = u16::try_from(integer(args[1])?)
             .ok()
             .and_then(|it| it.try_into().ok());
         let (mut rest, mut watched, mut all) = (&args[2..], Vec::new(), Vec::new());
+        if let [word, packed] = *rest
+            && Keyword::new(word).as_str() == "packed"
+        {
+            let (mut words, mut bytes) = (Vec::new(), 0);
+            for frame in frames::replies(packed) {
+                words.push(frames::string(frame).ok_or(SYNTAX)?);
+                bytes += frame.len();
+            }
+            (bytes == packed.len()).then_some(()).ok_or(SYNTAX)?;
+            rest = arena.alloc_slice_copy(&words);
+        }
         let is_transaction = loop {
             match (
                 Keyword::new(rest.split_off_first().ok_or(SYNTAX)?).as_str(),

@@ -7,7 +7,7 @@ use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused, too_large};
 use crate::pubsub::Publication;
 use crate::receipts;
 use crate::request::{Call, RESERVED_NAME};
-use crate::view::{Summary, View};
+use crate::view::{LOOKUP_WORK, Summary, View};
 use crate::written::Named;
 use scatterback_keyspace::borrowed::{Borrowed, MARK};
 use scatterback_log::{KEY_BYTES_MAX, Kind, WriteList};
@@ -15,6 +15,8 @@ use scatterback_protocol::Slot;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+
+const GUESSES_MAX: usize = 4096;
 
 /// What a run needs, on either thread, and where it leaves what it has found.
 pub struct Run {
@@ -24,6 +26,8 @@ pub struct Run {
     pub(super) new_ids: BTreeMap<Slot, Range<u64>>,
     /// The client and the number that `ONCE` has given.
     pub(super) receipt: Option<(Vec<u8>, u64)>,
+    /// It has been run so often that it also asks for the neighbours of a page that it lacks.
+    pub(super) guesses: bool,
     pub(super) finding: Mutex<Option<Finding>>,
 }
 
@@ -49,7 +53,7 @@ pub struct Ran {
 impl Run {
     /// It never takes effect by itself, and is held for [`Cause::Trading`] if it has a finding.
     pub fn perform<'a>(&self, call: &mut Call<'a, '_>, args: Args<'a>) -> Outcome {
-        let order = Order::parse(args, Some(call.role))?;
+        let order = Order::parse(args, Some(call.role), call.keys.arena())?;
         let finding = self.find(call, &order)?;
         *self.finding.lock().expect("nothing panics under it") = Some(finding);
         Err(Stop::Held(order.home, Cause::Trading))
@@ -96,7 +100,18 @@ impl Run {
         let mut unread = Vec::from_iter(unread).into_iter();
         match outcome {
             Err(Stop::Held(..)) => {
-                let lack = lacks(&mut unread.chain(keys.into_effects().awaited))?;
+                let effects = keys.into_effects();
+                // Those cost about as much as the run that each may spare.
+                let count = usize::from(self.guesses) * effects.work / LOOKUP_WORK;
+                let guessed = self
+                    .borrowed
+                    .near(effects.awaited[0], count.min(GUESSES_MAX));
+                let wanted = effects
+                    .awaited
+                    .iter()
+                    .copied()
+                    .chain(guessed.iter().map(Vec::as_slice));
+                let lack = lacks(&mut unread.chain(wanted))?;
                 return Ok(lack.expect("a view is held only for keys that it lacks"));
             }
             Err(stop) => return Err(stop),

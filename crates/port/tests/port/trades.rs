@@ -229,6 +229,13 @@ fn a_trade_may_be_far_larger_than_a_segment_or_a_turn() {
     assert!(rig.ask("ZRANGE c 0 -1") == all);
     let popping = format!("ONCE me 1 0 {START_MS} ACROSS 0 EXEC 4 ZRANGE c 0 -1 3 DEL b c");
     assert!([(); 2].map(|()| ask(rig, 0, &popping)) == [(); 2].map(|()| format!("*2 {all} :2")));
+    // Each step needs a page that is known only once the step before has run.
+    let steps =
+        "for i = 1, 2000 do redis.call('ZINCRBY', 'a', 7777, string.rep('x', 99) .. i * 29) end";
+    let jobs = rig.clients.stats().job_counts.begun;
+    assert_eq!(rig.ask(&format!("ACROSS 0 CALL EVAL \"{steps}\" 0")), "$-1");
+    assert!(rig.clients.stats().job_counts.begun < jobs + 100);
+    assert_eq!(rig.ask("ACROSS 0 PACKED $4"), "-ERR syntax error");
     let long = "y".repeat(3 * rig.host.log.value_bytes_max());
     assert_eq!(
         ask(rig, 0, &format!("ACROSS 0 CALL MSET d {long} e 1")),

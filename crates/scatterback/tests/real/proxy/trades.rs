@@ -179,3 +179,12 @@ fn below_their_level_writes_across_slots_are_refused_with_the_step_and_reads_are
     let replies = line.ask("SET b 1;MGET a b c b;EXISTS a b;DEL a b");
     assert_eq!(replies, "+OK *4 $-1 1 $-1 1 :1 :1");
 }
+
+#[test]
+fn a_transaction_across_slots_may_have_more_words_than_one_request() {
+    let (_fixture, proxy, spread) = start();
+    let items = " x".repeat(10_000);
+    let pushes = format!("RPUSH @l{items};RPUSH %l{items};").repeat(8);
+    let replies = proxy.connect().ask(&spread(&format!("MULTI;{pushes}EXEC")));
+    assert!(replies.ends_with(":80000 :80000"), "{replies}");
+}
