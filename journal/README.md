@@ -100,6 +100,8 @@ master's keys waited until its whole log had been replayed.
 - [proxy.md](proxy.md): keeping a pipeline's order through retries, and what the proxy costs
 - [rust-client.md](rust-client.md): where a request waits during a recovery, and how `WATCH` survives a lost reply
 - [commits.md](commits.md): writes that take many records, and commands on millions of items
+- [patches.md](patches.md): writing only what has changed, without a cost to readers or to memory
+- [expiring-fields.md](expiring-fields.md): where a hash keeps its deadlines, and how a million fields expire in one small write
 - [long-strings.md](long-strings.md): strings of 64 MiB as collections of chunks
 - [consumer-groups.md](consumer-groups.md): a group's state as further items of its stream
 - [uniques-and-places.md](uniques-and-places.md): HyperLogLogs and the geo commands

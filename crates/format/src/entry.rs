@@ -68,6 +68,8 @@ pub enum Kind {
     Promise = 11,
     /// Says that a request across slots has taken effect. It needs level 6 too.
     Verdict = 12,
+    /// How an entry differs from its key's last: see [`crate::patch`]. No index ever refers to one.
+    Patch = 13,
 }
 
 /// Which other keys were written together with a key's value, or with one that it was made from.
@@ -172,7 +174,7 @@ impl Kind {
     #[inline]
     fn from_byte(byte: u8) -> Option<Kind> {
         use Kind::*;
-        const ALL: [Kind; 12] = [
+        const ALL: [Kind; 13] = [
             Tombstone,
             String,
             Collection,
@@ -185,9 +187,10 @@ impl Kind {
             Decision,
             Promise,
             Verdict,
+            Patch,
         ];
         let kind = *ALL.get(usize::from(byte & !TIES).wrapping_sub(1))?;
-        (byte & TIES == 0 || kind.is_key()).then_some(kind)
+        (byte & TIES == 0 || kind.is_key() || kind == Patch).then_some(kind)
     }
 }
 
@@ -381,6 +384,11 @@ impl<'a> Encoded<'a> {
         )
     }
 
+    /// Unlike [`Self::kind`], this may be asked of an entry from a later build.
+    pub fn is_patch(self) -> bool {
+        Kind::from_byte(self.header[KIND_AT]) == Some(Kind::Patch)
+    }
+
     pub fn expires_at_ms(self) -> Option<u64> {
         let expiry = self.bytes[HEADER_BYTES..key_at(self.label())].first_chunk()?;
         Some(u64::from_le_bytes(*expiry))
@@ -403,7 +411,8 @@ impl<'a> Encoded<'a> {
         key_at(self.label()) + usize::from(u16::from_le_bytes(self.field(KEY_LENGTH_AT)))
     }
 
-    fn crc(self) -> u32 {
+    /// The checksum of all that stays the same in a copy.
+    pub(crate) fn crc(self) -> u32 {
         u32::from_le_bytes(self.field(0)) ^ scramble(self.label(), self.assignment())
     }
 

@@ -5,6 +5,7 @@
 //! | [`entry`] | one entry of a log, which is the same in memory, on the wire and on disk |
 //! | [`fields`] | when the fields of a hash expire |
 //! | [`intent`] | an entry that holds a key's versions from before and after a commit |
+//! | [`patch`] | an entry that holds only what a write has changed |
 //! | [`replica`] | the file in which a backup keeps one segment |
 //! | [`directory`] | which keys may be in a segment, and where |
 
@@ -12,4 +13,6 @@ pub mod directory;
 pub mod entry;
 pub mod fields;
 pub mod intent;
+pub mod patch;
 pub mod replica;
+pub mod varint;

@@ -1,6 +1,7 @@
 //! What a collection holds. Items are stored one after another, each as two lengths (LEB128), the
 //! name and the value.
 
+pub(crate) use scatterback_log::Varint;
 use scatterback_protocol::checksum::checksum;
 use std::ops::Range;
 
@@ -18,12 +19,6 @@ pub struct Item<'v> {
     pub name: &'v [u8],
     /// It is empty for the types that have only names.
     pub value: &'v [u8],
-}
-
-/// A number in LEB128: seven bits to a byte, the lowest first.
-pub(crate) struct Varint {
-    bytes: [u8; 10],
-    length: usize,
 }
 
 impl<'v> Item<'v> {
@@ -87,47 +82,5 @@ impl<'v> Item<'v> {
             };
             Some((start..bytes.len() - rest.len(), item))
         })
-    }
-}
-
-impl Varint {
-    #[inline]
-    pub fn new(number: u64) -> Varint {
-        let mut bytes = [0; 10];
-        let length = Varint::write(number, &mut bytes);
-        Varint { bytes, length }
-    }
-
-    /// Returns how many bytes it took.
-    #[inline]
-    pub fn write(mut number: u64, out: &mut [u8]) -> usize {
-        let mut last = 0;
-        while number >= 0x80 {
-            (out[last], last, number) = (number as u8 | 0x80, last + 1, number >> 7);
-        }
-        out[last] = number as u8;
-        last + 1
-    }
-
-    /// Takes one number from the front of `bytes`.
-    #[inline]
-    pub fn read(bytes: &mut &[u8]) -> Option<u64> {
-        let (mut number, mut shift) = (0, 0);
-        loop {
-            let byte = *bytes.split_off_first()?;
-            number |= u64::from(byte & 0x7f).checked_shl(shift)?;
-            if byte < 0x80 {
-                return Some(number);
-            }
-            shift += 7;
-        }
-    }
-}
-
-impl std::ops::Deref for Varint {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        &self.bytes[..self.length]
     }
 }

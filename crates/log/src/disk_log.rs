@@ -7,7 +7,7 @@ use crate::memory::Memory;
 use crate::store::{Buffer, BufferId, Buffers, Handle, Stage};
 use scatterback_probes::Mutant;
 use scatterback_protocol::Seq;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Names a [`Revision`] within one log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -19,7 +19,7 @@ pub struct RevisionId(pub u64);
 /// revision is saved, swaps `added` for `removed` in one digest, and calls
 /// [`crate::Log::revision_done`].
 ///
-/// Revisions do not depend on each other. Either list may be empty, and even both.
+/// The revisions that the master has taken do not depend on each other. Either list may be empty, and even both.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Revision {
     /// What to pass to [`crate::Log::revision_done`].
@@ -50,6 +50,9 @@ pub(crate) struct DiskLog {
     pending: BTreeMap<RevisionId, Pending>,
     last_id: u64,
     merges_pending: usize,
+    /// The pending merges that have folded composites. Until one is done, the disk needs their chains,
+    /// which no longer pin anything.
+    folding: BTreeSet<RevisionId>,
     bytes: usize,
     planned_bytes: usize,
     bytes_max: usize,
@@ -67,6 +70,7 @@ impl DiskLog {
             pending: BTreeMap::new(),
             last_id: 0,
             merges_pending: 0,
+            folding: BTreeSet::new(),
             bytes: 0,
             planned_bytes: 0,
             bytes_max: config.memory_bytes / 2 * 3 + 8 * config.segment_bytes,
@@ -143,20 +147,32 @@ impl DiskLog {
         buffers: &mut Buffers,
         survivors: Vec<Handle>,
         victims: Vec<Handle>,
+        has_folded: bool,
     ) {
         // An entry that a damaged index cell no longer leads to would lose its replicas here.
         let live_entries = buffers.sum(&victims, Buffer::live_entries);
         assert_eq!(live_entries, 0, "a merge missed a live entry");
+        assert_eq!(
+            buffers.sum(&victims, |it| it.pins().bytes),
+            0,
+            "a merge missed a composite"
+        );
         let is_victim = |&handle: &Handle| buffers[handle].stage() == Stage::Victim;
         assert!(!victims.is_empty() && victims.iter().all(is_victim));
         self.merges_pending += 1;
         self.planned_bytes += buffers.sum(&survivors, Buffer::disk_bytes);
         self.planned_bytes -= buffers.sum(&victims, Buffer::disk_bytes);
-        self.offer(buffers, survivors, victims);
+        let id = self.offer(buffers, survivors, victims);
+        if has_folded && !Mutant::MergeOvertakesFold.is_on() {
+            self.folding.insert(id);
+        }
     }
 
+    /// A merge waits for the earlier ones that have folded composites (rule: patches-keep-their-base).
     pub fn take_revision(&mut self) -> Option<Revision> {
-        self.offered.pop_front()
+        let is_free =
+            |it: &Revision| it.removed.is_empty() || self.folding.range(..it.id).next().is_none();
+        self.offered.remove(self.offered.iter().position(is_free)?)
     }
 
     /// Applies a revision that the master has finished. Returns false if it was not pending.
@@ -164,6 +180,7 @@ impl DiskLog {
         let Some(Pending { added, removed }) = self.pending.remove(&id) else {
             return false;
         };
+        self.folding.remove(&id);
         self.merges_pending -= usize::from(!removed.is_empty());
         self.bytes += buffers.sum(&added, Buffer::disk_bytes);
         self.bytes -= buffers.sum(&removed, Buffer::disk_bytes);
@@ -217,7 +234,7 @@ mod tests {
         let (id, bytes) = (buffers[victim].id(), buffers[victim].disk_bytes());
         buffers[victim].begin_merge();
         buffers.shrink(victim, 0..0);
-        disk_log.offer_merge(buffers, Vec::new(), vec![victim]);
+        disk_log.offer_merge(buffers, Vec::new(), vec![victim], false);
         assert_eq!(
             (disk_log.bytes(), disk_log.planned_bytes()),
             (2 * bytes, bytes)
@@ -240,6 +257,7 @@ mod tests {
         let victim = it.close_head();
         let buffers = it.store.buffers_mut();
         buffers[victim].begin_merge();
-        it.disk_log.offer_merge(buffers, Vec::new(), vec![victim]);
+        it.disk_log
+            .offer_merge(buffers, Vec::new(), vec![victim], false);
     }
 }

@@ -55,7 +55,7 @@ impl Fixture {
     pub fn append(&mut self, writes: &[Write]) {
         let bytes = self.budget.check_size(writes).unwrap();
         let (store, observers) = (&mut self.store, &mut self.observers);
-        (self.tail).append(store, observers, (SLOT, ASSIGNMENT), (writes, bytes));
+        (self.tail).append(store, observers, (SLOT, ASSIGNMENT), (writes, bytes), false);
         self.disk_log.note_appended(bytes);
     }
 

@@ -12,6 +12,9 @@
 //! wins. So an overwrite needs no tombstone, and a delete's is kept while the disk has a value for
 //! it to hide.
 //!
+//! A write that changes little of a value goes to the head as a *patch*. Memory still has the whole value,
+//! as a *composite* in a buffer without replicas, so no reader meets a patch.
+//!
 //! [`Log`] is the only way in. It is made of parts, each with private state and tests of its own:
 //!
 //! | module | what it owns |
@@ -67,5 +70,6 @@ pub use scatterback_format::entry::{
 };
 pub use scatterback_format::fields::FieldTimes;
 pub use scatterback_format::intent::{Intent, WriteList};
+pub use scatterback_format::varint::Varint;
 pub use store::{BufferId, PLACE_STEP, SlotState, hidden_tag};
 pub use tail::{Appended, Superseded};

@@ -4,6 +4,7 @@
 //! step: a new log then replays exactly what is on disk, and must hold exactly what was saved.
 
 use fastrand::Rng;
+use scatterback_format::entry::Encoded;
 use scatterback_log::{
     AppendError, Appended, BufferId, Config, Entry, Kind, Log, ReplayError, Revision,
 };
@@ -47,12 +48,16 @@ struct World {
     key_count: u32,
     value_bytes_max: usize,
     delete_percent: u32,
+    /// Most writes change a little of the old value, and may become patches.
+    edits: bool,
     wall_ms: u64,
     assignments: [AssignmentId; 4],
     master: Master,
     /// What readers must see, and what a crash must leave.
     current: Keys,
     saved: Keys,
+    /// What each write that is not saved stands for, by its number.
+    unsaved: BTreeMap<Seq, Option<Value>>,
 }
 
 #[test]
@@ -76,6 +81,23 @@ fn no_saved_write_is_lost_and_no_deleted_key_returns() {
     {
         assert!(mark.take_hits() > 0, "{mark:?} was never reached");
     }
+}
+
+#[test]
+fn no_patched_value_is_lost_either() {
+    let seeds = std::env::var("SEEDS").map_or(200, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        (World::with_edits(seed).run()).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+    for mark in [
+        Mark::PatchAppended,
+        Mark::PatchApplied,
+        Mark::CompositeFolded,
+    ] {
+        assert!(mark.take_hits() > 1000, "{mark:?} was seldom reached");
+    }
+    Mutant::activate(Some(Mutant::MergeOvertakesFold));
+    assert!((0..200).any(|seed| World::with_edits(seed).run().is_err()));
 }
 
 #[test]
@@ -149,6 +171,15 @@ impl World {
             assignments,
             current: Keys::new(),
             saved: Keys::new(),
+            unsaved: BTreeMap::new(),
+            edits: false,
+        }
+    }
+
+    fn with_edits(seed: u64) -> World {
+        World {
+            edits: true,
+            ..World::new(seed)
         }
     }
 
@@ -224,7 +255,7 @@ impl World {
     fn write(&mut self) -> Outcome {
         let slot = Slot::at(self.rng.usize(..4));
         let count = if self.rng.u32(..8) == 0 { 3 } else { 1 };
-        let changes: Vec<_> = (0..count).map(|_| self.draw_change()).collect();
+        let changes: Vec<_> = (0..count).map(|_| self.draw_change(slot)).collect();
         let writes: Vec<_> = changes
             .iter()
             .map(|(key, value)| as_write(key, value.as_ref()))
@@ -240,10 +271,14 @@ impl World {
             return Err(difference(&changes[0].0, expected, found.as_ref()));
         }
         self.check_saved_read(slot, &changes[0].0)?;
+        self.master.log.may_patch = self.edits;
         match self.master.log.append(slot, &writes) {
-            Ok(_) => changes
-                .into_iter()
-                .for_each(|(key, value)| apply(&mut self.current, slot, key, value)),
+            Ok(last) => {
+                for (seq, (key, value)) in (last.0 + 1 - count..).zip(changes) {
+                    self.unsaved.insert(Seq(seq), value.clone());
+                    apply(&mut self.current, slot, key, value);
+                }
+            }
             Err(AppendError::CleanerBehind) => {}
             Err(AppendError::OutOfMemory) => {
                 let usage = self.master.log.usage();
@@ -270,7 +305,7 @@ impl World {
         }
     }
 
-    fn draw_change(&mut self) -> (Vec<u8>, Option<Value>) {
+    fn draw_change(&mut self, slot: Slot) -> (Vec<u8>, Option<Value>) {
         let keys = self.key_count / if self.rng.bool() { 4 } else { 20 };
         let key = format!("key{}", self.rng.u32(..keys)).into_bytes();
         if self.rng.u32(..100) < self.delete_percent {
@@ -278,6 +313,18 @@ impl World {
         }
         let mut bytes = vec![0; self.rng.usize(4..=self.value_bytes_max)];
         self.rng.fill(&mut bytes);
+        if let Some(old) = self.current.get(&(slot, key.clone()))
+            && self.edits
+            && self.rng.u32(..10) > 0
+        {
+            let at = self.rng.usize(..=old.bytes.len());
+            let rest = old
+                .bytes
+                .get(at + self.rng.usize(..4)..)
+                .unwrap_or_default();
+            bytes = [&old.bytes[..at], &bytes[..self.rng.usize(..=4)], rest].concat();
+            bytes.truncate(self.value_bytes_max);
+        }
         let expires_at_ms = (self.rng.u32(..5) == 0).then(|| self.wall_ms + self.rng.u64(..5000));
         (
             key,
@@ -330,6 +377,15 @@ impl World {
                 apply(&mut self.saved, slot, entry.key.to_vec(), value_of(entry))
             });
         }
+        let present = self.of_present_assignments(bytes);
+        let all = entries(&present).map(|raw| Encoded::parse(raw.unwrap().bytes).unwrap());
+        for entry in
+            all.filter(|it| it.is_patch() && reader.seq_of(it.slot(), it.key()) <= Some(it.seq()))
+        {
+            let value = self.unsaved[&entry.seq()].clone();
+            apply(&mut self.saved, entry.slot(), entry.key().to_vec(), value);
+        }
+        self.unsaved.retain(|&seq, _| seq > last_seq);
         self.master.log.mark_saved(last_seq);
     }
 
@@ -371,14 +427,21 @@ impl World {
 
     fn replay(&mut self) -> Outcome {
         let master = &mut self.master;
-        let Some(position) = self.rng.choice(0..master.unreplayed.len()) else {
-            master.awaited = master.log.finish_replay();
-            master.enter(SlotState::Replayed);
-            return compare(&self.saved, &contents(&self.master.log));
+        let outcome = match self.rng.choice(0..master.unreplayed.len()) {
+            Some(position) => {
+                let page = &mut master.unreplayed[position];
+                let consumed = master.log.replay(page, self.rng.usize(..3000));
+                consumed.map(|it| drop(page.drain(..it))).map(|()| false)
+            }
+            None => master.log.apply_patches(&mut 3000),
         };
-        let page = &mut master.unreplayed[position];
-        match master.log.replay(page, self.rng.usize(..3000)) {
-            Ok(consumed) => drop(page.drain(..consumed)),
+        match outcome {
+            Ok(true) => {
+                master.awaited = master.log.finish_replay();
+                master.enter(SlotState::Replayed);
+                return compare(&self.saved, &contents(&self.master.log));
+            }
+            Ok(false) => {}
             Err(ReplayError::CleanerBehind) => {}
             // Stale values and old tombstones may not fit, and then a larger master must take over.
             Err(ReplayError::OutOfMemory) => {
@@ -461,6 +524,7 @@ impl World {
         segments
             .iter()
             .for_each(|bytes| assert_eq!(log.replay(bytes, usize::MAX), Ok(bytes.len())));
+        assert_eq!(log.apply_patches(&mut { usize::MAX }), Ok(true));
         log
     }
 }

@@ -96,6 +96,12 @@ pub struct BufferImage {
     pub live: Bytes,
     #[n(10)]
     pub live_entries: usize,
+    /// What the chains of patched values know it by.
+    #[n(11)]
+    pub handle: usize,
+    /// It has such values, and no replicas.
+    #[n(12)]
+    pub holds_composites: bool,
 }
 
 /// No entry is shorter.

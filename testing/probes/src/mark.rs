@@ -5,6 +5,9 @@ listed_enum! {
     Mark {
         DuplicateAnswered,
         ExpiredOnAccess,
+        PatchAppended,
+        PatchApplied,
+        CompositeFolded,
         ClientBlocked,
         CollectionCutIntoPages,
         PageSplit,

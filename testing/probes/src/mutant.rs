@@ -32,6 +32,12 @@ listed_enum! {
         /// A key is shown as expired without a tombstone, so a slower clock can revive it
         /// (rule: only-saved-is-shown).
         ExpiryWithoutWrite,
+        /// A merge may drop part of a chain before the merge that folded it is done (rule: patches-keep-their-base).
+        MergeOvertakesFold,
+        /// A look-up settles for a key's last whole entry (rule: patches-keep-their-base).
+        LookupSkipsPatches,
+        /// A recent entry is served although a patch for it has been replayed (rule: patches-keep-their-base).
+        ServeBeforePatched,
         /// The sweep deletes keys a day before they expire.
         ExpireEarly,
         /// The pages of a collection that is gone are never freed.

@@ -399,7 +399,7 @@ impl Request {
 
     /// Answers a question about a key from a block that has been checked.
     fn answer(self, block: &[u8], out: &mut Outbox) {
-        let entry = Bytes::copy_from_slice(last_entry(block, &self.read.part));
+        let entry = last_entries(block, &self.read.part).into();
         let ticket = self.read.ticket;
         out.send(self.owner, ToMaster::Found { ticket, entry });
     }
@@ -433,10 +433,10 @@ pub fn select_runs(all: &Runs, author: LogId, slots: &[SlotRange], read: &Read) 
     })
 }
 
-/// The block's last entry with the very key and slot epoch (rule: hits-match-key-and-epoch), or no
-/// bytes if it has none.
-fn last_entry<'a>(mut block: &'a [u8], wanted: &ReadPart) -> &'a [u8] {
-    let mut last: Option<Encoded> = None;
+/// The block's last whole entry with the very key and slot epoch (rule: hits-match-key-and-epoch), and
+/// the patches after it, as far as it has any.
+fn last_entries(mut block: &[u8], wanted: &ReadPart) -> Vec<u8> {
+    let mut found: Vec<Encoded> = Vec::new();
     while let Ok(entry) = Encoded::parse(block) {
         block = &block[entry.len()..];
         if let ReadPart::Key {
@@ -445,11 +445,14 @@ fn last_entry<'a>(mut block: &'a [u8], wanted: &ReadPart) -> &'a [u8] {
             && (entry.slot(), entry.key()) == (*slot, key)
             && (entry.assignment() == *epoch || Mutant::HitOfAnyEpoch.is_on())
         {
-            debug_assert!(last.is_none_or(|last| last.seq() < entry.seq()) || Mutant::is_any_on());
-            last = Some(entry);
+            debug_assert!(
+                found.last().is_none_or(|last| last.seq() < entry.seq()) || Mutant::is_any_on()
+            );
+            found.retain(|_| entry.is_patch());
+            found.push(entry);
         }
     }
-    last.map_or(&[], Encoded::bytes)
+    Vec::from_iter(found.into_iter().map(Encoded::bytes)).concat()
 }
 
 #[cfg(test)]

@@ -2,6 +2,8 @@
 //!
 //! Live entries slide towards the front, in place, so this needs no memory in order to free some.
 //! The replicas stay as they are, and the backups never hear of it.
+//!
+//! No merge takes a buffer of composites. So one that would be left small is emptied into the open one instead.
 
 use super::BATCH_BYTES;
 use crate::store::{Buffers, Handle, Lookup, Store};
@@ -14,12 +16,15 @@ pub(super) struct Compaction {
     read: usize,
     /// The offset that the next live entry slides to.
     written: usize,
+    empties: bool,
 }
 
 impl Compaction {
     pub fn start(buffers: &mut Buffers, buffer: Handle) -> Compaction {
         buffers[buffer].begin_compaction();
+        let is_small = buffers[buffer].live_bytes() < buffers.segment_bytes() / 2;
         Compaction {
+            empties: is_small && buffers[buffer].holds_composites(),
             buffer,
             read: 0,
             written: 0,
@@ -31,18 +36,26 @@ impl Compaction {
         let mut batch = Vec::with_capacity(BATCH_ENTRIES);
         while !turn.is_over() {
             let buffers = store.buffers_mut();
-            let end = buffers[self.buffer].held().end;
-            if self.read < end && buffers[self.buffer].live_entries() > 0 {
+            let std::ops::Range { start, end } = buffers[self.buffer].held();
+            let step = buffers.release_step_bytes();
+            if self.empties && (start + step..end).contains(&self.read) {
+                buffers.shrink(self.buffer, self.read..end);
+                turn.release(self.read - start);
+                self.written = self.read;
+            } else if self.read < end && buffers[self.buffer].live_entries() > 0 {
                 self.read_batch(store, end, &mut batch);
                 self.slide_live(store, &batch, turn);
                 batch.clear();
             } else if self.written < end {
-                let keep = (end.saturating_sub(buffers.release_step_bytes())).max(self.written);
-                buffers.shrink(self.buffer, 0..keep);
+                let keep = end.saturating_sub(step).max(self.written);
+                buffers.shrink(self.buffer, start..keep);
                 turn.release(end - keep);
             } else {
                 let clock = buffers.clock();
                 buffers[self.buffer].end_compaction(clock);
+                if buffers[self.buffer].holds_composites() && start == end {
+                    buffers.remove(self.buffer);
+                }
                 Mark::BufferCompacted.hit();
                 return true;
             }
@@ -63,7 +76,11 @@ impl Compaction {
         store.prepare_lookups(batch);
         turn.check(batch);
         for &lookup in batch {
-            if let Some(found) = store.find_live(lookup) {
+            let found = store.find_live(lookup);
+            if let Some(found) = found.filter(|_| self.empties) {
+                store.move_composite(lookup.hash, found);
+                turn.copy_to_new(lookup.bytes);
+            } else if let Some(found) = found {
                 let from = self.read..self.read + lookup.bytes;
                 store.slide(lookup.hash, found, from, self.written);
                 self.written += lookup.bytes;

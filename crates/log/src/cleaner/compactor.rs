@@ -28,6 +28,8 @@ pub(crate) struct Pressure {
     shortfall: usize,
     /// Less is free than a replay would like to find.
     lacks_room_for_replay: bool,
+    /// How much garbage composites have left beyond what is allowed. Merges bound all other garbage.
+    composite_excess: usize,
 }
 
 impl Pressure {
@@ -35,19 +37,25 @@ impl Pressure {
     /// neither a write nor a replay since the last.
     fn of(memory: &Memory, write_waits: bool, is_quiet: bool) -> Option<Pressure> {
         let (limits, slack) = (&memory.limits, memory.slack_bytes());
-        // More garbage makes cleaning cheaper, so under load only enough is kept free to ride out
-        // one job.
-        let headroom = (slack / 4).min(limits.segment_bytes.max(limits.memory_bytes / 200));
+        let headroom = headroom(memory);
         let shortfall = memory.shortfall(headroom);
         // Quiet turns free half the slack that is within the cleaner's reach, so that a replay need
         // not wait for compaction. See `journal/replay.md`.
         let for_replay = slack.saturating_sub(OPEN_BUFFERS * limits.segment_bytes) / 2;
-        (write_waits || shortfall > 0 || is_quiet).then(|| Pressure {
+        let allowed = (memory.store.entry_bytes / 2).max(2 * limits.segment_bytes);
+        let composite_excess = memory.store.composite_garbage.saturating_sub(allowed);
+        (write_waits || shortfall > 0 || composite_excess > 0 || is_quiet).then(|| Pressure {
             write_waits,
             headroom,
             shortfall,
-            lacks_room_for_replay: memory.shortfall(for_replay) > 0,
+            composite_excess,
+            lacks_room_for_replay: is_quiet && memory.shortfall(for_replay) > 0,
         })
+    }
+
+    /// Whether any garbage is worth a search, and not only that of composites.
+    pub fn wants_memory(self) -> bool {
+        self.write_waits || self.shortfall > 0 || self.lacks_room_for_replay
     }
 
     fn turn(self) -> Turn {
@@ -55,11 +63,27 @@ impl Pressure {
             return Turn::new(usize::MAX, self.headroom / 2);
         }
         let tolerated = self.headroom / 2;
-        Turn::new(self.shortfall.saturating_sub(tolerated), tolerated)
+        Turn::new(
+            self.shortfall
+                .saturating_sub(tolerated)
+                .max(self.composite_excess / 8),
+            tolerated,
+        )
     }
 }
 
+/// More garbage makes cleaning cheaper, so under load only enough is kept free to ride out one job.
+fn headroom(memory: &Memory) -> usize {
+    let limits = &memory.limits;
+    (memory.slack_bytes() / 4).min(limits.segment_bytes.max(limits.memory_bytes / 200))
+}
+
 impl Compactor {
+    /// Whether what is free should be left to clients' writes.
+    pub fn is_behind(memory: &Memory) -> bool {
+        memory.shortfall(headroom(memory) / 4) > 0
+    }
+
     pub fn has_job(&self) -> bool {
         self.job.is_some()
     }
@@ -79,7 +103,7 @@ impl Compactor {
 
     /// Whether the caller should now search for a victim, and pass it to [`Self::start`].
     pub fn wants_victim(&self, pressure: Pressure, wall_ms: u64) -> bool {
-        let wants_memory = pressure.shortfall > 0 || pressure.lacks_room_for_replay;
+        let wants_memory = pressure.wants_memory() || pressure.composite_excess > 0;
         let may_search = self.found_none_at_ms != Some(wall_ms);
         self.job.is_none() && (pressure.write_waits || wants_memory && may_search)
     }

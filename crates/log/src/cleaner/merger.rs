@@ -1,10 +1,11 @@
 //! Decides when to merge, and how hard (rule: garbage-is-bounded).
 
 use super::Candidates;
-use super::merge::Merge;
+use super::merge::{Merge, Progress};
 use crate::disk_log::DiskLog;
 use crate::memory::{Backpressure, Memory};
 use crate::store::{BufferId, Buffers, Handle, SlotGroup, Stage, Store};
+use crate::tail::Tail;
 use crate::turn::Turn;
 use scatterback_probes::Mutant;
 use std::collections::BTreeSet;
@@ -179,7 +180,7 @@ impl Merger {
         if self.are_disks_full {
             let mut live_bytes = 0;
             let fitting = victims.iter().take_while(|&&victim| {
-                live_bytes += candidates.buffers()[victim].live_bytes();
+                live_bytes += candidates.buffers()[victim].merged_bytes();
                 live_bytes <= segment_bytes
             });
             victims.truncate(fitting.count().max(1));
@@ -198,19 +199,20 @@ impl Merger {
         self.job.is_some()
     }
 
-    /// Works on the job for one turn, and returns whether there was one. If even the longest turns
+    /// Works on the job for one turn, and returns whether it can go on at once. If even the longest turns
     /// leave it far behind, it slows the writes.
     #[inline]
     pub fn advance(
         &mut self,
-        store: &mut Store,
+        (store, tail): (&mut Store, &Tail),
         disk_log: &mut DiskLog,
         backpressure: &mut Backpressure,
         backlog: Backlog,
+        has_memory: bool,
     ) -> bool {
-        if self.job.is_none() {
+        let Some(job) = &mut self.job else {
             return false;
-        }
+        };
         let grace = store.buffers().segment_bytes();
         let lag = |excess: usize, allowed: usize| (excess.saturating_sub(grace), allowed / 8 + 1);
         let (behind, behind_max) = (backlog.dead_tombstones(store.buffers()))
@@ -221,7 +223,8 @@ impl Merger {
             })
             .expect("the garbage has a lag");
         let mut turn = Turn::new(behind, behind_max);
-        if let Some(job) = self.job.take_if(|job| job.advance(store, &mut turn)) {
+        let progress = job.advance((store, tail), has_memory, &mut turn);
+        if let Some(job) = self.job.take_if(|_| progress == Progress::Done) {
             job.finish(store.buffers_mut(), disk_log);
         }
         if behind > behind_max {
@@ -229,7 +232,7 @@ impl Merger {
             let earned = self.job.as_ref().map(|job| job.earned_clock(buffers));
             backpressure.set_clock_max(earned.or(Some(buffers.clock())));
         }
-        true
+        progress != Progress::Waiting
     }
 }
 

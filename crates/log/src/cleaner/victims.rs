@@ -45,12 +45,21 @@ impl<'a> Candidates<'a> {
             true => 0.0,
             false => self.memory.slack_bytes() as f64 / self.memory.limits.memory_bytes as f64,
         };
-        let score = |it: &Buffer| self.score(it.memory_garbage(), it, it.compacted_at());
+        let score =
+            |it: &Buffer| self.score(it.memory_garbage(), it.live_bytes(), it.compacted_at());
         self.iter()
             .filter(|(_, it)| it.memory_garbage() as f64 > share / 4.0 * it.held().len() as f64)
             .map(|(handle, buffer)| (handle, score(buffer)))
             .max_by(|(_, one), (_, other)| one.total_cmp(other))
             .map(|(handle, _)| handle)
+    }
+
+    /// The best buffer of composites to compact while memory is not short. It must be mostly garbage.
+    pub fn most_composite_garbage(&self) -> Option<Handle> {
+        let is_worthwhile =
+            |it: &Buffer| it.holds_composites() && it.memory_garbage() > it.live_bytes();
+        let worthwhile = self.iter().filter(|(_, it)| is_worthwhile(it));
+        Some(worthwhile.min_by_key(|(_, it)| it.live_bytes())?.0)
     }
 
     /// The best buffers to merge. Each needs a quarter of the `average_share` of garbage to be
@@ -59,7 +68,7 @@ impl<'a> Candidates<'a> {
         self.best(|it| {
             let garbage = it.disk_garbage();
             let is_worthwhile = garbage as f64 > average_share / 4.0 * it.disk_bytes() as f64;
-            is_worthwhile.then(|| self.score(garbage, it, it.written_at()))
+            is_worthwhile.then(|| self.score(garbage, it.merged_bytes(), it.written_at()))
         })
     }
 
@@ -73,7 +82,7 @@ impl<'a> Candidates<'a> {
         let found = self.best(|it| {
             let bytes = it.dead_tombstones().bytes(group);
             let is_worthwhile = bytes as f64 > average_share / 4.0 * it.disk_bytes() as f64;
-            is_worthwhile.then(|| self.score(bytes, it, it.written_at()))
+            is_worthwhile.then(|| self.score(bytes, it.merged_bytes(), it.written_at()))
         });
         (!found.is_empty()).then_some(found)
     }
@@ -92,7 +101,7 @@ impl<'a> Candidates<'a> {
         if self.buffers.count() <= 3 * self.full_buffers() + 2 * VICTIMS_MAX {
             return None;
         }
-        let smallest = self.best(|buffer| Some(-(buffer.live_bytes() as f64)));
+        let smallest = self.best(|buffer| Some(-(buffer.merged_bytes() as f64)));
         (smallest.len() > SURVIVORS_MAX).then_some(smallest)
     }
 
@@ -100,6 +109,7 @@ impl<'a> Candidates<'a> {
     fn best(&self, score: impl Fn(&Buffer) -> Option<f64>) -> Vec<Handle> {
         let mut scored: Vec<_> = self
             .iter()
+            .filter(|(_, buffer)| !buffer.holds_composites())
             .filter_map(|(handle, buffer)| Some((score(buffer)?, buffer.id(), handle)))
             .collect();
         let order = |one: &(f64, BufferId, Handle), other: &(f64, BufferId, Handle)| {
@@ -113,7 +123,7 @@ impl<'a> Candidates<'a> {
         let survivors = (self.full_buffers() / 16).clamp(1, SURVIVORS_MAX);
         let (mut victims, mut live_bytes) = (Vec::new(), 0);
         for (_, _, handle) in scored {
-            live_bytes += self.buffers[handle].live_bytes();
+            live_bytes += self.buffers[handle].merged_bytes();
             if live_bytes > survivors * self.buffers.segment_bytes() && !victims.is_empty() {
                 break;
             }
@@ -139,9 +149,9 @@ impl<'a> Candidates<'a> {
 
     /// Weighs cost against benefit. Room that is freed where little has changed `since` stays free
     /// for longer, so it is worth more.
-    fn score(&self, garbage: usize, buffer: &Buffer, since: u64) -> f64 {
+    fn score(&self, garbage: usize, copied: usize, since: u64) -> f64 {
         let age = self.buffers.clock() - since + self.buffers.segment_bytes() as u64;
-        garbage as f64 / (buffer.live_bytes() + 1) as f64 * (age as f64).sqrt()
+        garbage as f64 / (copied + 1) as f64 * (age as f64).sqrt()
     }
 }
 

@@ -27,6 +27,7 @@ pub fn is_at_rest(log: &Log) -> bool {
 pub fn write(mut log: Log, out: &mut dyn Write) -> io::Result<()> {
     assert!(is_at_rest(&log), "an image has no work under way");
     log.tail.close_head(log.store.buffers_mut());
+    log.store.buffers_mut().close_composites(None);
     let epoch_of = |slot| Some((slot, log.assignment(slot)?));
     let part = LogImage {
         memory_bytes: log.config.memory_bytes,
@@ -64,9 +65,9 @@ pub fn read(image: &mut dyn Read, memory_bytes: usize, segment_bytes: usize) -> 
     for &(slot, size) in &part.sizes {
         log.expect_entries(slot, size.entries);
     }
-    for _ in 0..part.buffers {
-        let handle = log.store.read_buffer(image, &mut log.observers)?;
-        (log.disk_log).note_appended(log.store.buffers()[handle].disk_bytes());
+    (log.store).read_buffers(part.buffers, image, &mut log.observers)?;
+    for (_, buffer) in log.store.buffers().iter() {
+        log.disk_log.note_appended(buffer.disk_bytes());
     }
     require(log.slot_sizes() == part.sizes, DAMAGED)?;
     Ok(log)

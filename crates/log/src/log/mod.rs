@@ -1,8 +1,12 @@
 //! The log as a whole. It owns the parts, and passes each one what it needs of the others.
 
 mod commits;
+mod config;
+mod gap;
 
 pub use commits::RunningCommit;
+pub use config::Config;
+pub use gap::Gap;
 
 pub mod image;
 mod rollback;
@@ -28,29 +32,6 @@ use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
 use size::check_size;
 use std::ops::Range;
 
-/// What is fixed for the life of a [`Log`].
-#[derive(Clone, Copy, Debug)]
-pub struct Config {
-    /// The most that entries, garbage and index may take together.
-    pub memory_bytes: usize,
-    /// The size of a buffer, which is also that of the largest record.
-    pub segment_bytes: usize,
-    /// It must be unknown to clients, so that they cannot choose keys that collide.
-    pub hash_seed: [u64; 2],
-}
-
-/// Why a slot that is being replayed may lack some of its entries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Gap {
-    /// A segment cannot be found at present.
-    Open,
-    /// An operator has given up part of a source, and the keys are yet to be checked.
-    Accepted,
-    /// They are checked, but this log has no copies of the entries that it has inherited, which go
-    /// up to this number. It may have read some of them from the part that was given up.
-    Uncopied(Seq),
-}
-
 /// All the data of one master. The [crate's documentation](crate) describes its parts.
 pub struct Log {
     /// The log itself only keeps these keys from expiring.
@@ -59,6 +40,9 @@ pub struct Log {
     pub locks: crate::Locks,
     config: Config,
     is_winding_down: bool,
+    /// Whether appends may store only what they change. That needs feature level 7, and is worth the
+    /// comparison only for values that were made from the old ones.
+    pub may_patch: bool,
     store: Store,
     tail: Tail,
     /// See [`Log::forbid_writes`].
@@ -85,6 +69,7 @@ impl Log {
             reservations: Reservations::new(config.hash_seed),
             config,
             is_winding_down: false,
+            may_patch: false,
             store: Store::new(config),
             tail: Tail::default(),
             forbidden: Vec::new(),
@@ -122,7 +107,7 @@ impl Log {
             }
             self.store.assign(slot, assignment, state);
         }
-        self.sweeper.check_tombstones_again();
+        self.set_state(slots, state);
     }
 
     /// Changes the state of those of the slots that are adopted.
@@ -130,6 +115,9 @@ impl Log {
         for slot in slots.iter() {
             if let Some(assignment) = self.assignment(slot) {
                 self.store.assign(slot, assignment, state);
+            }
+            if state != SlotState::Replaying {
+                self.replay.forget_patches(slot);
             }
         }
         self.sweeper.check_tombstones_again();
@@ -148,6 +136,7 @@ impl Log {
 
     fn drop_slot(&mut self, slot: Slot) {
         self.observers.forget_slot(slot);
+        self.replay.forget_patches(slot);
         self.store.unassign(slot);
     }
 
@@ -422,10 +411,22 @@ impl Log {
             let first = Seq(self.last_seq().0 + 1);
             self.observers.orphans.note_written(slot, first);
         }
+        // A chain lies in one log. Its patches take memory beside the composite, and folding it takes disk.
+        let may_patch = self.may_patch
+            && slot_state == SlotState::Owned
+            && memory.shortfall(2 * record.bytes) == 0
+            && memory.store.dead_key_bytes <= memory.slack_bytes() / 3
+            && !self.observers.commits.are_disks_full;
         let (store, observers) = (&mut self.store, &mut self.observers);
-        (self.tail).append(store, observers, (slot, assignment), (writes, record.bytes));
+        let appended = (self.tail).append(
+            store,
+            observers,
+            (slot, assignment),
+            (writes, record.bytes),
+            may_patch,
+        );
         (self.budget).note_growth(memory.store.value_bytes(), store.footprint().value_bytes());
-        self.disk_log.note_appended(record.bytes);
+        self.disk_log.note_appended(appended);
         if let Some(trail) = &mut observers.captures.trail {
             trail.add(slot, assignment, self.tail.last_seq(), writes);
         }
@@ -457,7 +458,10 @@ impl Log {
     /// tell, because a replayed entry was numbered by another log.
     pub fn is_unsaved(&self, slot: Slot, key: &[u8]) -> bool {
         let location = self.store.locate(slot, key);
-        location.is_some_and(|it| self.tail.unsaved().contains(self.store.buffers(), it))
+        location.is_some_and(|it| match self.store.buffers().chain(it) {
+            Some(_) => !self.is_saved(self.store.entry(it).seq()),
+            None => self.tail.unsaved().contains(self.store.buffers(), it),
+        })
     }
 
     /// Whether some write to these slots is not saved yet.
@@ -537,6 +541,12 @@ impl Log {
         Ok(consumed)
     }
 
+    /// Ends the replay of a dead log, by applying the patches that came after their bases. Returns
+    /// whether that is done, and otherwise has used up `bytes_left`.
+    pub fn apply_patches(&mut self, bytes_left: &mut usize) -> Result<bool, ReplayError> {
+        self.with_replay(|replay, target| replay.apply_patches(target, bytes_left))
+    }
+
     /// Says that the sources have nothing newer for this key than `entry`, or than what the log
     /// has.
     pub fn settle(&mut self, slot: Slot, key: &[u8], entry: Option<Encoded>) {
@@ -551,7 +561,9 @@ impl Log {
         logged: Option<Entry<'a>>,
         final_above: Seq,
     ) -> Result<Option<Entry<'a>>, Unsettled> {
-        if logged.is_some_and(|entry| entry.seq > final_above) {
+        if logged
+            .is_some_and(|it| it.seq > final_above && !self.replay.is_outdated(&self.store, &it))
+        {
             return Ok(logged);
         }
         (self.replay).settled_entry(self.store.index().hash(slot, key), key, logged)
@@ -775,7 +787,7 @@ impl Log {
             let is_shedding = self.shedder.advance(&mut self.store);
             let write_waits = self.backpressure.take_write_waits();
             let compacted = self.compaction_turn(wall_ms, write_waits);
-            let merged = self.merge_turn(wall_ms, write_waits && !compacted);
+            let merged = self.merge_turn(wall_ms, write_waits, compacted);
             let wall_ms = wall_ms + u64::from(Mutant::ExpireEarly.is_on()) * 86_400_000;
             let swept = self.sweep_turn(wall_ms, may_append, write_waits);
             let tidied = may_append && self.tidy_turn();
@@ -794,16 +806,21 @@ impl Log {
         if !self.is_winding_down && self.compactor.wants_victim(pressure, wall_ms) {
             self.close_open_buffers(memory.slack_bytes() / 2);
             let pinned = self.sweeper.visiting();
-            let victim = Candidates::new(self.store.buffers(), &self.tail, pinned, self.memory())
-                .most_memory_garbage(write_waits);
+            let candidates =
+                Candidates::new(self.store.buffers(), &self.tail, pinned, self.memory());
+            let victim = match pressure.wants_memory() {
+                true => candidates.most_memory_garbage(write_waits),
+                false => candidates.most_composite_garbage(),
+            };
             (self.compactor).start(self.store.buffers_mut(), victim, wall_ms);
         }
         self.compactor.advance(&mut self.store, pressure)
     }
 
-    /// Merging `is_last_resort` if a write waits, and compaction cannot help it.
-    fn merge_turn(&mut self, wall_ms: u64, is_last_resort: bool) -> bool {
-        let memory = self.memory();
+    /// Merging is the last resort if a write waits, and compaction cannot help it.
+    fn merge_turn(&mut self, wall_ms: u64, write_waits: bool, is_compacting: bool) -> bool {
+        let (memory, is_last_resort) = (self.memory(), write_waits && !is_compacting);
+        let has_memory = !is_compacting || !Compactor::is_behind(&memory);
         let room_to_grow = self.budget.room_to_grow(&memory);
         let backlog = (self.merger).backlog(&memory, &self.disk_log, room_to_grow, is_last_resort);
         if !self.is_winding_down && self.merger.wants_victims(backlog, &self.disk_log, wall_ms) {
@@ -816,7 +833,13 @@ impl Log {
             }
         }
         let (store, disk_log) = (&mut self.store, &mut self.disk_log);
-        (self.merger).advance(store, disk_log, &mut self.backpressure, backlog)
+        (self.merger).advance(
+            (store, &self.tail),
+            disk_log,
+            &mut self.backpressure,
+            backlog,
+            has_memory,
+        )
     }
 
     /// The head and the replayed buffers are out of the cleaner's reach. Closes them if they hold
@@ -835,7 +858,7 @@ impl Log {
             Mark::ReplayOfferedEarly.hit();
             (self.replay).offer(buffers, &mut self.disk_log, self.sweeper.visiting());
         }
-        closes_head || offers_replayed
+        buffers.close_composites(Some(garbage_max)) || closes_head || offers_replayed
     }
 
     /// Returns whether there is more to sweep at once.

@@ -116,3 +116,48 @@ fn the_unsaved_records_are_not_read_to_tell_which_slots_they_are_in() {
         assert_eq!(unsaved(&log), [false, false, true]);
     }
 }
+
+/// Its first buffer has the whole entry of a key whose last write is a patch, which is not saved.
+fn patched_log() -> Log {
+    let mut log = Log::new(Config {
+        memory_bytes: 1 << 20,
+        segment_bytes: 4 << 10,
+        hash_seed: [1, 2],
+    });
+    log.adopt(SlotRange::ALL, AssignmentId(1), SlotState::Owned);
+    log.may_patch = true;
+    let write = Write {
+        value: &[7; 500],
+        ..VICTIM
+    };
+    log.append(slot(), &[write]).unwrap();
+    set(&mut log, b"neighbour");
+    log.rewrite(FIRST_BUFFER);
+    log.append(slot(), &[write]).unwrap();
+    assert!(log.unsaved_bytes() < 50 && log.is_unsaved(slot(), VICTIM.key));
+    log
+}
+
+#[test]
+fn a_damaged_chain_unpins_nothing() {
+    for bit in 0..13 * 8 {
+        let mut log = patched_log();
+        let composite = log.store.locate(slot(), VICTIM.key).unwrap();
+        let (buffer, start) = (
+            log.store.buffers().unpack(composite).0,
+            log.store.entry(composite).len(),
+        );
+        log.store.buffers_mut()[buffer].flip(start * 8 + bit);
+        assert_stops(bit, || set(&mut log, VICTIM.key));
+    }
+}
+
+#[test]
+fn a_composite_is_folded_only_once_it_is_saved() {
+    let mut log = patched_log();
+    merge_first_buffer(&mut log);
+    assert_eq!(log.take_revision(), None);
+    set(&mut log, b"other");
+    merge_first_buffer(&mut log);
+    assert!(log.take_revision().unwrap().added[0].length > 500);
+}

@@ -81,6 +81,8 @@ pub(crate) struct Footprint {
     pub index_average_bytes: usize,
     /// The entries in all buffers, garbage included.
     pub buffer_bytes: usize,
+    /// The part of that garbage which is in buffers of composites.
+    pub composite_garbage: usize,
     pub dead_key_bytes: usize,
     /// Some slot has a source, so its tombstones cannot be dropped.
     pub tombstones_must_stay: bool,

@@ -3,6 +3,7 @@
 //! Replayed entries go to side buffers, which later join the log on disk as revisions. Keys that
 //! clients ask for are looked up ahead of the replay, and [`settled`] remembers which.
 
+mod patches;
 mod settled;
 mod shedder;
 
@@ -14,13 +15,18 @@ use crate::observers::Observers;
 use crate::store::damage::Verify;
 use crate::store::{Buffer, Buffers, Handle, KeyHash, Store};
 use crate::turn::{BATCH_ENTRIES, FREED_BYTES_PER_TURN};
+use patches::HeldPatches;
 use scatterback_format::entry::{Corrupt, Encoded, Entry, Kind};
+use scatterback_format::patch;
 use scatterback_probes::Mutant;
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 use settled::{Settled, Verdict};
 
 /// Each revision costs a change of head, but its buffers count for nothing until all are copied.
 const BUFFERS_PER_REVISION: usize = 8;
+
+/// What applying a key's patches costs besides its size, in bytes replayed.
+const PATCHING_BYTES: usize = 512;
 
 /// Why a replay made no progress. In every case nothing was consumed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,6 +83,7 @@ pub(crate) struct Replay {
     /// The revisions that have offered replayed buffers, and may not be done yet.
     revisions: Vec<RevisionId>,
     settled: Settled,
+    patches: HeldPatches,
     arrivals: Arrivals,
     added_bytes: u64,
     /// The replay has met an entry that a look-up should have found.
@@ -95,6 +102,7 @@ impl Replay {
             discarded: Vec::new(),
             revisions: Vec::new(),
             settled: Settled::new(memory_bytes),
+            patches: HeldPatches::default(),
             arrivals: Arrivals::default(),
             added_bytes: 0,
             is_contradicted: false,
@@ -152,6 +160,12 @@ impl Replay {
     /// settled-with-its-entry).
     pub fn settle(&mut self, target: &mut Target, slot: Slot, key: &[u8], entry: Option<Encoded>) {
         let hash = target.store.index().hash(slot, key);
+        let newest = entry
+            .into_iter()
+            .chain(target.store.get(slot, key))
+            .max_by_key(|it| it.seq());
+        let patched = newest.and_then(|it| self.patches.applied_to(hash, it));
+        let entry = patched.as_deref().map(patches::parse).or(entry);
         let unplaced = entry.filter(|&entry| self.add(target, entry, hash).is_err());
         self.is_unfinished |= entry.is_some();
         let logged = target.store.get(slot, key).map(Encoded::seq);
@@ -174,6 +188,42 @@ impl Replay {
         let unplaced = self.settled.get(hash, key).ok_or(Unsettled)?.entry;
         let newer = unplaced.filter(|entry| entry.seq() > seq);
         Ok(newer.map(Encoded::decode).or(logged))
+    }
+
+    /// Whether a patch has been replayed that is yet to be applied to this entry.
+    #[inline]
+    pub fn is_outdated(&self, store: &Store, entry: &Entry) -> bool {
+        let hash = || store.index().hash(entry.slot, entry.key);
+        self.patches.has_one_for(hash, entry.key, entry.seq) && !Mutant::ServeBeforePatched.is_on()
+    }
+
+    /// Applies the patches that came after their bases, until `bytes_left` is used up. Returns whether
+    /// that is done.
+    pub fn apply_patches(
+        &mut self,
+        target: &mut Target,
+        bytes_left: &mut usize,
+    ) -> Result<bool, ReplayError> {
+        while let Some((slot, key)) = self.patches.ready.last().filter(|_| *bytes_left > 0) {
+            let (hash, logged) = (
+                target.store.index().hash(*slot, key),
+                target.store.get(*slot, key),
+            );
+            let patched = logged.and_then(|it| self.patches.applied_to(hash, it));
+            if let Some(bytes) = &patched {
+                (self.is_unfinished, self.was_active) = (true, true);
+                self.add(target, patches::parse(bytes), hash)?;
+            }
+            *bytes_left =
+                bytes_left.saturating_sub(PATCHING_BYTES + 2 * patched.map_or(0, |it| it.len()));
+            self.patches.ready.pop();
+        }
+        Ok(self.patches.ready.is_empty())
+    }
+
+    /// Nothing more is to be replayed of this slot.
+    pub fn forget_patches(&mut self, slot: Slot) {
+        self.patches.forget_slot(slot);
     }
 
     pub fn forget_settled(&mut self) {
@@ -212,7 +262,8 @@ impl Replay {
     pub fn offer(&mut self, buffers: &mut Buffers, disk_log: &mut DiskLog, pinned: Option<Handle>) {
         let mut sides = std::mem::take(&mut self.buffers);
         sides.retain(|&handle| {
-            let is_kept = buffers[handle].live_entries() > 0 || pinned == Some(handle);
+            let is_kept = buffers[handle].live_entries() + buffers[handle].pins().bytes > 0
+                || pinned == Some(handle);
             if !is_kept {
                 self.discarded.push(handle);
             }
@@ -266,7 +317,10 @@ impl Replay {
             for &(entry, hash) in &batch[..self.count_sound(target.store, &batch)] {
                 if wanted(entry.slot(), entry.assignment(), entry.seq()) {
                     let verdict = self.settled.get(hash, entry.key());
-                    self.is_contradicted |= verdict.is_some_and(|it| it.seq < entry.seq());
+                    self.is_contradicted |= verdict.is_some_and(|it| match entry.kind() {
+                        Kind::Patch => patch::follows(entry, it.seq),
+                        _ => it.seq < entry.seq(),
+                    });
                     self.add(target, entry, hash)?;
                 }
                 *consumed += entry.len();
@@ -318,6 +372,13 @@ impl Replay {
         if old_entry.is_some_and(|old| old.seq() >= entry.seq()) {
             return Ok(());
         }
+        if entry.kind() == Kind::Patch {
+            self.patches.hold(hash, entry, old_entry.map(Encoded::seq));
+            self.arrivals.highest_seq = self.arrivals.highest_seq.max(entry.seq());
+            return Ok(());
+        }
+        let patched = self.patches.applied_to(hash, entry);
+        let entry = patched.as_deref().map_or(entry, patches::parse);
         // The old entry is about to lose by its number, which must therefore be right.
         let old_bytes = old_entry.map_or(0, |old| old.verified().len());
         target.admit(entry, old_bytes)?;
@@ -328,6 +389,7 @@ impl Replay {
         let location = store.push(side, entry.len(), |out| entry.copy_to(assignment, out));
         store.link(hash, old, location, target.observers);
         target.disk_log.note_replayed(entry.len());
+        self.patches.forget_through(hash, entry.key(), entry.seq());
 
         let live_after = store.footprint().live_bytes() as u64;
         self.added_bytes = (self.added_bytes + live_after).saturating_sub(live_before);

@@ -96,7 +96,7 @@ impl Settled {
 }
 
 /// The table uses both ends of a hash.
-fn widen(hash: u32) -> u64 {
+pub(super) fn widen(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
 }
 

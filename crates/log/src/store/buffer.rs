@@ -6,6 +6,7 @@
 //! Side --join---+            +--> Victim --> removed
 //! ```
 
+use super::chain::{Chain, Pins};
 use super::damage::{self, Verify};
 use super::dead_tombstones::DeadTombstones;
 use super::region::{Region, prefetch};
@@ -24,7 +25,7 @@ pub struct BufferId(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// Clients' writes are appended to it.
+    /// Clients' writes are appended to it, or their composites.
     Head,
     /// It takes replayed entries or a merge's survivors, and is not in the log on disk until its
     /// revision is done.
@@ -40,6 +41,9 @@ pub enum Stage {
 pub struct Buffer {
     id: BufferId,
     stage: Stage,
+    /// Then it has no replicas.
+    pub(super) holds_composites: bool,
+    pub(super) pins: Pins,
     region: Region,
     held: Range<usize>,
     disk_bytes: usize,
@@ -64,6 +68,8 @@ impl Buffer {
         Buffer {
             id,
             stage,
+            holds_composites: false,
+            pins: Pins::default(),
             region,
             held: 0..0,
             disk_bytes: 0,
@@ -83,10 +89,12 @@ impl Buffer {
     }
 
     /// Describes a closed buffer, whose live entries are marked in `live`.
-    pub(super) fn image(&self, live: Vec<u8>) -> BufferImage {
+    pub(super) fn image(&self, handle: usize, live: Vec<u8>) -> BufferImage {
         assert!(self.stage == Stage::Closed && self.held.start == 0);
         BufferImage {
             id: self.id.0,
+            handle,
+            holds_composites: self.holds_composites,
             length: self.held.end,
             disk_bytes: self.disk_bytes,
             matches_disk: self.matches_disk,
@@ -114,6 +122,7 @@ impl Buffer {
         image.read_exact(region.fresh(0..part.length))?;
         let mut buffer = Buffer {
             held: 0..part.length,
+            holds_composites: part.holds_composites,
             disk_bytes: part.disk_bytes,
             matches_disk: part.matches_disk,
             dead_tombstones: DeadTombstones(part.dead_tombstones.clone()),
@@ -128,15 +137,16 @@ impl Buffer {
                 .ok()
                 .filter(|it| it.is_sound());
             let entry = entry.ok_or_else(|| io::Error::other(DAMAGED))?;
+            let stride = buffer.stride(offset, entry);
             if is_live(offset) {
                 live.push(offset);
-                buffer.live_bytes += entry.len();
+                buffer.live_bytes += stride;
                 buffer.live_tombstones += usize::from(entry.kind() == Kind::Tombstone);
                 buffer.first_expiry_ms = buffer
                     .first_expiry_ms
                     .min(entry.expires_at_ms().unwrap_or(u64::MAX));
             }
-            offset += entry.len();
+            offset += stride;
         }
         buffer.live_entries = live.len();
         require(buffer.live_entries == part.live_entries, DAMAGED)?;
@@ -149,6 +159,19 @@ impl Buffer {
 
     pub fn stage(&self) -> Stage {
         self.stage
+    }
+
+    pub fn holds_composites(&self) -> bool {
+        self.holds_composites
+    }
+
+    pub fn pins(&self) -> &Pins {
+        &self.pins
+    }
+
+    /// What a merge would have to write, to take it off the disk.
+    pub fn merged_bytes(&self) -> usize {
+        self.live_bytes + self.pins.bytes
     }
 
     /// Whether the cleaner is moving its entries, so that it cannot be walked.
@@ -189,8 +212,9 @@ impl Buffer {
         self.held.len() - self.live_bytes
     }
 
+    /// Patches count as garbage, since a merge writes none.
     pub fn disk_garbage(&self) -> usize {
-        self.disk_bytes - self.live_bytes
+        (self.disk_bytes).saturating_sub(self.live_bytes + self.pins.net_bytes)
     }
 
     pub fn highest_seq(&self) -> Seq {
@@ -231,6 +255,22 @@ impl Buffer {
     #[inline]
     pub fn entry(&self, offset: usize) -> Encoded<'_> {
         Encoded::parse(&self.region[offset..self.held.end]).unwrap_or_else(|_| damage::stop())
+    }
+
+    /// How far the next entry is from this one, which is at `offset`.
+    #[inline]
+    pub fn stride(&self, offset: usize, entry: Encoded) -> usize {
+        match self.holds_composites {
+            true => entry.len() + Chain::length_at(&self.region[offset + entry.len()..]),
+            false => entry.len(),
+        }
+    }
+
+    /// None unless the entry at `offset` is a composite.
+    #[inline]
+    pub fn chain(&self, offset: usize) -> Option<Chain> {
+        let bytes = self.holds_composites.then(|| self.entry(offset).len())?;
+        Some(Chain::decode(&self.region[offset + bytes..], bytes))
     }
 
     /// Reads only what was added since the last call, which is best done while that is in the
@@ -326,7 +366,7 @@ impl Buffer {
         self.live_tombstones += usize::from(kind == Kind::Tombstone);
         self.live_bytes += bytes;
         self.live_entries += 1;
-        self.disk_bytes += bytes;
+        self.disk_bytes += usize::from(!self.holds_composites) * bytes;
         (self.written_at, self.compacted_at) = (clock, clock);
         offset
     }
@@ -336,7 +376,7 @@ impl Buffer {
     #[inline]
     pub(super) fn mark_dead(&mut self, offset: usize, dead_key: Option<u32>) -> usize {
         let entry = self.entry(offset);
-        let (bytes, kind) = (entry.len(), entry.kind());
+        let (bytes, kind) = (self.stride(offset, entry), entry.kind());
         // The key of a value that passed for a tombstone would not be noted, and so the value could
         // return after a crash.
         if kind == Kind::Tombstone {

@@ -1,6 +1,6 @@
 //! The buffers in an [image](scatterback_protocol::image). The index is not in it, and is made anew.
 
-use super::{Handle, Observer, Store};
+use super::{KeyHash, Location, Observer, Store};
 use crate::turn::BATCH_ENTRIES;
 use scatterback_protocol::SlotRange;
 use scatterback_protocol::image::{BufferImage, GRAIN_BYTES, read_part, write_part};
@@ -27,7 +27,7 @@ impl Store {
         while let Some(handle) = self.buffers.first_of(left.clone()) {
             let buffer = &self.buffers[handle];
             left.start.0 = buffer.id().0 + 1;
-            let part = buffer.image(std::mem::take(&mut live[handle.place()]));
+            let part = buffer.image(handle.place(), std::mem::take(&mut live[handle.place()]));
             write_part(&part, out)?;
             out.write_all(&buffer.bytes_at(0)[..part.length])?;
             self.buffers.shrink(handle, 0..0);
@@ -35,12 +35,27 @@ impl Store {
         Ok(())
     }
 
-    /// Reads the next buffer, and puts its live entries in the index.
-    pub fn read_buffer(
+    /// Reads so many buffers, and puts their live entries in the index.
+    pub fn read_buffers(
+        &mut self,
+        count: usize,
+        image: &mut dyn Read,
+        observer: &mut impl Observer,
+    ) -> io::Result<()> {
+        let mut composites = Vec::new();
+        for _ in 0..count {
+            self.read_buffer(image, observer, &mut composites)?;
+        }
+        self.buffers.end_restoring(&composites);
+        Ok(())
+    }
+
+    fn read_buffer(
         &mut self,
         image: &mut dyn Read,
         observer: &mut impl Observer,
-    ) -> io::Result<Handle> {
+        composites: &mut Vec<(KeyHash, Location)>,
+    ) -> io::Result<()> {
         let part: BufferImage = read_part(image)?;
         let is_live = |offset| {
             let (byte, bit) = bit_of(offset);
@@ -54,11 +69,12 @@ impl Store {
                 batch.push((self.index.hash(entry.slot(), entry.key()), location));
             }
             batch.iter().for_each(|it| self.index.prefetch(it.0));
+            composites.extend(batch.iter().filter(|_| part.holds_composites));
             for (hash, location) in batch.drain(..) {
                 self.link(hash, None, location, observer);
             }
         }
-        Ok(handle)
+        Ok(())
     }
 }
 

@@ -6,17 +6,20 @@
 
 mod buffer;
 mod buffers;
+mod chain;
 pub(crate) mod damage;
 mod dead_tombstones;
 mod image;
 mod index;
 mod page_pool;
+pub(crate) mod patcher;
 mod region;
 mod table;
 
 pub use buffer::BufferId;
 pub(crate) use buffer::{Buffer, Stage};
 pub(crate) use buffers::{Buffers, Handle, Location};
+pub(crate) use chain::Chain;
 pub(crate) use dead_tombstones::SlotGroup;
 pub(crate) use index::{ENTRY_BYTES_AVERAGE, Found, Index, KeyHash, Tally};
 pub use index::{PLACE_STEP, SlotState, hidden_tag};
@@ -94,6 +97,7 @@ impl Store {
             index_bytes: self.index.memory_bytes(),
             index_average_bytes: self.index.average_bytes(),
             buffer_bytes: self.buffers.held_bytes(),
+            composite_garbage: self.buffers.composite_garbage(),
             dead_key_bytes: self.buffers.dead_key_bytes(),
             tombstones_must_stay: !self.index.all_owned(),
         }
@@ -310,10 +314,11 @@ impl Store {
     #[inline]
     pub fn start_lookup(&self, location: Location) -> Lookup {
         let entry = self.entry(location).verified();
+        let (handle, offset) = self.buffers.unpack(location);
         Lookup {
             hash: self.index.hash(entry.slot(), entry.key()),
             location,
-            bytes: entry.len(),
+            bytes: self.buffers[handle].stride(offset, entry),
         }
     }
 
@@ -340,6 +345,12 @@ impl Store {
     #[inline]
     pub fn transfer(&mut self, hash: KeyHash, found: Found, to: Handle) {
         let location = self.buffers.transfer(found.location, to);
+        self.index.relocate(hash, found, location);
+    }
+
+    /// Moves a live composite to the open buffer of composites.
+    pub fn move_composite(&mut self, hash: KeyHash, found: Found) {
+        let location = self.buffers.move_composite(found.location);
         self.index.relocate(hash, found, location);
     }
 

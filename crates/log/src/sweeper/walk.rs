@@ -115,7 +115,7 @@ impl Visit {
             if has_expired || (wanted.tombstones && entry.kind() == Kind::Tombstone) {
                 found.push(store.start_lookup(store.buffers().location(self.buffer, self.offset)));
             }
-            self.offset += entry.len();
+            self.offset += buffer.stride(self.offset, entry);
             read += 1;
         }
         store.prepare_lookups(&found);

@@ -8,6 +8,7 @@ mod unsaved;
 pub use undo::Superseded;
 pub use unsaved::Appended;
 
+use crate::store::patcher::{self, Patcher, Place};
 use crate::store::{Buffers, Handle, Location, Observer, Stage, Store};
 use expiries::ExpiriesSeen;
 use scatterback_format::entry::{Entry, SEQ_MAX, Write};
@@ -21,6 +22,7 @@ pub(crate) struct Tail {
     last_seq: Seq,
     unsaved: Unsaved,
     undo: UndoLog,
+    patcher: Patcher,
     expiries_seen: ExpiriesSeen,
 }
 
@@ -47,6 +49,7 @@ impl Tail {
     }
 
     /// Numbers the writes, which take `bytes` together, and adds them to the head as one record.
+    /// Returns its size, which is less if it `may_patch` and does.
     #[inline]
     pub fn append(
         &mut self,
@@ -54,7 +57,8 @@ impl Tail {
         observer: &mut impl Observer,
         (slot, assignment): (Slot, AssignmentId),
         (writes, bytes): (&[Write], usize),
-    ) {
+        may_patch: bool,
+    ) -> usize {
         let head = self.head_with_room(store.buffers_mut(), bytes);
         let (start, first_seq) = (store.buffers()[head].held().end, self.last_seq.next());
         for (number, write) in (1..).zip(writes) {
@@ -62,14 +66,28 @@ impl Tail {
             self.last_seq = seq;
             let hash = store.index().hash(slot, write.key);
             store.index().prefetch(hash);
-            let location = store.push(head, write.encoded_bytes(), |out| {
-                write.encode(slot, assignment, seq, ends_record, out)
-            });
-            let old = store.find(hash, write.key);
+            let place = Place {
+                head,
+                hash,
+                assignment,
+                seq,
+                ends_record,
+            };
+            let (old, location) = if may_patch && write.value.len() >= patcher::VALUE_BYTES_MIN {
+                let (old, buffers) = (store.find(hash, write.key), store.buffers_mut());
+                let composite =
+                    old.and_then(|it| self.patcher.push(buffers, place, it.location, write));
+                (old, composite.unwrap_or_else(|| place.push(buffers, write)))
+            } else {
+                // The prefetch has time to work meanwhile.
+                let location = place.push(store.buffers_mut(), write);
+                (store.find(hash, write.key), location)
+            };
             let replaced = old.map(|old| old.location);
             self.undo.note(store, slot, (seq, location), replaced);
             store.link(hash, old, location, observer);
         }
+        let bytes = store.buffers()[head].held().end - start;
         store.buffers_mut().advance_clock(bytes);
         self.unsaved.push(
             slot,
@@ -80,6 +98,7 @@ impl Tail {
                 last_seq: self.last_seq,
             },
         );
+        bytes
     }
 
     /// The next append opens another head, and the cleaner may choose this one once it is saved.

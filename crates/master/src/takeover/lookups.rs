@@ -3,10 +3,11 @@
 //! A look-up goes through the slot's sources, and asks each for whatever might be newer than the
 //! best entry so far. A live source is asked for the key itself. In a dead one, the directories
 //! name the blocks to ask for. When nothing is left to ask, the key is *settled* in the log.
+//! Only a whole entry counts as the best. The patches that are met on the way to it are collected.
 
 use super::Budget;
 use bytes::Bytes;
-use scatterback_format::entry::Encoded;
+use scatterback_format::entry::{Encoded, Kind};
 use scatterback_log::Log;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::machine::Outbox;
@@ -99,8 +100,10 @@ pub struct Lookups {
 struct Lookup {
     key: Key,
     cursor: Cursor,
-    /// The newest entry that a source has sent.
+    /// The newest whole entry that a source has sent.
     best: Option<Bytes>,
+    /// All patches that they have sent.
+    patches: Vec<u8>,
     expires: Time,
 }
 
@@ -207,6 +210,7 @@ impl Lookups {
             key,
             cursor,
             best: None,
+            patches: Vec::new(),
             expires: now + self.timing.lookup_kept(),
         });
         Fetch::Begun(id)
@@ -243,16 +247,11 @@ impl Lookups {
     /// Takes the answer to a question, and returns what it was about if it is believed.
     pub fn found(&mut self, ticket: Ticket, entry: Bytes, now: Time) -> Option<(Slot, Cursor)> {
         let asking = self.asking_mut(ticket)?;
-        let (slot, key) = &asking.lookup.key;
-        // Rule: hits-match-key-and-epoch.
-        let seq = Encoded::checked(&entry).ok().and_then(|it| {
-            let has_epoch = it.assignment() == asking.epoch || Mutant::HitOfAnyEpoch.is_on();
-            (has_epoch && it.slot() == *slot && it.key() == key).then(|| it.seq())
-        });
-        if seq.is_none() && !entry.is_empty() {
+        let Some((whole, patches)) = asking.check(&entry) else {
             asking.fail(now);
             return None;
-        }
+        };
+        let seq = whole.map(Encoded::seq);
         let Asking {
             mut lookup,
             first_sent,
@@ -262,7 +261,10 @@ impl Lookups {
         let asked = (lookup.key.0, lookup.cursor);
         lookup.cursor = lookup.cursor.passed(seq.is_some());
         if seq > lookup.best_entry().map(Encoded::seq) {
-            lookup.best = Some(entry);
+            lookup.best = Some(entry.clone());
+        }
+        if !Mutant::LookupSkipsPatches.is_on() {
+            lookup.patches.extend_from_slice(patches);
         }
         self.runnable.push_front(lookup);
         Some(asked)
@@ -297,7 +299,17 @@ impl Lookups {
             let fetched = lookup.best_entry().map(Encoded::seq);
             let best = fetched.max(log.seq_of(slot, &key)).unwrap_or_default();
             match sources.search((slot, &key), best, &mut lookup.cursor, budget) {
-                Search::Done => log.settle(slot, &key, lookup.best_entry()),
+                Search::Done => {
+                    if !lookup.patches.is_empty() {
+                        let held = log.replay(&lookup.patches, usize::MAX);
+                        assert_eq!(
+                            held,
+                            Ok(lookup.patches.len()),
+                            "they were checked when they came"
+                        );
+                    }
+                    log.settle(slot, &key, lookup.best_entry())
+                }
                 Search::Lost => self.note_unavailable(lookup.key.clone()),
                 _ if now >= lookup.expires => {}
                 Search::Wait => {
@@ -385,6 +397,23 @@ impl Lookups {
 }
 
 impl Asking {
+    /// The whole entry with which an answer may begin, and the patches that follow. Returns `None` unless
+    /// all of it is about the very key (rule: hits-match-key-and-epoch).
+    fn check<'a>(&self, answer: &'a [u8]) -> Option<(Option<Encoded<'a>>, &'a [u8])> {
+        let ((slot, key), mut rest, mut whole) = (&self.lookup.key, answer, None);
+        while !rest.is_empty() {
+            let entry = Encoded::checked(rest).ok()?;
+            let has_epoch = entry.assignment() == self.epoch || Mutant::HitOfAnyEpoch.is_on();
+            let is_in_place = entry.kind() == Kind::Patch || rest.len() == answer.len();
+            if !(has_epoch && is_in_place && entry.slot() == *slot && entry.key() == key) {
+                return None;
+            }
+            whole = whole.or((entry.kind() != Kind::Patch).then_some(entry));
+            rest = &rest[entry.len()..];
+        }
+        Some((whole, &answer[whole.map_or(0, Encoded::len)..]))
+    }
+
     fn attempts(&self) -> usize {
         self.retry.tries() as usize
     }

@@ -248,6 +248,7 @@ impl Rig {
             self.host.log.replay(&self.saved, usize::MAX),
             Ok(self.saved.len())
         );
+        assert_eq!(self.host.log.apply_patches(&mut { usize::MAX }), Ok(true));
     }
 
     /// How many entries of a kind the log has in use.

@@ -2,6 +2,7 @@
 
 use crate::rig::{Rig, encode};
 use fastrand::Rng;
+use scatterback_format::entry::Encoded;
 use scatterback_keyspace::check::{Checked, Harm, LossCheck};
 use scatterback_log::{Kind, ReplayNeeds, SlotState, Ties};
 use scatterback_protocol::{FeatureLevel, Seq, Slot, SlotRange};
@@ -418,7 +419,10 @@ fn lose_first_page(rig: &mut Rig, record: Range<usize>) {
         scatterback_log::entries(&rig.saved[record.clone()]),
         record.start,
     );
-    let is_page = |bytes: &[u8]| bytes.windows(4).any(|it| it == b"{a}p") && bytes.len() > 300;
+    let is_page = |bytes: &[u8]| {
+        bytes.windows(4).any(|it| it == b"{a}p")
+            && (bytes.len() > 300 || Encoded::parse(bytes).unwrap().is_patch())
+    };
     let page = entries.find_map(|entry| {
         let bytes = entry.unwrap().bytes;
         at += bytes.len();

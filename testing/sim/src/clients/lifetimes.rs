@@ -8,16 +8,19 @@ use std::time::Duration;
 /// Wall clocks show whole milliseconds.
 const ROUNDING: Duration = Duration::from_millis(1);
 
+/// A key, and one of its fields.
+type Register = (usize, u8);
+
 #[derive(Default)]
 pub struct Lifetimes {
-    /// By key: each operation, and how long the value that it wrote was meant to live.
-    operations: BTreeMap<usize, Vec<(Operation, Option<Duration>)>>,
+    /// Each operation, and how long the value that it wrote was meant to live.
+    operations: BTreeMap<Register, Vec<(Operation, Option<Duration>)>>,
     /// The least and the greatest error that any wall clock has had.
     clock_errors_ms: (i64, i64),
 }
 
 impl Lifetimes {
-    pub fn record(&mut self, key: usize, operation: Operation, lifetime: Option<Duration>) {
+    pub fn record(&mut self, key: Register, operation: Operation, lifetime: Option<Duration>) {
         self.operations
             .entry(key)
             .or_default()
@@ -31,7 +34,7 @@ impl Lifetimes {
 
     /// A key that was found absent too early, with the write before that and the operation that
     /// found it so.
-    pub fn find_early_expiry(&self) -> Option<(usize, Operation, Operation)> {
+    pub fn find_early_expiry(&self) -> Option<(Register, Operation, Operation)> {
         let (least, greatest) = self.clock_errors_ms;
         let slack = Duration::from_millis(greatest.abs_diff(least)) + ROUNDING;
         self.operations.iter().find_map(|(&key, all)| {

@@ -11,27 +11,37 @@ pub struct Values {
 
 struct Issued {
     length: usize,
+    filler: u8,
     /// A bit for each machine that has held it as firmly as the cluster's durability demands.
     holders: u32,
 }
 
 /// A value starts with its number, as in `<00002a>`.
 const LABEL_BYTES: usize = 8;
+/// A value of this length has its label three times. A patch may cut the first and the last.
+pub const PATCHED_BYTES_MIN: usize = 3 * LABEL_BYTES;
 
 impl Values {
     pub fn issue(&mut self, length: usize) -> i64 {
         self.issued.push(Issued {
             length: length.max(LABEL_BYTES),
+            filler: b'a' + (self.issued.len() % 26) as u8,
             holders: 0,
         });
         self.issued.len() as i64 - 1
     }
 
+    /// Makes a value that nobody has sent differ from all such others only in its labels and its length.
+    pub fn make_alike(&mut self, number: i64, length: usize) {
+        let issued = &mut self.issued[number as usize];
+        (issued.length, issued.filler) = (length.max(PATCHED_BYTES_MIN), b'=');
+    }
+
     pub fn bytes(&self, number: i64) -> Vec<u8> {
-        let mut bytes = format!("<{number:06x}>").into_bytes();
+        let mut bytes = format!("<{number:06x}>").repeat(3).into_bytes();
         bytes.resize(
             self.issued[number as usize].length,
-            b'a' + (number % 26) as u8,
+            self.issued[number as usize].filler,
         );
         bytes
     }

@@ -3,7 +3,7 @@
 use super::collections::CollectionCommand;
 use super::lifetimes::Lifetimes;
 use super::resp::{Reply, encode};
-use super::values::Values;
+use super::values::{PATCHED_BYTES_MIN, Values};
 use crate::dice::Dice;
 use crate::failure::Promise;
 use crate::setup::Setup;
@@ -69,11 +69,14 @@ pub struct Request {
 pub enum Command {
     Get,
     Set(i64),
+    /// It reads the old value too, and changes little of it if that came from such a write.
+    Edit(i64),
     SetIfAbsent(i64),
     SetExpiring(i64, u64),
     Delete,
     GetField(u8),
     SetField(u8, i64),
+    SetExpiringField(u8, i64, u64),
     DeleteField(u8),
     GetAllFields,
     Increment,
@@ -205,7 +208,10 @@ impl Workload {
             KeyKind::String | KeyKind::Expiring | KeyKind::Cold => {
                 Command::Set(self.values.issue(length))
             }
-            KeyKind::Hash => Command::SetField(rng.u8(..FIELDS), self.values.issue(length / 2)),
+            KeyKind::Hash => Command::SetField(
+                rng.u8(..FIELDS),
+                self.values.issue(PATCHED_BYTES_MIN.max(length / 2)),
+            ),
             KeyKind::Counter | KeyKind::Coins | KeyKind::Guarded => Command::Increment,
             KeyKind::Account if length.is_multiple_of(2) => Command::TransferByScript,
             KeyKind::Account => Command::Transfer,
@@ -245,7 +251,20 @@ impl Workload {
             (Command::Set(value), 2..7) if kind == KeyKind::Expiring => {
                 Command::SetExpiring(value, rng.u64(1..=self.expiry_ms_max) >> rng.u8(..4) | 1)
             }
+            (Command::Set(value), roll) if roll > 2 => {
+                (self.values).make_alike(
+                    value,
+                    self.value_bytes_max.saturating_sub(value as usize % 2),
+                );
+                Command::Edit(value)
+            }
             (Command::SetField(field, _), 1..3) => Command::DeleteField(field),
+            (Command::SetField(field, value), 3) if self.has_long_lives => {
+                Command::SetExpiringField(field, value, LONG_LIFE_MS)
+            }
+            (Command::SetField(field, value), 3 | 4) => {
+                Command::SetExpiringField(field, value, rng.u64(1..=self.expiry_ms_max))
+            }
             (_, 0..6) if kind == KeyKind::Guarded => Command::WatchAndGet,
             (command, _) => command,
         };
@@ -281,6 +300,7 @@ impl Workload {
         match request.command {
             Command::Get => encode(&[b"GET", key], out),
             Command::Set(number) => encode(&[b"SET", key, &value(number)], out),
+            Command::Edit(number) => encode(&[b"SET", key, &value(number), b"GET"], out),
             Command::SetIfAbsent(number) => encode(&[b"SET", key, &value(number), b"NX"], out),
             Command::SetExpiring(number, ms) => {
                 encode(&[b"SET", key, &value(number), b"PX", &text(ms)], out)
@@ -289,6 +309,22 @@ impl Workload {
             Command::GetField(field) => encode(&[b"HGET", key, &[b'0' + field]], out),
             Command::SetField(field, number) => {
                 encode(&[b"HSET", key, &[b'0' + field], &value(number)], out)
+            }
+            Command::SetExpiringField(field, number, ms) => {
+                let (ms, name) = (text(ms), [b'0' + field]);
+                encode(
+                    &[
+                        b"HSETEX",
+                        key,
+                        b"PX",
+                        &ms,
+                        b"FIELDS",
+                        b"1",
+                        &name,
+                        &value(number),
+                    ],
+                    out,
+                )
             }
             Command::DeleteField(field) => encode(&[b"HDEL", key, &[b'0' + field]], out),
             Command::GetAllFields => encode(&[b"HGETALL", key], out),
@@ -417,7 +453,9 @@ impl Workload {
                 is_repeat: true, ..
             }
             | Command::Text(_) => return,
-            Command::Set(value) | Command::SetOnce { value, .. } => (0..1, Action::Set(value)),
+            Command::Set(value) | Command::Edit(value) | Command::SetOnce { value, .. } => {
+                (0..1, Action::Set(value))
+            }
             Command::SetIfAbsent(value) => (0..1, Action::SetIfAbsent(value)),
             Command::SetExpiring(value, _) => (0..1, Action::SetExpiring(value)),
             Command::Delete => (
@@ -430,6 +468,9 @@ impl Workload {
             ),
             Command::GetField(field) => (field..field + 1, Action::Get),
             Command::SetField(field, value) => (field..field + 1, Action::Set(value)),
+            Command::SetExpiringField(field, value, _) => {
+                (field..field + 1, Action::SetExpiring(value))
+            }
             Command::DeleteField(field) => (field..field + 1, Action::Delete),
             Command::GetAllFields => (0..FIELDS, Action::Get),
             Command::Increment
@@ -455,12 +496,14 @@ impl Workload {
                 outcome,
             };
             self.history.record((key, field), operation);
-            if self.keys[key].kind == KeyKind::Expiring {
+            if let KeyKind::Expiring | KeyKind::Hash = self.keys[key].kind {
                 let lifetime = match command {
-                    Command::SetExpiring(_, ms) => Some(Duration::from_millis(ms)),
+                    Command::SetExpiring(_, ms) | Command::SetExpiringField(.., ms) => {
+                        Some(Duration::from_millis(ms))
+                    }
                     _ => None,
                 };
-                self.lifetimes.record(key, operation, lifetime);
+                self.lifetimes.record((key, field), operation, lifetime);
             }
         }
     }
@@ -512,7 +555,7 @@ impl Workload {
                 "{kind:?} key {name} (field {field}, slot {slot}): {violation}"
             ));
         }
-        if let Some((key, write, absence)) = self.lifetimes.find_early_expiry() {
+        if let Some(((key, _), write, absence)) = self.lifetimes.find_early_expiry() {
             let name = &self.keys[key].name;
             Promise::RightAnswers.fail(format!("key {name} expired early:\n{write}\n{absence}"));
         }
@@ -573,6 +616,7 @@ impl Workload {
             }
             (Set(_) | SetExpiring(..) | SetOnce { .. }, Reply::Status(_)) => Outcome::Done,
             (SetIfUntouched(total), Reply::Array(_)) => Outcome::Value(Some(total)),
+            (Edit(_), Reply::Nil | Reply::Bulk(_)) => Outcome::Existed(number(reply).is_some()),
             (SetIfAbsent(_), Reply::Status(_) | Reply::Nil) => {
                 Outcome::Existed(*reply == Reply::Nil)
             }
@@ -580,6 +624,7 @@ impl Workload {
             (Delete | DeleteField(_), Reply::Integer(count @ 0..=1)) => {
                 Outcome::Existed(*count == 1)
             }
+            (SetExpiringField(..), Reply::Integer(1)) => Outcome::Done,
             (SetField(..), Reply::Integer(added @ 0..=1)) => Outcome::Existed(*added == 0),
             (Transfer | TransferByScript | GetBalances, Reply::Array(both)) => {
                 match both.as_slice() {
@@ -625,7 +670,8 @@ impl Request {
             self.command,
             Command::Collection(CollectionCommand::Score(..))
         ) && reply.is_error("ERR key, value or request too large");
-        reply.is_refusal() || is_too_large || is_guarded && *reply == Reply::Nil
+        let is_too_new = reply.is_error("ERR fields that expire need feature level");
+        reply.is_refusal() || is_too_new || is_too_large || is_guarded && *reply == Reply::Nil
     }
 
     /// The value that this reply confirms as written.
@@ -635,7 +681,11 @@ impl Request {
                 Command::Set(value) | Command::SetIfAbsent(value) | Command::SetExpiring(value, _),
                 Reply::Status(_),
             )
-            | (Command::SetField(_, value), Reply::Integer(_)) => Some(value),
+            | (Command::Edit(value), Reply::Nil | Reply::Bulk(_))
+            | (
+                Command::SetField(_, value) | Command::SetExpiringField(_, value, _),
+                Reply::Integer(_),
+            ) => Some(value),
             _ => None,
         }
     }

@@ -34,6 +34,7 @@ mod old_stores;
 mod on_demand;
 mod once;
 mod overload;
+mod patches;
 mod proxies;
 mod pulses;
 mod races;

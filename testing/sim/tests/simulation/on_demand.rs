@@ -620,7 +620,7 @@ pub fn destroy_segment(world: &mut World, log: LogId, segment: SegmentId) -> Vec
 }
 
 /// Returns the recovery master, which gets no segment's entries until the network is healed.
-fn crash_without_replay(world: &mut World, subject: Subject) -> Id {
+pub fn crash_without_replay(world: &mut World, subject: Subject) -> Id {
     world.hinder_replays(1, Fate::Lost);
     world.kill(subject.master);
     world.await_recovery_master(subject)

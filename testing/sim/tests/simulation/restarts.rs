@@ -97,6 +97,25 @@ fn what_was_written_meanwhile_comes_back_with_the_slots() {
 }
 
 #[test]
+fn a_patched_value_still_pins_its_segments_after_a_restart() {
+    play_with(races::setup, |world| {
+        let subject @ Subject { master, .. } = world.subject();
+        expect(
+            world,
+            master,
+            &format!("SET @text {}", "-".repeat(1000)),
+            "OK",
+        );
+        expect(world, master, "SETRANGE @text 0 a", "1000");
+        restart(world, subject, |_, _| ());
+        let returned = world.subject_of(subject.key);
+        world.fill_heads(returned, 30);
+        let heir = crash_owner(world, subject);
+        expect(world, heir, "GETRANGE @text 0 1", "a-");
+    });
+}
+
+#[test]
 fn a_restart_makes_no_copies_and_leaves_the_map_as_it_was() {
     play_with(well_filled, |world| {
         world.run_for(SECOND * 20);

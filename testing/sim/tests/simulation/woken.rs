@@ -48,7 +48,7 @@ pub fn well_filled(seed: u64) -> Setup {
 }
 
 /// Keeps the dead log a source of its heirs, and returns the subject's heir.
-fn put_to_sleep(world: &mut World, subject: Subject) -> Id {
+pub fn put_to_sleep(world: &mut World, subject: Subject) -> Id {
     world.obstruct(Fate::Lost, FOREVER, move |it| {
         it.from != subject.master
             && matches!(it.message, Coordinator(ToCoordinator::DropSources { .. }))
@@ -64,7 +64,7 @@ pub fn has_returned(world: &World, subject: Subject) -> bool {
     (world.observer.map.assignment_of(slot)).is_some_and(|it| it.is_return())
 }
 
-fn wake(world: &mut World, subject: Subject) {
+pub fn wake(world: &mut World, subject: Subject) {
     world.resume(subject.master);
     assert!(world.run_until(SECOND * 2, |world| has_returned(world, subject)));
     world.run_for(SECOND / 1000);
@@ -76,7 +76,7 @@ pub fn await_no_sources(world: &mut World) {
     assert!(world.run_until(SECOND * 10, is_done));
 }
 
-fn begin(world: &mut World, node: Id, commands: &str) -> usize {
+pub fn begin(world: &mut World, node: Id, commands: &str) -> usize {
     let request = world.workload.text(0, commands);
     let client = world.begin_at(node, request);
     world.run_for(SECOND / 500);

@@ -402,6 +402,10 @@ impl Runner<'_> {
                 self.rig.host.log.replay(records, usize::MAX),
                 Ok(records.len())
             );
+            assert_eq!(
+                self.rig.host.log.apply_patches(&mut { usize::MAX }),
+                Ok(true)
+            );
         }
         let (rig, mut cost) = (&mut self.rig, Cost::default());
         rig.clients = Rig::with_brief_jobs().clients;
