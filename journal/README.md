@@ -106,6 +106,7 @@ master's keys waited until its whole log had been replayed.
 - [consumer-groups.md](consumer-groups.md): a group's state as further items of its stream
 - [uniques-and-places.md](uniques-and-places.md): HyperLogLogs and the geo commands
 - [scripts.md](scripts.md): why Lua scripts run in an interpreter of our own
+- [functions.md](functions.md): keeping libraries in the map, and running a library's body for each call
 - [publishing.md](publishing.md): how a message finds its subscribers without going to every node
 - [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis
 - [cuts.md](cuts.md): no half of a request across slots in a snapshot or after a loss, and the bugs that a search for a serial order found

@@ -137,6 +137,7 @@ impl Command {
             (b"flushall" | b"flushdb" | b"publish" | b"spublish", _)
             | (b"config", b"set" | b"resetstat")
             | (b"script", b"flush")
+            | (b"function", b"load" | b"delete" | b"flush" | b"restore")
             | (b"slowlog", b"reset")
             | (b"client", b"kill" | b"unblock") => true,
             (
@@ -146,6 +147,8 @@ impl Command {
             | (b"dbsize" | b"scan" | b"keys" | b"randomkey" | b"eval_ro" | b"evalsha_ro", _)
             | (b"cluster", b"info" | b"slots" | b"shards" | b"nodes" | b"keyslot")
             | (b"config" | b"slowlog", b"get")
+            | (b"fcall_ro", _)
+            | (b"function", b"dump" | b"list" | b"stats")
             | (b"script", b"exists" | b"load") => false,
             _ => !self.is_read,
         }
@@ -155,10 +158,12 @@ impl Command {
         self.words.starts_with(b"$6\r\nACROSS\r\n")
     }
 
-    /// Whether it is an `EVAL` or an `EVALSHA`.
+    /// Whether it is an `EVAL`, an `EVALSHA` or an `FCALL`.
     pub fn is_script(&self) -> bool {
         (self.each_word().next()).is_some_and(|it| {
-            it.eq_ignore_ascii_case(b"eval") || it.eq_ignore_ascii_case(b"evalsha")
+            it.eq_ignore_ascii_case(b"eval")
+                || it.eq_ignore_ascii_case(b"evalsha")
+                || it.eq_ignore_ascii_case(b"fcall")
         })
     }
 

@@ -1,14 +1,16 @@
 //! The scripts that this node has compiled, by their digests.
 //!
 //! It is only a cache, as in Redis: it is not saved, and does not follow a slot to another node. A
-//! client that gets `-NOSCRIPT` sends the text again.
+//! client that gets `-NOSCRIPT` sends the text again. It also has the functions of the map, whose
+//! libraries it compiles when they are first called.
 
 use crate::jobs::Reach;
-use crate::outcome::{Outcome, TOO_MUCH, error, error_from};
+use crate::outcome::{NO_MAP, Outcome, TOO_MUCH, error, error_from};
 use crate::view::View;
 use scatterback_lua::{CompileError, Digest, Script};
+use scatterback_protocol::functions::Functions;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// For the scripts of each [`Origin`]. Beyond it, the oldest are dropped.
 const BYTES_MAX: usize = 16 << 20;
@@ -21,6 +23,15 @@ pub struct ScriptCache {
     /// its origin is in both.
     queues: [VecDeque<(Digest, usize)>; 2],
     bytes: [usize; 2],
+    /// None while this node has no current map.
+    functions: Option<Arc<FunctionIndex>>,
+}
+
+struct FunctionIndex {
+    all: Arc<Functions>,
+    /// For each name in lower case, the position of its library, and whether it may write.
+    by_name: BTreeMap<Vec<u8>, (usize, bool)>,
+    compiled: Vec<OnceLock<Script>>,
 }
 
 /// A client that makes up a new script for every `EVAL` must not push out those that were loaded.
@@ -84,6 +95,58 @@ impl ScriptCache {
         }
         queue.push_back((digest, bytes));
         self.scripts.insert(digest, (compiled, origin));
+    }
+
+    pub fn set_functions(&mut self, functions: Option<Arc<Functions>>) {
+        self.functions = functions.map(|all| {
+            let mut by_name = BTreeMap::new();
+            for (position, library) in all.libraries.iter().enumerate() {
+                for function in &library.functions {
+                    let may_write = !function.flags.iter().any(|it| it == "no-writes");
+                    by_name.insert(
+                        function.name.to_ascii_lowercase().into(),
+                        (position, may_write),
+                    );
+                }
+            }
+            let compiled = vec![OnceLock::new(); all.libraries.len()];
+            Arc::new(FunctionIndex {
+                all,
+                by_name,
+                compiled,
+            })
+        });
+    }
+
+    /// The library that has this function, and whether the function may write.
+    pub fn function(
+        cache: &mut Reach<ScriptCache>,
+        name: &[u8],
+        keys: &mut View,
+    ) -> Outcome<(Script, bool)> {
+        keys.charge(2 * name.len())?;
+        let index = cache.with(|it| it.functions.clone())?.ok_or(NO_MAP)?;
+        let found = index.by_name.get(&name.to_ascii_lowercase());
+        let &(position, may_write) = found.ok_or(error("ERR Function not found"))?;
+        if let Some(script) = index.compiled[position].get() {
+            return Ok((script.clone(), may_write));
+        }
+        let code = &index.all.libraries[position].code;
+        let (script, work) = Script::compile_library(code, keys.work_left(), keys.deadline);
+        keys.charge(work)?;
+        // It has been compiled when it was loaded, so only a limit can have stopped that now.
+        let script = script.map_err(|_| TOO_MUCH)?;
+        Ok((
+            index.compiled[position].get_or_init(|| script).clone(),
+            may_write,
+        ))
+    }
+
+    /// Returns the scripts that it had, which may be slow to drop. The functions stay.
+    pub fn flush(&mut self) -> ScriptCache {
+        let mut old = std::mem::take(self);
+        self.functions = old.functions.take();
+        old
     }
 
     pub fn len(&self) -> usize {

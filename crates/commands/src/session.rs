@@ -5,6 +5,7 @@ pub mod refusals;
 
 use crate::blocking::Wait;
 use crate::families::client::{Generation, Inquiry};
+use crate::families::functions::Pending;
 use crate::families::listing::Listing;
 use crate::families::transactions::Transaction;
 use crate::jobs::Ticket;
@@ -57,6 +58,7 @@ pub struct Session {
     /// How far an unfinished `FLUSHALL` has come.
     pub flush_cursor: Option<u64>,
     pub listing: Option<Box<Listing>>,
+    pub function_change: Option<Box<Pending>>,
     /// Since when `CLUSTER NEXTMAP` has been waiting.
     pub awaits_map_since: Option<Time>,
     /// The last that it was told of, if it wants to be told.

@@ -4,6 +4,7 @@ use crate::blocking::Waiters;
 use crate::departed::Departed;
 use crate::failovers::Failovers;
 use crate::families::cluster::MapReplies;
+use crate::families::functions::Messenger;
 use crate::families::slowlog::Slowlog;
 use crate::jobs::{self, Jobs};
 use crate::new_keys::NewKeys;
@@ -19,6 +20,7 @@ use crate::watches::Watches;
 use crate::written::Written;
 use scatterback_keyspace::read_ahead::Hint;
 use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::{FeatureLevel, Time};
 use scatterback_workers::Lendable;
 use std::time::Duration;
@@ -67,6 +69,9 @@ pub struct Shared {
     pub(crate) map_replies: MapReplies,
     pub(crate) encoded_map: EncodedMap,
     pub scripts: Lendable<ScriptCache>,
+    pub functions: Messenger,
+    /// The revision of the functions that `scripts` has.
+    functions_revision: Option<u64>,
     /// It is made for the first script, and taken while one runs.
     pub(crate) sandbox: Option<scatterback_lua::Sandbox>,
     pub(crate) failovers: Failovers,
@@ -97,6 +102,17 @@ impl Shared {
             jobs: Jobs::new(&config.jobs),
             config,
             ..Shared::default()
+        }
+    }
+
+    /// To be called before requests are run, with the map if this node may serve by one.
+    #[inline]
+    pub fn follow_map(&mut self, map: Option<&ClusterMap>) {
+        self.feature_level = map.map(|it| it.feature_level).or(self.feature_level);
+        let revision = map.map(|it| it.functions.revision);
+        if std::mem::replace(&mut self.functions_revision, revision) != revision {
+            self.scripts
+                .set_functions(map.map(|it| it.functions.clone()));
         }
     }
 }

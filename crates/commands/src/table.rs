@@ -3,9 +3,9 @@
 use crate::arguments::{Args, Keyword, excerpt, fits_arity};
 use crate::families::streams::{deliveries, groups, reports};
 use crate::families::{
-    algebra, auth, bits, capture, channels, client, cluster, dump, expiry, field_expiry, geo,
-    hashes, hyperloglog, info, keys, lcs, listing, lists, once, ranges, scans, scripts, server,
-    session, sets, slowlog, sort, sorted_sets, streams, strings, transactions,
+    algebra, auth, bits, capture, channels, client, cluster, dump, expiry, field_expiry, functions,
+    geo, hashes, hyperloglog, info, keys, lcs, listing, lists, once, ranges, scans, scripts,
+    server, session, sets, slowlog, sort, sorted_sets, streams, strings, transactions,
 };
 use crate::outcome::{CROSS_SLOT, Outcome, Stop, error_from, wrong_arity};
 use crate::request::{Call, Request};
@@ -290,6 +290,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         read(2, First, dump::dump, "DUMP key"),
         read(-2, All, keys::exists, "EXISTS key [key ...]").split(Split::Sum),
         read(-2, Keys::Second, dump::memory, "MEMORY USAGE key [SAMPLES count]"),
+        read(-2, Keys::Second, dump::object, "OBJECT ENCODING key | REFCOUNT key"),
         write(3, FirstTwo, keys::rename, "RENAME key new-key").split(Split::Rename),
         write(3, FirstTwo, keys::renamenx, "RENAMENX key new-key").split(Split::Rename),
         write(-2, Keys::FirstAndStore, sort::sort,
@@ -326,6 +327,12 @@ static FAMILIES: &[(&str, &[Command])] = &[
         read(-3, NumKeys(2), scripts::eval_ro, "EVAL_RO script count [key ...] [argument ...]").flagged(READING_SCRIPT),
         read(-3, NumKeys(2), scripts::evalsha_ro, "EVALSHA_RO digest count [key ...] [argument ...]").flagged(READING_SCRIPT),
         read(-2, Keys::None, scripts::script, "SCRIPT LOAD script | EXISTS digest [digest ...] | SHOW digest | FLUSH [ASYNC | SYNC] | KILL").flagged(SCRIPT),
+    ]),
+    ("Functions", &[
+        write(-3, NumKeys(2), scripts::fcall, "FCALL function count [key ...] [argument ...]").for_any_user().flagged(SCRIPT),
+        read(-3, NumKeys(2), scripts::fcall_ro, "FCALL_RO function count [key ...] [argument ...]").flagged(READING_SCRIPT),
+        server(-2, functions::function,
+            "FUNCTION LOAD [REPLACE] library | DELETE name | FLUSH [ASYNC | SYNC] | LIST [LIBRARYNAME pattern] [WITHCODE] | DUMP | RESTORE payload [FLUSH | APPEND | REPLACE] | STATS | KILL"),
     ]),
     ("Publish and subscribe", &[
         server(-2, channels::psubscribe, "PSUBSCRIBE pattern [pattern ...]").flagged(PUBSUB),
@@ -470,9 +477,9 @@ impl Command {
         matches!(self.run, Run::Keys(_))
     }
 
-    /// Whether it runs a script.
+    /// Whether it runs a script or a function.
     pub fn is_script(&self) -> bool {
-        self.usage.starts_with("EVAL")
+        self.usage.starts_with("EVAL") || self.usage.starts_with("FCALL")
     }
 
     /// Whether these arguments ask it to wait for a key.
@@ -484,6 +491,12 @@ impl Command {
     /// The one slot of its keys, if it has any.
     pub fn slot(&self, args: Args) -> Outcome<Option<Slot>> {
         common_slot(self.keys_in(args).map(Slot::of))
+    }
+
+    /// Whether it is a `SORT` that may read keys in slots which it does not name.
+    #[inline]
+    pub fn strays(&self, args: Args) -> bool {
+        self.usage.starts_with("SORT") && sort::strays(args)
     }
 
     /// None if a connection need not authenticate first.

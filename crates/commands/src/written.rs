@@ -294,9 +294,8 @@ impl Written {
         self.members.index_since(stamp.until);
         let is_lost = |key: &[u8]| self.keys.has_other_writer(hash(key) | OVERWRITTEN, stamp);
         // A script may write other keys than it names.
-        let is_script = command.name().as_str().starts_with("eval");
         let mut keys = command.keys_in(args).peekable();
-        if !is_script && keys.peek().is_some() && keys.all(is_lost) {
+        if !command.is_script() && keys.peek().is_some() && keys.all(is_lost) {
             return None;
         }
         let Some(it) = Overwrites::of(command, args) else {

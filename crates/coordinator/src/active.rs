@@ -139,6 +139,7 @@ impl Active {
                 self.membership.presume_exit(from, &mut self.store);
             }
             ToCoordinator::Exited { secret } => self.record_exits(&[secret.hash()].into(), turn),
+            ToCoordinator::Functions(it) => crate::functions::change(*it, &mut self.store),
             ToCoordinator::Leave { log, load_time } => {
                 duty::let_leave(log, load_time, &mut self.store)
             }

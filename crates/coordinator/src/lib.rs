@@ -19,6 +19,7 @@
 mod active;
 mod assignment;
 mod balance;
+mod functions;
 mod membership;
 mod operator;
 mod publisher;

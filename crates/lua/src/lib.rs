@@ -31,12 +31,14 @@ mod value;
 mod vm;
 
 pub use compiler::CompileError;
+pub use library::loading::is_valid_name;
 pub use meter::{Halt, MEMORY_BYTES_MAX};
 pub use scatterback_cost::Deadline;
 
 use code::Chunk;
 use heap::Heap;
 use library::Libraries;
+use library::loading::{FLAGS, Loading, Registration};
 use meter::Meter;
 use std::sync::Arc;
 use value::Value;
@@ -64,6 +66,8 @@ pub struct Sandbox {
 /// One run of a script.
 #[derive(Clone, Copy)]
 pub struct Invocation<'i> {
+    /// If this is given, the script is a library, and its function of this name is called.
+    pub function: Option<&'i [u8]>,
     pub keys: &'i [&'i [u8]],
     pub args: &'i [&'i [u8]],
     /// Whether the reply is to be in RESP3.
@@ -84,6 +88,26 @@ pub trait Server {
 
     /// Whether the script's user may run a command. None if there is no such command.
     fn permits(&self, command: &[&[u8]]) -> Option<bool>;
+}
+
+/// A function, as its library has registered it.
+pub struct Registered {
+    pub name: String,
+    pub description: Option<Vec<u8>>,
+    pub flags: Vec<&'static str>,
+}
+
+/// For the body of a library, which has no way to run a command.
+struct NoServer;
+
+impl Server for NoServer {
+    fn call(&mut self, _: &[&[u8]], _: bool, _: usize) -> Option<Answer<'_>> {
+        None
+    }
+
+    fn permits(&self, _: &[&[u8]]) -> Option<bool> {
+        None
+    }
 }
 
 pub struct Answer<'a> {
@@ -107,8 +131,29 @@ impl Script {
         work_max: usize,
         deadline: Deadline,
     ) -> (Result<Script, CompileError>, usize) {
-        let mut meter = Meter::new(work_max, deadline);
-        let chunk = compiler::compile(source, "user_script", &mut meter);
+        Script::compile_as("user_script", source, Meter::new(work_max, deadline))
+    }
+
+    /// The same for a library of functions, whose first line is not Lua.
+    pub fn compile_library(
+        code: &[u8],
+        work_max: usize,
+        deadline: Deadline,
+    ) -> (Result<Script, CompileError>, usize) {
+        let start = code.iter().position(|&byte| byte == b'\n').unwrap_or(0);
+        Script::compile_as(
+            "user_function",
+            &code[start..],
+            Meter::new(work_max, deadline),
+        )
+    }
+
+    fn compile_as(
+        name: &str,
+        source: &[u8],
+        mut meter: Meter,
+    ) -> (Result<Script, CompileError>, usize) {
+        let chunk = compiler::compile(source, name, &mut meter);
         (chunk.map(|chunk| Script(Arc::new(chunk))), meter.work())
     }
 
@@ -177,6 +222,42 @@ impl Sandbox {
         (outcome, self.heap.meter.work())
     }
 
+    /// Runs a library's body, and returns what it registers, or its error. There is no text if it has
+    /// been halted. Also returns the work done.
+    pub fn list_functions(
+        &mut self,
+        library: &Script,
+        work_max: usize,
+    ) -> (Result<Vec<Registered>, Option<String>>, usize) {
+        self.heap.meter = Meter::new(work_max, Deadline::default());
+        let mut server = NoServer;
+        let vm = &mut Vm::new(&mut self.heap, &self.libraries, &mut server, 0);
+        let copy = |heap: &mut Heap, it: Registration| {
+            let flags = (0..).zip(FLAGS).filter(|(bit, _)| it.flags >> bit & 1 == 1);
+            Ok(Registered {
+                name: String::from_utf8_lossy(heap.bytes(it.name)).into_owned(),
+                description: it.description.map(|it| heap.copy(it, 1)).transpose()?,
+                flags: flags.map(|(_, name)| name).collect(),
+            })
+        };
+        let all = load_library(vm, library, None)
+            .and_then(|all| all.into_iter().map(|it| copy(vm.heap, it)).collect());
+        let all = all.map_err(|fault| {
+            let (code, message) = match fault {
+                Fault::Error(Value::Table(table)) => ("", vm.heap.field(table, "err")),
+                Fault::Error(message) => ("ERR ", message),
+                Fault::Halt(_) | Fault::Yield(_) => return None,
+            };
+            let message = operators::to_str(vm, message).ok()??;
+            Some(format!(
+                "{code}{}",
+                String::from_utf8_lossy(vm.heap.bytes(message))
+            ))
+        });
+        self.heap.reset();
+        (all, self.heap.meter.work())
+    }
+
     /// The memory that is kept between scripts.
     pub fn footprint(&self) -> usize {
         self.heap.footprint()
@@ -190,18 +271,24 @@ impl Sandbox {
         out: &mut Vec<u8>,
     ) -> Result<(), Halt> {
         self.heap.meter.charge(RUN_WORK)?;
-        let lists = [invocation.keys, invocation.args];
-        for (name, list) in self.argument_names.into_iter().zip(lists) {
+        let (lists, mut tables) = ([invocation.keys, invocation.args], [Value::Nil; 2]);
+        for ((name, list), made) in self.argument_names.into_iter().zip(lists).zip(&mut tables) {
             let table = self.heap.new_table()?;
             for (key, bytes) in (1..).zip(list) {
                 let string = self.heap.string(bytes)?;
                 self.heap.set(table, Value::from(key), string)?;
             }
-            self.heap
-                .set(self.libraries.globals, name, Value::Table(table))?;
+            *made = Value::Table(table);
+            let global = invocation.function.map_or(*made, |_| Value::Nil);
+            self.heap.set(self.libraries.globals, name, global)?;
         }
         let mut vm = Vm::new(&mut self.heap, &self.libraries, server, invocation.seed);
-        let result = vm.load(&script.0).and_then(|body| vm.call(body, &[]));
+        let result = match invocation.function {
+            None => vm.load(&script.0).and_then(|body| vm.call(body, &[])),
+            Some(name) => load_library(&mut vm, script, Some(name)).and_then(|found| {
+                vm.call(found.first().map_or(Value::Nil, |it| it.callback), &tables)
+            }),
+        };
         let result = match result {
             Err(Fault::Error(error)) => describe(&mut vm, error),
             result => result,
@@ -218,6 +305,17 @@ impl Sandbox {
             Err(Fault::Error(_) | Fault::Yield(_)) => writer.line(b'-', b"ERR unknown error"),
         }
     }
+}
+
+/// Runs a library's body, and returns the functions that it registers, or only the `wanted` one. Every call
+/// begins with this, so none sees what an earlier one has done to the library's variables.
+fn load_library(vm: &mut Vm, library: &Script, wanted: Option<&[u8]>) -> Run<Vec<Registration>> {
+    vm.loading = Some(Loading {
+        wanted: wanted.map(|it| vm.heap.new_str(it)).transpose()?,
+        registered: Vec::new(),
+    });
+    vm.load(&library.0).and_then(|body| vm.call(body, &[]))?;
+    Ok(vm.loading.take().map_or(Vec::new(), |it| it.registered))
 }
 
 /// The error reply for an error that the script has not caught.

@@ -5,6 +5,7 @@
 
 use crate::code::{ALL, Capture, Chunk, Op, Prototype};
 use crate::heap::{Closure, Function, Heap};
+use crate::library::loading::Loading;
 use crate::library::{Args, Libraries, Settings};
 use crate::meter::{Halt, STEP};
 use crate::value::{Str, Value};
@@ -33,6 +34,8 @@ pub struct Vm<'r> {
     pub libraries: &'r Libraries,
     pub server: &'r mut dyn Server,
     pub settings: Settings,
+    /// Set while the body of a library of functions runs.
+    pub loading: Option<Loading>,
     /// The thread that is running.
     pub thread: Thread,
     pub coroutines: Vec<Coroutine>,
@@ -88,6 +91,7 @@ impl<'r> Vm<'r> {
             libraries,
             server,
             settings: Settings::new(seed),
+            loading: None,
             thread: Thread {
                 stack: Vec::with_capacity(48),
                 ..Thread::default()
@@ -311,7 +315,10 @@ impl<'r> Vm<'r> {
             let start = string.start + origin;
             Value::Str(Str { start, ..string })
         };
-        let globals = Value::Table(self.libraries.globals);
+        let globals = Value::Table(match self.loading {
+            Some(_) => self.libraries.loading_globals,
+            None => self.libraries.globals,
+        });
         loop {
             let op = prototype.code[pc];
             pc += 1;

@@ -12,6 +12,7 @@ use bumpalo::collections::Vec as ArenaVec;
 use scatterback_commands::User;
 use scatterback_commands::blocking;
 use scatterback_commands::families::client::{self, Action, Inquiry};
+use scatterback_commands::families::functions::Messenger;
 use scatterback_commands::jobs;
 use scatterback_commands::next_map::MapWaiters;
 use scatterback_commands::session::{Origin, Session};
@@ -123,9 +124,7 @@ impl Clients {
     pub fn serve(&mut self, clock: Clock, host: &mut impl Host) -> Time {
         (self.now, self.has_news) = (clock.now, false);
         self.shared.census.started_at.get_or_insert(clock.now);
-        if let Some(map) = host.map() {
-            self.shared.feature_level = Some(map.feature_level);
-        }
+        self.shared.follow_map(host.map());
         (self.shared.walks).follow(host, self.shared.census.connections_ever, clock.now);
         ended::forget(&mut self.shared, &self.connections, SERVE_WORK);
         self.release_saved(host);
@@ -205,6 +204,11 @@ impl Clients {
     pub fn hear(&mut self, from: Addr, message: PubSubMessage, peers: &mut Peers) {
         self.shared.pubsub.handle(from, message, peers);
         self.wake_subscribing();
+    }
+
+    /// It speaks for the requests that change the cluster's functions.
+    pub fn functions(&mut self) -> &mut Messenger {
+        &mut self.shared.functions
     }
 
     /// Takes in what another master says about a request across slots.

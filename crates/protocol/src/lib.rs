@@ -13,6 +13,7 @@ pub mod copies;
 pub mod disk;
 pub mod exit;
 pub mod fence;
+pub mod functions;
 pub mod halves;
 pub mod health;
 pub mod history;

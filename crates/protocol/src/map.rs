@@ -4,11 +4,13 @@ pub mod copysets;
 pub mod site;
 pub mod spelling;
 
+use crate::functions::Functions;
 use crate::losses::Losses;
 use crate::{Addr, AssignmentId, FeatureLevel, FeatureLevels, LogId, NodeId, Slot, SlotRange};
 use minicbor::{Decode, Encode};
 use serde::Serialize;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClusterMap {
@@ -21,6 +23,7 @@ pub struct ClusterMap {
     /// A wall time that has passed for every node, whatever its own clock says.
     pub expiry_watermark_ms: u64,
     pub losses: Losses,
+    pub functions: Arc<Functions>,
     /// By first slot. Empty until the cluster has formed; from then on every slot is in exactly
     /// one.
     assignments: BTreeMap<Slot, Assignment>,
@@ -246,6 +249,9 @@ pub enum MapChange {
     /// See [`Losses::add`]. It needs feature level 7.
     #[n(5)]
     Losses(#[n(0)] u32, #[n(1)] Vec<SlotRange>),
+    /// It needs feature level 7.
+    #[n(6)]
+    Functions(#[n(0)] Functions),
 }
 
 impl Profile {
@@ -312,6 +318,7 @@ impl ClusterMap {
             MapChange::Coordinator(leader) => self.coordinator = Some(leader),
             MapChange::FeatureLevel(level) => self.feature_level = level,
             MapChange::Losses(after, slots) => self.losses.add(after, &slots),
+            MapChange::Functions(functions) => self.functions = functions.into(),
             MapChange::Member(member) => drop(self.members.insert(member.id, member)),
             MapChange::Assignment(assignment) => self.assign(assignment),
             MapChange::ExpiryWatermark { wall_ms } => self.expiry_watermark_ms = wall_ms,
@@ -331,6 +338,10 @@ impl ClusterMap {
             .chain(
                 (self.losses.count() > 0)
                     .then(|| MapChange::Losses(0, self.losses.since(0).into())),
+            )
+            .chain(
+                (self.functions.revision > 0)
+                    .then(|| MapChange::Functions((*self.functions).clone())),
             )
             .chain([MapChange::ExpiryWatermark {
                 wall_ms: self.expiry_watermark_ms,

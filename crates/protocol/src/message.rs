@@ -11,6 +11,7 @@ use crate::clocks::ClockReading;
 use crate::disk::DiskClass;
 use crate::exit::{ExitSecret, Watch};
 use crate::fence::{Fence, InquiryId};
+use crate::functions::{Functions, FunctionsMessage};
 use crate::health::Health;
 use crate::lease::Confirm;
 use crate::map::Profile;
@@ -215,6 +216,8 @@ pub enum ToNode {
     },
     #[n(46)]
     Trade(#[n(0)] Vec<TradeMessage>),
+    #[n(70)]
+    Functions(#[n(0)] FunctionsMessage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -582,6 +585,9 @@ pub enum ToCoordinator {
     },
     #[n(14)]
     Admin(#[n(0)] AdminRequest),
+    /// Proposes their next revision.
+    #[n(70)]
+    Functions(#[n(0)] Box<Functions>),
     /// The node wants to stop, and its slots to be moved first.
     #[n(15)]
     Leave {

@@ -48,7 +48,9 @@ pub fn changes_of(entry: &Entry, args: Args, note: &mut dyn FnMut(Change)) {
             }
         }
         "flushall" | "flushdb" => note((None, Keys::any())),
-        "eval" | "evalsha" if entry.keys_in(args).next().is_none() => note((None, Keys::any())),
+        "eval" | "evalsha" | "fcall" if entry.keys_in(args).next().is_none() => {
+            note((None, Keys::any()))
+        }
         "spublish" => {}
         _ if !entry.writes => {}
         _ => keys.for_each(|key| note((Some(Slot::of(key)), keys_changed(args[0], key)))),

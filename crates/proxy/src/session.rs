@@ -13,7 +13,7 @@ use crate::commands::plan::{Plan, Slots, blocks, needs_several_nodes, permit_acr
 use crate::commands::pubsub::{Family, Subscriptions};
 use crate::commands::split::Parts;
 use crate::commands::watch::Watch;
-use crate::commands::{info, queues, whole};
+use crate::commands::{functions, info, queues, whole};
 use crate::foresight::changes_of;
 use crate::input::{Input, Position};
 use crate::machine::{Ask, GIVEN_UP, Host, Keys};
@@ -312,7 +312,7 @@ impl Session {
             && (caller.resp3 || self.subscriptions.is_empty())
             && entry.fits_transaction()
             && entry.timeout.is_none()
-            && !name.starts_with("eval")
+            && !entry.is_script()
             && name != "spublish";
         if is_plain && let Slots::One(slot) = Slots::of(entry, args) {
             let keys = Keys::of(entry.keys_in(args).take_while(|_| entry.writes));
@@ -358,7 +358,7 @@ impl Session {
         args: Args<'_>,
         origin: Origin,
     ) -> Dispatched {
-        if matches!(name, "exec" | "publish" | "spublish") || name.starts_with("eval") {
+        if matches!(name, "exec" | "publish" | "spublish") || entry.is_script() {
             self.output().put_messages_behind_next();
         }
         let is_subscriber = !origin.caller.resp3 && !self.subscriptions.is_empty();
@@ -384,7 +384,7 @@ impl Session {
                     .ok_or_else(|| mistake("ERR DISCARD without MULTI"))?;
                 self.unwatch()
             }
-            ("eval" | "eval_ro" | "evalsha" | "evalsha_ro", _) => {
+            _ if entry.is_script() => {
                 return self.eval(entry, name, args, None, origin).await;
             }
             _ if self.transaction.is_some() => self.queue(entry, name, args)?,
@@ -499,6 +499,7 @@ impl Session {
             ("flushall" | "flushdb" | "publish" | "spublish", _)
                 | ("config", "set")
                 | ("script", "flush")
+                | ("function", "delete" | "flush" | "load" | "restore")
         );
         if name.starts_with("flush") {
             self.await_departed(origin).await?;
@@ -564,6 +565,7 @@ impl Session {
             "publish" | "spublish" => proxy.hub.publish(origin, family, args).await,
             "pubsub" => proxy.hub.pubsub(origin, args).await,
             "script" => proxy.scripts.script(cluster, origin, args).await,
+            "function" => functions::function(cluster, &proxy.scripts, origin, args).await,
             "info" => Ok(info::info(&proxy, origin, args).await),
             "dbsize" => whole::dbsize(cluster, origin).await,
             "keys" => whole::keys(cluster, &self.client, origin, args).await,
@@ -604,7 +606,8 @@ impl Session {
         let proxy = self.proxy.clone();
         let text;
         let mut words = args.to_vec();
-        let mut is_by_name = name.starts_with("evalsha");
+        let (mut is_by_name, is_function) =
+            (name.starts_with("evalsha"), name.starts_with("fcall"));
         if is_by_name {
             let slot = entry.keys_in(args).next().map(Slot::of);
             let found = proxy
@@ -617,18 +620,23 @@ impl Session {
                 None if self.transaction.is_some() => {}
                 None => return Err(mistake("NOSCRIPT No matching script. Please use EVAL.")),
             }
-        } else {
+        } else if !is_function {
             proxy.scripts.remember(args[1]);
         }
         // What goes without `ONCE` must not write, even if the user has since been allowed to.
         words[0] = match (is_by_name, self.writes(entry)) {
+            (_, true) if is_function => b"FCALL",
+            (_, false) if is_function => b"FCALL_RO",
             (false, true) => b"EVAL",
             (false, false) => b"EVAL_RO",
             (true, true) => b"EVALSHA",
             (true, false) => b"EVALSHA_RO",
         };
         let name = if entry.writes { "eval" } else { "eval_ro" };
-        let strays = proxy.scripts.has_strayed(words[1]);
+        let strays = match is_function {
+            true => proxy.scripts.has_function_strayed(words[1]),
+            false => proxy.scripts.has_strayed(words[1]),
+        };
         if let Some(Transaction { plan, .. }) = &mut self.transaction {
             plan.iter_mut().for_each(|it| it.strays |= strays);
             return self.queue(entry, name, &words).map(Some);
@@ -650,7 +658,7 @@ impl Session {
             return Err(self.spoil(mistake(not_in_transaction(args))));
         }
         Once::check(entry, wrapped)?;
-        if name.as_str().starts_with("eval") {
+        if entry.is_script() {
             self.output().put_messages_behind_next();
             return self
                 .eval(entry, name.as_str(), wrapped, Some(once), origin)

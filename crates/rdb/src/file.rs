@@ -14,7 +14,7 @@ const VALKEY_HEADER: &[u8; HEADER_BYTES] = b"VALKEY080";
 /// The most memory that one value may take once it is unpacked.
 const VALUE_BUDGET: usize = 64 << 30;
 
-mod opcode {
+pub(crate) mod opcode {
     pub const SLOT_INFO: u8 = 0xf4;
     pub const FUNCTION: u8 = 0xf5;
     pub const MODULE_DATA: u8 = 0xf7;
@@ -31,8 +31,8 @@ mod opcode {
 #[derive(Debug, PartialEq)]
 pub enum Record<'v> {
     Key(KeyRecord<'v>),
-    /// A library of Redis functions.
-    Functions,
+    /// The code of a library of functions.
+    Functions(Blob<'v>),
     /// What a module has saved apart from its keys.
     ModuleData,
 }
@@ -160,7 +160,7 @@ impl<'v> FileReader<'v> {
                 opcode::NOTE => _ = (reader.string()?, reader.string()?),
                 opcode::IDLE_TIME => _ = reader.length()?,
                 opcode::FREQUENCY => _ = reader.byte()?,
-                opcode::FUNCTION => return reader.string().map(|_| Some(Record::Functions)),
+                opcode::FUNCTION => return reader.string().map(|it| Some(Record::Functions(it))),
                 opcode::MODULE_DATA => {
                     return skip_module(reader).map(|()| Some(Record::ModuleData));
                 }

@@ -12,6 +12,7 @@
 //! ```
 
 pub mod file;
+pub mod functions;
 mod hash;
 mod packed;
 mod reader;
@@ -126,20 +127,29 @@ pub fn checksum(bytes: &[u8]) -> u64 {
 pub fn dump(value: &Value) -> Vec<u8> {
     let mut payload = vec![value.tag()];
     Writer(&mut payload).value(value);
-    payload.extend(value.version().to_le_bytes());
+    seal_payload(payload, value.version())
+}
+
+fn seal_payload(mut payload: Vec<u8>, version: u16) -> Vec<u8> {
+    payload.extend(version.to_le_bytes());
     payload.extend(checksum(&payload).to_le_bytes());
     payload
 }
 
-/// Reads what `RESTORE` is given, and takes what that costs from the [budget](Reader::new).
-pub fn restore<'v>(payload: &'v [u8], budget: &mut usize) -> Result<Value<'v>, Error> {
+/// Returns its body and its version.
+fn open_payload(payload: &[u8]) -> Result<(&[u8], u16), Error> {
     let (summed, sum) = payload.split_last_chunk().ok_or(Error::BadFooter)?;
     let (body, version) = summed.split_last_chunk().ok_or(Error::BadFooter)?;
-    if !is_known_version(u16::from_le_bytes(*version)) || checksum(summed).to_le_bytes() != *sum {
-        return Err(Error::BadFooter);
-    }
+    let version = u16::from_le_bytes(*version);
+    let is_sound = is_known_version(version) && checksum(summed).to_le_bytes() == *sum;
+    is_sound.then_some((body, version)).ok_or(Error::BadFooter)
+}
+
+/// Reads what `RESTORE` is given, and takes what that costs from the [budget](Reader::new).
+pub fn restore<'v>(payload: &'v [u8], budget: &mut usize) -> Result<Value<'v>, Error> {
+    let (body, version) = open_payload(payload)?;
     let mut reader = Reader::new(body, budget);
-    reader.is_of_valkey = u16::from_le_bytes(*version) == VALKEY_VERSION;
+    reader.is_of_valkey = version == VALKEY_VERSION;
     let value = reader.byte().and_then(|tag| reader.value(tag))?;
     reader
         .rest()

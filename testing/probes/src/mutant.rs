@@ -414,6 +414,10 @@ listed_enum! {
         /// Under `Durability::Disk`, a backup confirms a write before syncing it
         /// (rule: three-copies).
         HeldBeforeSync,
+        /// A change to the functions is answered once its own node has it (rule: functions-reach-all).
+        FunctionsAnsweredEarly,
+        /// The coordinator takes a second proposal for one revision (rule: functions-reach-all).
+        FunctionsOverwritten,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
         ProxyVouchesForEver,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).

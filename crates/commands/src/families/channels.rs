@@ -1,7 +1,8 @@
 //! The commands of publish and subscribe. How messages travel is in `pubsub`.
 
+use super::server::help;
 use super::session;
-use crate::arguments::{Args, Keyword, unknown_subcommand};
+use crate::arguments::{Args, Keyword};
 use crate::glob::Budget;
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error_from, refused, wrong_arity};
 use crate::pubsub::{Publication, Scope};
@@ -104,7 +105,7 @@ pub fn pubsub(call: &mut Call) -> Outcome {
                 .with(|it| it.subscriptions().names(Scope::Pattern).len())?,
         ),
         ("numpat", _) if scope == Scope::Channel => return Err(wrong_arity("pubsub|numpat")),
-        _ => return Err(unknown_subcommand(call.args)),
+        _ => return help(call.args, call.reply),
     }
     Ok(())
 }

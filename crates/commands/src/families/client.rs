@@ -1,8 +1,9 @@
 //! `CLIENT`.
 
 use super::once::CLIENT_BYTES_MAX;
+use super::server::help;
 use super::session::checked_name;
-use crate::arguments::{Args, Keyword, excerpt, integer, parse_integer, unknown_subcommand};
+use crate::arguments::{Args, Keyword, excerpt, integer, parse_integer};
 use crate::outcome::{NO_MAP, Outcome, SYNTAX, error, error_from, refused};
 use crate::pubsub::Scope;
 use crate::reply::Reply;
@@ -170,7 +171,7 @@ pub fn client(request: &mut Request) -> Outcome {
                 _ => inquire(session, Action::Unblock { with_error }, &[b"id", id])?,
             }
         }
-        _ => return Err(unknown_subcommand(request.args)),
+        _ => return help(request.args, request.reply),
     }
     Ok(())
 }

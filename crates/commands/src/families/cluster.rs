@@ -5,7 +5,8 @@
 //! between a master's death and the naming of its recovery masters, its slots are shown as this
 //! node's, which holds requests.
 
-use crate::arguments::{Keyword, unknown_subcommand};
+use super::server::help;
+use crate::arguments::Keyword;
 use crate::host::Host;
 use crate::next_map::next_map;
 use crate::outcome::{NO_MAP, Outcome};
@@ -49,7 +50,7 @@ pub fn cluster(request: &mut Request) -> Outcome {
             request.reply.integer(Slot::of(key).index());
             return Ok(());
         }
-        _ => return Err(unknown_subcommand(request.args)),
+        _ => return help(request.args, request.reply),
     };
     let (cache, reply) = (&mut request.shared.map_replies, &mut *request.reply);
     let (map, myself) = cache.refresh(request.host)?;

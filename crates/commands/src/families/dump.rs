@@ -1,13 +1,14 @@
 //! `DUMP` and `RESTORE`, in Redis's format, and `MEMORY USAGE`. They take a value of any type as a
 //! whole.
 
+use super::server::help;
 use super::streams;
-use crate::arguments::{Args, Keyword, integer, unknown_subcommand};
+use crate::arguments::{Args, Keyword, integer, parse_integer, subcommand};
 use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from, wrong_arity};
 use crate::parser::ARGUMENTS_MAX;
 use crate::request::Call;
 use scatterback_keyspace::Item;
-use scatterback_keyspace::collection::{Collection, ENTRY_OVERHEAD_BYTES};
+use scatterback_keyspace::collection::{Collection, ENTRY_OVERHEAD_BYTES, Type};
 use scatterback_keyspace::contents::{self, Contents};
 use scatterback_rdb::{self as rdb, Blob, DECODING_WORK, Value};
 
@@ -76,7 +77,7 @@ pub fn memory(call: &mut Call) -> Outcome {
             key
         }
         ("usage", _) => return Err(SYNTAX),
-        _ => return Err(unknown_subcommand(call.args)),
+        _ => return help(call.args, call.reply),
     };
     let Some(value) = call.keys.get(key)? else {
         call.reply.null();
@@ -87,6 +88,48 @@ pub fn memory(call: &mut Call) -> Outcome {
     call.reply
         .integer(ENTRY_OVERHEAD_BYTES + key.len() as u64 + bytes);
     Ok(())
+}
+
+pub fn object(call: &mut Call) -> Outcome {
+    let names = [
+        ("encoding", 3),
+        ("freq", 3),
+        ("help", 2),
+        ("idletime", 3),
+        ("refcount", 3),
+    ];
+    let (name, &[_, _, key]) = (subcommand(call.args, &names)?, call.args) else {
+        return help(call.args, call.reply);
+    };
+    match (name, call.keys.get(key)?) {
+        (_, None) => call.reply.null(),
+        ("refcount", _) => call.reply.integer(1),
+        ("encoding", Some(value)) => {
+            let collection = Collection::of_value(&mut call.keys, key, value)?;
+            call.reply
+                .bulk(encoding(value, collection.map(|it| it.is_paged())));
+        }
+        _ => {
+            return Err(error(
+                "ERR the use of keys is not tracked, since none is ever evicted",
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Valkey's name for the layout that is most like ours.
+fn encoding(value: crate::view::Value, is_paged: Option<bool>) -> &'static str {
+    match is_paged.map(|it| (Type::name_of(value.kind, value.bytes), it)) {
+        None if parse_integer(value.bytes).is_some() => "int",
+        None if value.bytes.len() <= 44 => "embstr",
+        None | Some(("string", _)) => "raw",
+        Some(("stream", _)) => "stream",
+        Some((_, false)) => "listpack",
+        Some(("list", _)) => "quicklist",
+        Some(("zset", _)) => "skiplist",
+        Some(_) => "hashtable",
+    }
 }
 
 impl RestoreOptions {

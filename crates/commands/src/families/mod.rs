@@ -11,6 +11,7 @@ pub(crate) mod collections;
 pub(crate) mod dump;
 pub(crate) mod expiry;
 pub(crate) mod field_expiry;
+pub mod functions;
 pub(crate) mod geo;
 pub(crate) mod hashes;
 pub(crate) mod hyperloglog;

@@ -1,20 +1,21 @@
-//! `EVAL` and its kin. A script's commands share the request's view, so they become one record.
+//! `EVAL`, `FCALL` and their kin. A script's commands share the request's view, so they become one record.
 //!
 //! Whatever stops the whole request stops the script at once, where `pcall` cannot catch it: a key
 //! that is not back yet, a limit, or a refusal. The view is then dropped, so the script has had no
 //! effect, and a held one is run again from its start.
 
-use crate::arguments::{Args, Keyword, integer, unknown_subcommand};
+use super::server::help;
+use crate::arguments::{Args, Keyword, integer};
 use crate::jobs::Jobs;
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error, refused, wrong_arity};
 use crate::request::Call;
 use crate::request::RESERVED_NAME;
-use crate::script_cache::{Compiled, Origin, ScriptCache};
+use crate::script_cache::{Origin, ScriptCache};
 use crate::table::Command;
 use crate::users::Role;
 use crate::view::STEP_WORK;
 use scatterback_keyspace::borrowed::MARK;
-use scatterback_lua::{Answer, Invocation, Server};
+use scatterback_lua::{Answer, Invocation, Script, Server};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::trade::OTHER_SLOT;
 
@@ -84,6 +85,14 @@ pub fn evalsha_ro(call: &mut Call) -> Outcome {
     run_cached(call, false)
 }
 
+pub fn fcall(call: &mut Call) -> Outcome {
+    run_function(call, true)
+}
+
+pub fn fcall_ro(call: &mut Call) -> Outcome {
+    run_function(call, false)
+}
+
 pub fn script(call: &mut Call) -> Outcome {
     let cache = &mut call.scripts;
     match (Keyword::new(call.args[1]).as_str(), &call.args[2..]) {
@@ -115,7 +124,7 @@ pub fn script(call: &mut Call) -> Outcome {
             if mode.len() > 1 || !mode.iter().all(|it| is_mode(it)) {
                 return Err(error("ERR SCRIPT FLUSH only support SYNC|ASYNC option"));
             }
-            cache.with(std::mem::take)?;
+            cache.with(ScriptCache::flush)?;
             call.reply.ok();
         }
         ("kill", []) if call.jobs.is_some_and(Jobs::kill_scripts) => call.reply.ok(),
@@ -123,7 +132,7 @@ pub fn script(call: &mut Call) -> Outcome {
         (name @ ("load" | "exists" | "show" | "kill"), _) => {
             return Err(wrong_arity(&format!("script|{name}")));
         }
-        _ => return Err(unknown_subcommand(call.args)),
+        _ => return help(call.args, call.reply),
     }
     Ok(())
 }
@@ -136,7 +145,12 @@ fn run_text(call: &mut Call, may_write: bool) -> Outcome {
         Origin::Evaluated,
         &mut call.keys,
     )?;
-    run(call, &compiled, lists, may_write)
+    run(
+        call,
+        (&compiled.script, None),
+        lists,
+        may_write && !compiled.is_read_only,
+    )
 }
 
 fn run_cached(call: &mut Call, may_write: bool) -> Outcome {
@@ -145,11 +159,29 @@ fn run_cached(call: &mut Call, may_write: bool) -> Outcome {
         split_arguments(call.args)?;
     }
     match call.scripts.with(|it| it.get(call.args[1]))? {
-        Some(compiled) => run(call, &compiled, split_arguments(call.args)?, may_write),
+        Some(it) => run(
+            call,
+            (&it.script, None),
+            split_arguments(call.args)?,
+            may_write && !it.is_read_only,
+        ),
         // This answer must not be kept as the request's, which is to be sent again with the text.
         None if call.first_sent_ms.is_some() => Err(refused(NO_SCRIPT)),
         None => Err(error(NO_SCRIPT)),
     }
+}
+
+fn run_function(call: &mut Call, may_write: bool) -> Outcome {
+    let name = call.args[1];
+    let (library, writes) = ScriptCache::function(&mut call.scripts, name, &mut call.keys)?;
+    integer(call.args[2]).map_err(|_| error("ERR Bad number of keys provided"))?;
+    let lists = split_arguments(call.args)?;
+    if writes && !may_write {
+        return Err(error(
+            "ERR Can not execute a script with write flag using *_ro command.",
+        ));
+    }
+    run(call, (&library, Some(name)), lists, writes)
 }
 
 /// Into `KEYS` and `ARGV`.
@@ -161,13 +193,15 @@ fn split_arguments(args: Args<'_>) -> Outcome<(Args<'_>, Args<'_>)> {
     ))
 }
 
+/// If a `function` is named, the script is its library.
 fn run(
     call: &mut Call,
-    compiled: &Compiled,
+    (script, function): (&Script, Option<&[u8]>),
     (keys, args): (Args, Args),
     may_write: bool,
 ) -> Outcome {
     let invocation = Invocation {
+        function,
         keys,
         args,
         resp3: call.reply.resp3,
@@ -181,13 +215,13 @@ fn run(
     call.is_scripted = true;
     let mut gateway = Gateway {
         replied: call.reply.written().len(),
-        may_write: may_write && !compiled.is_read_only,
+        may_write,
         call,
         charged: 0,
         may_vary: false,
         stop: None,
     };
-    let (outcome, work) = sandbox.run(&compiled.script, invocation, &mut gateway, &mut reply);
+    let (outcome, work) = sandbox.run(script, invocation, &mut gateway, &mut reply);
     let Gateway {
         replied,
         charged,
@@ -266,6 +300,7 @@ impl Gateway<'_, '_, '_> {
                 return Err(RESERVED_NAME);
             }
             true => self.call.slot,
+            false if command.strays(args) => return Err(self.other_slot()),
             false => command.slot(args).map_err(|_| self.other_slot())?,
         };
         let is_once = self.call.names_no_key && self.call.first_sent_ms.is_some();

@@ -96,7 +96,7 @@ pub fn config(request: &mut Request) -> Outcome {
                 "ERR Unknown option or number of arguments for CONFIG SET - '{name}'"
             )));
         }
-        _ => return Err(unknown_subcommand(request.args)),
+        _ => return help(request.args, request.reply),
     }
     Ok(())
 }
@@ -138,13 +138,16 @@ pub fn command(request: &mut Request) -> Outcome {
             commands.into_iter().for_each(|it| document(reply, it));
         }
         ("getkeys", args @ [_, ..]) => reply.bulks(&keys_of(args)?),
-        _ => return Err(unknown_subcommand(request.args)),
+        _ => return help(request.args, request.reply),
     }
     Ok(())
 }
 
-/// The subcommand `HELP`: the command's usage, with a line for each subcommand.
+/// For `HELP`, gives the command's usage with a line for each subcommand. Any other subcommand is unknown.
 pub fn help(args: Args, reply: &mut Reply) -> Outcome {
+    if !matches!(args, [_, word] if word.eq_ignore_ascii_case(b"help")) {
+        return Err(unknown_subcommand(args));
+    }
     let (name, forms) = Command::find(args)?
         .usage
         .split_once(' ')

@@ -5,7 +5,8 @@
 //! reading of the clock, and so includes the light requests just before it in its turn: under a
 //! millisecond.
 
-use crate::arguments::{Args, Keyword, integer, unknown_subcommand};
+use super::server::help;
+use crate::arguments::{Args, Keyword, integer};
 use crate::outcome::{Outcome, error};
 use crate::request::Request;
 use crate::session::Session;
@@ -67,7 +68,7 @@ pub fn slowlog(request: &mut Request) -> Outcome {
             entries.clear();
             reply.ok();
         }
-        _ => return Err(unknown_subcommand(request.args)),
+        _ => return help(request.args, request.reply),
     }
     Ok(())
 }

@@ -1,13 +1,15 @@
 //! `SORT`.
 
 use super::collections::{self, End};
-use crate::arguments::{Keyword, integer};
+use crate::arguments::{Args, Keyword, integer};
 use crate::glob;
-use crate::outcome::{Outcome, SYNTAX, WRONG_TYPE, error, error_from};
+use crate::outcome::{Outcome, SYNTAX, Stop, WRONG_TYPE, error, error_from};
 use crate::request::Call;
+use crate::request::RESERVED_NAME;
 use crate::score::parse_double;
 use crate::view::View;
 use scatterback_keyspace::Item;
+use scatterback_keyspace::borrowed::MARK;
 use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::sorted_set::Score;
 use scatterback_keyspace::string::Text;
@@ -25,6 +27,7 @@ struct Options<'a> {
     by: Option<&'a [u8]>,
     gets: Vec<&'a [u8]>,
     destination: Option<&'a [u8]>,
+    strays: bool,
 }
 
 pub fn sort(call: &mut Call) -> Outcome {
@@ -35,8 +38,14 @@ pub fn sort_ro(call: &mut Call) -> Outcome {
     run(call, false)
 }
 
+/// Whether its patterns can form keys outside the slot of its source.
+pub fn strays(args: Args) -> bool {
+    Options::parse(args, true, true).is_ok_and(|it| it.strays)
+}
+
 fn run(call: &mut Call, may_store: bool) -> Outcome {
-    let (mut options, key) = (Options::parse(call, may_store)?, call.args[1]);
+    let mut options = Options::parse(call.args, may_store, call.keys.is_across())?;
+    let key = call.args[1];
     let source = match call.keys.get(key)? {
         None => Collection::blank(key, Type::List, None),
         Some(value) => Collection::of_value(&mut call.keys, key, value)?
@@ -76,7 +85,7 @@ fn run(call: &mut Call, may_store: bool) -> Outcome {
 }
 
 impl<'a> Options<'a> {
-    fn parse(call: &Call<'a, '_>, may_store: bool) -> Outcome<Self> {
+    fn parse(args: Args<'a>, may_store: bool, may_stray: bool) -> Outcome<Self> {
         let mut options = Options {
             from: End::Front,
             is_alphabetic: false,
@@ -86,8 +95,15 @@ impl<'a> Options<'a> {
             by: None,
             gets: Vec::new(),
             destination: None,
+            strays: false,
         };
-        let (mut args, slot) = (&call.args[2..], Slot::of(call.args[1]));
+        let (mut args, slot) = (&args[2..], Slot::of(args[1]));
+        let mut admit = |pattern: &'a [u8], option: &str| {
+            options.strays |= glob::only_slot(pattern) != Some(slot);
+            (may_stray || !options.strays)
+                .then_some(pattern)
+                .ok_or_else(|| denied(option))
+        };
         while let Some(option) = args.split_off_first() {
             let mut values = |count: usize| args.split_off(..count).ok_or(SYNTAX);
             match Keyword::new(option).as_str() {
@@ -102,14 +118,12 @@ impl<'a> Options<'a> {
                 }
                 "store" if may_store => options.destination = Some(values(1)?[0]),
                 "by" => match values(1)?[0] {
-                    pattern if pattern.contains(&b'*') => {
-                        options.by = Some(within(slot, pattern, "BY")?)
-                    }
+                    pattern if pattern.contains(&b'*') => options.by = Some(admit(pattern, "BY")?),
                     _ => options.is_unsorted = true,
                 },
                 "get" => match values(1)?[0] {
                     b"#" => options.gets.push(b"#"),
-                    pattern => options.gets.push(within(slot, pattern, "GET")?),
+                    pattern => options.gets.push(admit(pattern, "GET")?),
                 },
                 _ => return Err(SYNTAX),
             }
@@ -147,22 +161,18 @@ impl<'a> Options<'a> {
     }
 }
 
-/// Valkey reads a weight as a C string, so it ends at a zero byte, and an empty one counts as 0.
+/// Valkey reads a weight as a C string, so it ends at a zero byte.
 fn parse_weight(keys: &mut View, text: &[u8]) -> Outcome<Option<f64>> {
-    match text.split(|&byte| byte == 0).next().unwrap_or_default() {
-        [] => Ok(Some(0.0)),
-        text => parse_double(keys, text.trim_ascii_start()),
-    }
+    parse_double(
+        keys,
+        text.split(|&byte| byte == 0).next().unwrap_or_default(),
+    )
 }
 
-/// Refuses a pattern unless all the keys that it can form are in `slot`.
-fn within<'a>(slot: Slot, pattern: &'a [u8], option: &str) -> Outcome<&'a [u8]> {
-    if glob::only_slot(pattern) == Some(slot) {
-        return Ok(pattern);
-    }
-    Err(error_from(format!(
+fn denied(option: &str) -> Stop {
+    error_from(format!(
         "ERR {option} option of SORT denied in Cluster mode when keys formed by the pattern may be in different slots."
-    )))
+    ))
 }
 
 /// The element itself for `#`. Otherwise the element takes the place of the pattern's first `*`,
@@ -179,6 +189,9 @@ fn look_up<'log>(
     let (prefix, rest) = (&pattern[..star], &pattern[star + 1..]);
     let arrow = rest.windows(3).position(|it| it.starts_with(b"->"));
     let key = keys.join(&[prefix, element, &rest[..arrow.unwrap_or(rest.len())]]);
+    if key.starts_with(&MARK) && keys.is_across() {
+        return Err(RESERVED_NAME);
+    }
     let Some(value) = keys.get(key)? else {
         return Ok(None);
     };

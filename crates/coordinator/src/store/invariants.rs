@@ -32,7 +32,9 @@ pub fn check(state: &State, change: &Change) {
         Change::Map(MapChange::Losses(after, _)) => {
             assert_eq!(*after, state.map.losses.count(), "losses are only added")
         }
-        Change::Map(MapChange::Coordinator(_) | MapChange::ExpiryWatermark { .. })
+        Change::Map(
+            MapChange::Coordinator(_) | MapChange::Functions(_) | MapChange::ExpiryWatermark { .. },
+        )
         | Change::Witness(..) => {}
         Change::Log(log, record) => check_log(state, *log, record),
         Change::DurableMark(log, mark) => assert!(

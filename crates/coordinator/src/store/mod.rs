@@ -252,7 +252,12 @@ mod tests {
 
     #[test]
     fn a_map_with_the_most_sources_fits_in_a_message() {
-        assert!(map_bytes(SOURCES_MAX as u64) + 1024 < MESSAGE_BYTES_MAX);
+        assert!(
+            map_bytes(SOURCES_MAX as u64)
+                + scatterback_protocol::functions::FUNCTIONS_BYTES_MAX
+                + 1024
+                < MESSAGE_BYTES_MAX
+        );
     }
 
     #[test]

@@ -9,6 +9,7 @@ mod cjson;
 mod cmsgpack;
 mod coroutine;
 mod format;
+pub mod loading;
 mod math;
 mod pattern;
 mod server;
@@ -42,6 +43,8 @@ pub struct Args {
 
 pub struct Libraries {
     pub globals: TableId,
+    /// These take their place while a library of functions is loaded.
+    pub loading_globals: TableId,
     pub string_metatable: TableId,
 }
 
@@ -96,6 +99,7 @@ impl Libraries {
         heap.open(globals).0.metatable = Some(guard);
         Ok(Libraries {
             globals,
+            loading_globals: loading::install(heap)?,
             string_metatable,
         })
     }

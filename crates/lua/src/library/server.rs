@@ -115,7 +115,7 @@ fn with_bytes<T>(heap: &Heap, strings: &[Value], run: impl FnOnce(&[&[u8]]) -> T
 }
 
 /// An error in the form that a command's has.
-fn failure(vm: &mut Vm, text: &str) -> Fault {
+pub fn failure(vm: &mut Vm, text: &str) -> Fault {
     let table = vm
         .heap
         .string(text)
@@ -171,7 +171,7 @@ fn give_reply(
 }
 
 /// The message is dropped, or any user could fill the operator's log.
-fn log(vm: &mut Vm, args: Args) -> Run<usize> {
+pub fn log(vm: &mut Vm, args: Args) -> Run<usize> {
     let why = match operators::to_number(vm, args.get(vm, 1))? {
         _ if args.count < 2 => "ERR server.log() requires two arguments or more.",
         Some(0.0..4.0) => return Ok(0),

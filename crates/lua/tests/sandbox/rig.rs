@@ -29,6 +29,7 @@ pub fn run(sandbox: &mut Sandbox, source: &[u8], work_max: usize) -> (Result<Str
         (Err(CompileError::Halt(halt)), work) => return (Err(halt), work),
     };
     let invocation = Invocation {
+        function: None,
         keys: &[b"key"],
         args: &[b"1"],
         resp3: false,

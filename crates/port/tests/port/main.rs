@@ -9,6 +9,7 @@ mod dumps;
 mod exactly_once;
 mod expensive;
 mod fields;
+mod functions;
 mod groups;
 mod hashes;
 mod holding;

@@ -5,6 +5,7 @@
 
 pub mod blocking;
 pub mod connection;
+pub mod functions;
 pub mod glance;
 pub mod info;
 pub mod once;

@@ -35,7 +35,8 @@ pub struct Plan {
     has_effect: bool,
     /// It has a script that may write, and so may publish.
     has_script: bool,
-    /// It goes across slots whatever keys it names, since one of its scripts has been seen to use others.
+    /// It goes across slots whatever keys it names, since it has a `SORT` that may use others, or a script
+    /// that has been seen to.
     pub strays: bool,
     may_publish: bool,
     /// Every `PUBLISH` and `SPUBLISH`: its position, and its channel.
@@ -60,7 +61,9 @@ impl Slots {
         let mut slots = entry.keys_in(args).map(Slot::of);
         match slots.next() {
             None => Slots::None,
-            Some(first) if slots.all(|slot| slot == first) => Slots::One(first),
+            Some(first) if slots.all(|slot| slot == first) && !entry.strays(args) => {
+                Slots::One(first)
+            }
             Some(_) => Slots::Several,
         }
     }
@@ -69,7 +72,7 @@ impl Slots {
 /// What a command that writes may change in the slot of one of its keys.
 pub fn keys_changed(name: &[u8], key: &[u8]) -> Keys {
     match Keyword::new(name).as_str() {
-        "eval" | "evalsha" => Keys::any(),
+        "eval" | "evalsha" | "fcall" => Keys::any(),
         "spublish" => Keys::default(),
         _ => Keys::of([key]),
     }
@@ -130,6 +133,7 @@ impl Plan {
             (self.channels).push((self.commands.len(), family, args[1].to_vec()));
         }
         self.has_effect |= has_effect;
+        self.strays |= entry.strays(args);
         self.has_script |= command.is_script();
         self.may_publish |= publishes;
         self.bytes += command.bytes() + 2 * size_of::<Command>();

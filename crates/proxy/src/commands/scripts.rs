@@ -21,6 +21,8 @@ use std::rc::Rc;
 /// For the scripts that were used lately, and as much again for those before them.
 const GENERATION_BYTES_MAX: usize = 16 << 20;
 const OVERHEAD_BYTES: usize = 128;
+/// More than a cluster can have at one time.
+const STRAY_FUNCTIONS_MAX: usize = 4096;
 
 /// Two generations make a cheap form of "least recently used".
 #[derive(Default)]
@@ -33,6 +35,8 @@ struct Generations {
     young_bytes: usize,
     /// The texts of those that have used a slot of which they had declared no key.
     strays: HashSet<Rc<[u8]>>,
+    /// The digests of the names of the functions that have.
+    stray_functions: HashSet<Vec<u8>>,
 }
 
 impl Scripts {
@@ -45,6 +49,17 @@ impl Scripts {
 
     /// Does nothing unless the command is a script.
     pub fn note_strayed(&self, command: &Command) {
+        let mut words = command.each_word();
+        if words
+            .next()
+            .is_some_and(|it| Keyword::new(it).as_str().starts_with("fcall"))
+        {
+            let names = &mut self.0.borrow_mut().stray_functions;
+            if names.len() >= STRAY_FUNCTIONS_MAX {
+                names.clear();
+            }
+            return names.extend(words.next().map(name_of));
+        }
         let text = command
             .each_word()
             .nth(1)
@@ -54,6 +69,11 @@ impl Scripts {
 
     pub fn has_strayed(&self, text: &[u8]) -> bool {
         self.0.borrow().strays.contains(text)
+    }
+
+    pub fn has_function_strayed(&self, name: &[u8]) -> bool {
+        let names = &self.0.borrow().stray_functions;
+        !names.is_empty() && names.contains(&name_of(name))
     }
 
     pub fn get(&self, name: &[u8]) -> Option<Rc<[u8]>> {

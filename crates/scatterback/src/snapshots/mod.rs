@@ -15,6 +15,7 @@
 //! | `loader` | writing one key, in several steps if it is large |
 
 mod converter;
+mod functions;
 mod gather;
 mod lanes;
 mod leftovers;

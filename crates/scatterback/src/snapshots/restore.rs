@@ -4,7 +4,7 @@ use super::lanes::Lanes;
 use super::limits::{Limits, check_room};
 use super::loader::{Loaded, Loader, has_room_for_key, largest_element, stored_bytes};
 use super::manifest::{Source, format_checksum};
-use super::{ClusterFlags, progress_bar, quoted};
+use super::{ClusterFlags, functions, progress_bar, quoted};
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
@@ -17,7 +17,7 @@ use scatterback_format::entry::KEY_BYTES_MAX;
 use scatterback_proxy::UnfinishedMoves;
 use scatterback_rdb::Value;
 use scatterback_rdb::file::{FileReader, KeyRecord, Record};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::File;
 use std::path::PathBuf;
@@ -54,6 +54,7 @@ struct Selector<'f> {
 
 enum Choice<'v> {
     Load(KeyRecord<'v>),
+    Library(Vec<u8>),
     Unwanted,
     /// The cluster cannot hold it. The text names it, and says why.
     Misfit(String),
@@ -69,6 +70,11 @@ struct Counts {
     failed: u64,
     /// The memory that the wanted keys need.
     slot_bytes: BTreeMap<Slot, u64>,
+    /// Every file of a Redis Cluster has the same ones.
+    libraries: BTreeSet<Vec<u8>>,
+    library_bytes: usize,
+    libraries_written: u64,
+    libraries_existing: u64,
 }
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
@@ -111,8 +117,16 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let progress = progress_bar(bytes, template)?.with_message("loading");
     let now_ms = runtime.block_on(cluster_time_ms(&client))?;
     client.set_time(now_ms);
-    let loader = Loader::new(client, flags.replace, now_ms);
+    let loader = Loader::new(client.clone(), flags.replace, now_ms);
     let load_all = async {
+        for code in std::mem::take(&mut counts.libraries) {
+            match functions::load(&client, &code, flags.replace).await? {
+                Loaded::Written => counts.libraries_written += 1,
+                Loaded::Failed(why) if !flags.skip_unsupported => bail!("cannot hold {why}"),
+                Loaded::Failed(why) => counts.note_misfit(&why.to_string(), &progress),
+                Loaded::Existing | Loaded::Expired => counts.libraries_existing += 1,
+            }
+        }
         for (_, file) in &files {
             load(file, &selector, &mut moves, &loader, &mut counts, &progress).await?;
         }
@@ -201,12 +215,12 @@ fn check(
                 counts.wanted += 1;
             }
             Choice::Unwanted => {}
-            Choice::Misfit(why) => {
-                counts.misfits += 1;
-                if counts.misfits <= MISFITS_SHOWN_MAX {
-                    progress.suspend(|| eprintln!("cannot hold {why}"));
-                }
-            }
+            Choice::Library(code) if counts.libraries.contains(&code) => {}
+            Choice::Library(code) => match functions::check(&code, &mut counts.library_bytes) {
+                Ok(()) => drop(counts.libraries.insert(code)),
+                Err(why) => counts.note_misfit(&why, progress),
+            },
+            Choice::Misfit(why) => counts.note_misfit(&why, progress),
         }
         progress.set_position(start + reader.offset() as u64);
     }
@@ -262,10 +276,10 @@ impl Selector<'_> {
     fn choose<'v>(&self, record: Record<'v>) -> Choice<'v> {
         let record = match record {
             Record::Key(record) => record,
-            Record::Functions | Record::ModuleData if self.pattern.is_some() => {
+            Record::Functions(_) | Record::ModuleData if self.pattern.is_some() => {
                 return Choice::Unwanted;
             }
-            Record::Functions => return Choice::Misfit("a library of functions".into()),
+            Record::Functions(code) => return Choice::Library(code.to_vec()),
             Record::ModuleData => return Choice::Misfit("the data of a module".into()),
         };
         let is_left_out = self
@@ -303,6 +317,13 @@ impl Selector<'_> {
 }
 
 impl Counts {
+    fn note_misfit(&mut self, why: &str, progress: &ProgressBar) {
+        self.misfits += 1;
+        if self.misfits <= MISFITS_SHOWN_MAX {
+            progress.suspend(|| eprintln!("cannot hold {why}"));
+        }
+    }
+
     fn note(&mut self, loaded: Loaded, progress: &ProgressBar) {
         match loaded {
             Loaded::Written => self.written += 1,
@@ -325,6 +346,11 @@ impl Counts {
                 "keys existed already, and were kept. --replace overwrites them",
             ),
             (self.expired, "keys had expired"),
+            (self.libraries_written, "libraries of functions were loaded"),
+            (
+                self.libraries_existing,
+                "libraries of functions existed with other code, and were kept",
+            ),
             (
                 self.misfits,
                 "records were skipped, since the cluster cannot hold them",

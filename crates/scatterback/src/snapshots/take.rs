@@ -12,7 +12,7 @@ use clap::Args;
 use scatterback_protocol::SlotRange;
 use scatterback_rdb::file::FileWriter;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, BufWriter, Seek};
+use std::io::{self, BufWriter, Seek, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::{Mutex, Once};
@@ -113,7 +113,12 @@ fn write_gathered(
         slots.len() as u64,
         "{wide_bar} {pos}/{len} slots written, {eta} left",
     )?;
-    let out = Mutex::new((0, FileWriter::new(BufWriter::with_capacity(1 << 20, file))?));
+    let mut file = FileWriter::new(BufWriter::with_capacity(1 << 20, file))?;
+    if flags.slots.first.index() == 0 {
+        let (runtime, client) = flags.cluster.connect()?;
+        file.write_all(&runtime.block_on(super::functions::save(&client))?)?;
+    }
+    let out = Mutex::new((0, file));
     let (slots_left, warning) = (Mutex::new(slots), Once::new());
     let write = |(slot, copy, changes)| {
         let converted = convert(cut.patch(slot), copy, changes, flags)

@@ -185,6 +185,39 @@ fn a_file_from_valkey_is_restored_without_overwriting_and_only_if_all_of_it_can_
 }
 
 #[test]
+fn functions_move_in_from_valkey_and_out_again() {
+    let load = |client: &mut redis::Connection, number: u8| {
+        let code =
+            format!("#!lua name=it\nredis.register_function('f', function() return {number} end)");
+        cmd("FUNCTION")
+            .arg(&["LOAD", "REPLACE", &code])
+            .exec(client)
+            .unwrap()
+    };
+    let call =
+        |client: &mut redis::Connection| cmd("FCALL").arg("f").arg(0).query::<u8>(client).unwrap();
+    let (mut valkey, target) = (Valkey::start(None), empty_cluster(4));
+    load(&mut valkey.connection, 1);
+    say(&mut valkey.connection, "SAVE");
+    let (file, node) = (
+        valkey.dir.path().join("dump.rdb"),
+        &mut target.connect("node-2").unwrap(),
+    );
+    load(node, 2);
+    for (flags, number) in [(&[][..], 2), (&["--replace"], 1)] {
+        succeed(restore(&target, flags).arg(&file));
+        assert_eq!(call(node), number);
+    }
+    let folder = tempfile::tempdir().unwrap();
+    succeed(tool("snapshot", &target.cluster.client_addrs(), &["--to"]).arg(folder.path()));
+    let mut paths = fs::read_dir(folder.path())
+        .unwrap()
+        .map(|it| it.unwrap().path());
+    let file = paths.find(|it| it.extension().unwrap() == "rdb");
+    assert_eq!(call(&mut Valkey::start(file.as_deref()).connection), 1);
+}
+
+#[test]
 fn a_partial_cut_or_damaged_snapshot_is_refused_before_anything_is_changed() {
     let (source, folder) = (
         Fixture::start(Settings::default()),

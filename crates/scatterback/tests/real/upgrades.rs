@@ -515,6 +515,10 @@ fn samples(level: u16) -> Vec<(String, String)> {
         samples.push(("SETBIT bitmap 40000000 1".into(), "BITPOS bitmap 1".into()));
         samples.push((format!("MSET{pairs}"), "MGET {many}0 {many}4999".into()));
     }
+    if level >= 7 {
+        let code = "#!lua\tname=it\nredis.register_function('f',function()return(7)end)";
+        samples.push((format!("FUNCTION LOAD {code}"), "FCALL f 1 string".into()));
+    }
     for size in [3, 2000].into_iter().filter(|_| level >= 7) {
         let write = |it| format!("HSETEX expiring:{size} PXAT 410244480{it:04} FIELDS 1 f{it} v");
         let read = format!("HPEXPIRETIME expiring:{size} FIELDS 2 f2 f1999");

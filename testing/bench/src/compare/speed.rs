@@ -76,11 +76,11 @@ pub fn benchmark(program: &Path, server: SocketAddr, arguments: &str, column: &s
     cell(&String::from_utf8_lossy(&output.stdout), column).context("redis-benchmark gave no figure")
 }
 
-/// From a table with a heading and one row.
+/// From a table with a heading and one row. The first cell is a command, which may have commas.
 fn cell(csv: &str, column: &str) -> Option<f64> {
     let mut rows = csv
         .lines()
-        .map(|line| line.split(',').map(|cell| cell.trim_matches('"')));
+        .map(|line| line.rsplit(',').map(|cell| cell.trim_matches('"')));
     rows.next()?
         .zip(rows.next()?)
         .find(|(heading, _)| *heading == column)?

@@ -10,6 +10,7 @@ use minicbor::{Decode, Decoder, Encode};
 use scatterback_coordinator::Record;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Consent, Figures};
 use scatterback_protocol::admin::{StoreBehind, StoreMember, StoreMemberState, StoreStatus};
+use scatterback_protocol::functions::{Function, Functions, FunctionsMessage, Library};
 use scatterback_protocol::level::OLDEST_PEER;
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToNode, decode, encode};
@@ -57,7 +58,24 @@ fn rare_messages() -> Vec<Message> {
         later_writes: true,
     };
     let (prefix, incarnation, matches) = (segment, LogId(9), true);
+    let function = Function {
+        name: "f".into(),
+        description: Some("d".into()),
+        flags: vec!["no-writes".into()],
+    };
+    let functions = Functions {
+        revision: 2,
+        libraries: vec![Library {
+            name: "new".into(),
+            code: "code".into(),
+            functions: vec![function],
+        }],
+        last_deleted: Some("old".into()),
+    };
     vec![
+        ToCoordinator::Functions(functions.into()).into(),
+        ToNode::Functions(FunctionsMessage::WhichRevision).into(),
+        ToNode::Functions(FunctionsMessage::Revision(2)).into(),
         ToBackup::CheckPrefix { log, prefix }.into(),
         ToNode::MoveProposed.into(),
         ToBackup::KeepDirectory(Box::new(scatterback_protocol::copies::KeepDirectory {

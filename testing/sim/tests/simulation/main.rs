@@ -18,6 +18,7 @@ mod false_deaths;
 mod fixtures;
 mod forks;
 mod full_size;
+mod functions;
 mod giving_way;
 mod halves;
 mod handovers;

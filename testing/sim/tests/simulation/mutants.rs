@@ -3,9 +3,9 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
 use crate::{
-    clocks, commits, cuts, ends, events, exits, handovers, hidden_pauses, jobs, juries, late,
-    limits, losses, messages, old_stores, on_demand, pulses, racks, room, second_ends, stranded,
-    torn, trades, woken,
+    clocks, commits, cuts, ends, events, exits, functions, handovers, hidden_pauses, jobs, juries,
+    late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, second_ends,
+    stranded, torn, trades, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -140,6 +140,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         ReturnDespiteGap => woken::master_wakes_after_a_loss_was_accepted,
         IgnoreAuthor => woken::inherited_segments_are_searched_on_demand,
         WriteIgnoresReservation => return Some((jobs::setup, jobs::write_meets_a_job)),
+        FunctionsAnsweredEarly => functions::one_node_gets_its_maps_late,
+        FunctionsOverwritten => functions::all_nodes_load_at_once,
         ExpireReserved => return Some((jobs::setup, jobs::key_expires_under_a_job)),
         UnfetchedDecisionIsAbsent | TidyDuringReplay | DropDecisionEarly | SweepWrittenAhead => {
             return Some((commits::setup, commits::master_dies_at_each_step));

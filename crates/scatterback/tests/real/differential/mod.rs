@@ -3,6 +3,7 @@
 mod channels;
 mod compare;
 mod families;
+mod functions;
 mod lua;
 mod script;
 mod wire;
@@ -22,7 +23,7 @@ const EPISODES: usize = 10_000;
 /// These speak of the server itself, so the two are meant to differ.
 const NOT_COMPARED: &[&str] = &[
     "auth", "capture", "client", "cluster", "command", "config", "hello", "info", "inslots",
-    "quit", "reset", "slowlog", "time", "wait", "waitaof", "memory", "across",
+    "quit", "reset", "slowlog", "time", "wait", "waitaof", "memory", "across", "object",
 ];
 
 #[test]
@@ -69,6 +70,7 @@ fn every_reply_is_valkeys_in_both_protocols_and_across_recoveries() {
             pair.run_on_collections(EPISODES / 2);
             pair.swap_dumps();
             families::compare(&mut pair, EPISODES / 2);
+            functions::compare(&mut pair);
         }
         if recoveries < 2 {
             let commands = script::large_hash(&mut pair.random);
@@ -91,6 +93,7 @@ fn assert_all_are_scripted(ours: &mut Wire) {
         &["CLUSTERSCAN"],
         channels::COMMANDS,
         families::COMMANDS,
+        functions::COMMANDS,
         NOT_COMPARED,
     ];
     let scripted: Vec<_> = templates

@@ -2,6 +2,7 @@
 //! crate, and random faults by `scatterback-bench chaos --proxy`.
 
 mod answers;
+mod families;
 mod games;
 mod jobs;
 pub mod rig;

@@ -6,7 +6,7 @@ use scatterback::local::Settings;
 use std::time::UNIX_EPOCH;
 
 /// Also returns what puts two masters' hash tags in place of `@` and `%`.
-fn start() -> (Fixture, Proxy, impl Fn(&str) -> String) {
+pub fn start() -> (Fixture, Proxy, impl Fn(&str) -> String) {
     let fixture = Fixture::start_with_fixed_slots(Settings::default());
     let proxy = Proxy::start(&fixture, "");
     let [one, other] = ["node-1", "node-2"].map(|it| format!("{{{}}}", fixture.key_on(it).0));

@@ -1,0 +1,92 @@
+//! Functions at one node. The simulator has their way through a cluster.
+
+use crate::expensive::processor_time;
+use crate::rig::{Rig, START_MS, encode};
+use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Function, Functions, Library};
+use scatterback_protocol::map::MapChange;
+use std::time::Duration;
+
+fn code_of(body: &str) -> String {
+    format!("#!lua name=it\nserver.register_function('f', function(keys) {body} end)")
+}
+
+/// The map has a function `f` with this body.
+fn with_function(body: &str) -> Rig {
+    let function = Function {
+        name: "f".into(),
+        description: None,
+        flags: Vec::new(),
+    };
+    let library = Library {
+        name: "it".into(),
+        code: code_of(body).into(),
+        functions: vec![function],
+    };
+    let functions = Functions {
+        revision: 1,
+        libraries: vec![library],
+        last_deleted: None,
+    };
+    let mut rig = Rig::new();
+    (rig.host.map.as_mut().unwrap()).apply(MapChange::Functions(functions));
+    rig
+}
+
+fn load(rig: &mut Rig, code: &str) -> String {
+    rig.send_bytes(0, &encode(&["FUNCTION", "LOAD", code]));
+    rig.read(0)
+}
+
+#[test]
+fn a_long_function_runs_as_a_job_and_once_across_a_recovery() {
+    let mut rig = with_function("for i = 1, 2e6 do end return server.call('INCR', keys[1])");
+    for _ in 0..2 {
+        assert_eq!(
+            rig.ask(&format!("ONCE me 1 0 {START_MS} FCALL f 1 {{t}}n")),
+            ":1"
+        );
+        rig.recover();
+    }
+    assert_eq!(rig.ask("SCRIPT FLUSH; FCALL f 1 {t}n"), "+OK :2");
+}
+
+#[test]
+fn no_library_is_loaded_until_the_last_release_can_no_longer_return() {
+    assert!(load(&mut Rig::at_first_level(), &code_of("")).contains("feature level 7"));
+}
+
+#[test]
+fn a_load_that_no_coordinator_answers_is_in_doubt_and_not_refused() {
+    let mut rig = Rig::new();
+    assert_eq!(load(&mut rig, &code_of("")), "");
+    rig.wait_ms(3000);
+    assert!(rig.read(0).starts_with("-INDOUBT"));
+}
+
+#[test]
+fn no_library_holds_up_the_node_that_loads_it() {
+    let filled = |start: &str, part: &str, end: &str| {
+        format!(
+            "{start}{}{end}",
+            part.repeat((FUNCTIONS_BYTES_MAX - 100) / part.len())
+        )
+    };
+    for body in [
+        "while true do end".into(),
+        "local s = 'x' while true do s = s .. s end".into(),
+        "for i = 1, 1e9 do server.register_function('f' .. i, function() end) end".into(),
+        "server.call('SET', 'a', 1)".into(),
+        filled("local a ", "a = 1 ", ""),
+        filled("local a if a ", "or a ", "then end"),
+        filled("local a = {", "function() end,", "}"),
+        " ".repeat(10 << 20),
+    ] {
+        let (rig, began) = (&mut Rig::new(), processor_time());
+        let reply = load(rig, &format!("#!lua name=it\n{body}"));
+        assert!(reply.starts_with("-ERR"), "{body:.40} got {reply}");
+        assert!(
+            processor_time() - began < Duration::from_millis(250),
+            "{body:.40}"
+        );
+    }
+}

@@ -1,0 +1,125 @@
+//! A library of functions is on every node once its load is answered, and no failure loses it.
+
+use crate::races::setup;
+use crate::stage::{SECOND, play_with};
+use scatterback_protocol::message::{Message, ToNode};
+use scatterback_sim::clients::Reply;
+use scatterback_sim::world::Id;
+use scatterback_sim::world::network::Fate;
+use scatterback_sim::{Promise, World, storms};
+use std::time::Duration;
+
+/// The library has one function of the same name, which returns this number.
+fn begin_load(world: &mut World, node: Id, prefix: &str, name: &str, number: i64) -> usize {
+    let code = format!(
+        "#!lua name={name}\nserver.register_function('{name}', function() return {number} end)"
+    );
+    let words = format!("FUNCTION {prefix} LOAD REPLACE");
+    let words = Vec::from_iter(words.split_whitespace().chain([&*code]).map(str::as_bytes));
+    let listener = world.listen(node, "PING");
+    world.say_words(listener, &words);
+    listener
+}
+
+fn reply(world: &mut World, listener: usize, position: usize) -> Reply {
+    assert!(world.run_until(5 * SECOND, |it| it.heard(listener).len() > position));
+    world.heard(listener)[position].clone()
+}
+
+fn load(world: &mut World, node: Id, number: i64) -> Reply {
+    let listener = begin_load(world, node, "", "f", number);
+    reply(world, listener, 1)
+}
+
+fn assert_everywhere(world: &mut World, name: &str, number: i64) {
+    let nodes = Vec::from_iter(world.nodes().filter(|&it| world.is_running(it)));
+    let calls = Vec::from_iter(
+        nodes
+            .iter()
+            .map(|&it| world.listen(it, &format!("FCALL {name} 0"))),
+    );
+    for call in calls {
+        let reply = reply(world, call, 0);
+        if reply != Reply::Integer(number) {
+            Promise::RightAnswers.fail(format!("{name} should give {number}, and gave {reply:?}"));
+        }
+    }
+}
+
+#[test]
+fn a_load_is_answered_only_when_the_slowest_node_has_it() {
+    play_with(setup, one_node_gets_its_maps_late);
+}
+
+pub fn one_node_gets_its_maps_late(world: &mut World) {
+    let (first, slow) = (world.nodes().start, world.nodes().end - 1);
+    world.obstruct(
+        Fate::Delayed(Duration::from_millis(100)),
+        SECOND,
+        move |it| it.to == slow && matches!(it.message, Message::Node(ToNode::Map { .. })),
+    );
+    for number in [1, 2] {
+        assert!(matches!(load(world, first, number), Reply::Bulk(_)));
+        assert_everywhere(world, "f", number);
+    }
+}
+
+#[test]
+fn loads_at_all_nodes_at_once_undo_none_of_the_others() {
+    play_with(setup, all_nodes_load_at_once);
+}
+
+pub fn all_nodes_load_at_once(world: &mut World) {
+    let loads = Vec::from_iter(
+        world
+            .nodes()
+            .map(|it| begin_load(world, it, "", &format!("f{it}"), 7)),
+    );
+    for listener in loads {
+        assert!(matches!(reply(world, listener, 1), Reply::Bulk(_)));
+    }
+    world
+        .nodes()
+        .for_each(|it| assert_everywhere(world, &format!("f{it}"), 7));
+}
+
+#[test]
+fn an_attempt_that_a_proxy_has_left_behind_undoes_no_later_load() {
+    play_with(setup, |world| {
+        let node = world.nodes().start;
+        [1, 2]
+            .into_iter()
+            .for_each(|it| drop(load(world, node, it)));
+        let late = begin_load(world, node + 1, "ATREVISION 0", "f", 1);
+        assert!(reply(world, late, 1).is_error("REVISION 2"));
+        assert_everywhere(world, "f", 2);
+    });
+}
+
+#[test]
+fn a_library_outlives_a_node_the_coordinators_and_a_restart_of_everything() {
+    play_with(setup, |world| {
+        let node = world.nodes().start;
+        world.kill(node + 1);
+        assert!(matches!(load(world, node, 1), Reply::Bulk(_)));
+        world.run_for(SECOND);
+        world.coordinators().for_each(|it| world.kill(it));
+        assert!(load(world, node, 2).is_error("INDOUBT"));
+        assert_everywhere(world, "f", 1);
+        world.everyone().for_each(|it| world.kill(it));
+        world.run_for(SECOND);
+        world.everyone().for_each(|it| world.start(it));
+        world.run_for(10 * SECOND);
+        assert_everywhere(world, "f", 1);
+    });
+}
+
+#[test]
+fn a_library_outlives_random_faults() {
+    play_with(setup, |world| {
+        let node = world.nodes().start;
+        assert!(matches!(load(world, node, 1), Reply::Bulk(_)));
+        storms(world);
+        assert_everywhere(world, "f", 1);
+    });
+}
