@@ -9,10 +9,10 @@ use crate::outlet::SendThreads;
 use crate::stats::Counters;
 use crate::{Access, Config};
 use foldhash::HashMap;
-use scatterback_client::Login;
 use scatterback_client::routing::{
     Departures, Follower, Home, OVERDUE, SILENCE_MAX, Senders, Stream, Ticket, survey_seeds,
 };
+use scatterback_client::{Error, Login};
 use scatterback_protocol::Time;
 use scatterback_resp::slot::Slot;
 use scatterback_runtime::Live;
@@ -28,6 +28,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 /// For each node and caller. More clients than this may watch or block at once, but then some open
 /// a connection each.
 const SPARES_MAX: usize = 32;
+
+/// For so long after a node has found a slot not ready, that slot's requests go apart from others.
+const COLD_FOR: Duration = Duration::from_secs(10);
 
 pub struct Cluster {
     /// How long a request is tried.
@@ -57,6 +60,7 @@ pub struct Cluster {
     /// When a node last left our map, and the last such time whose map every node is known to have.
     pub last_loss_at: Cell<Option<Instant>>,
     pub loss_told_to_all: tokio::sync::Mutex<Option<Instant>>,
+    cold_until: RefCell<HashMap<Slot, Instant>>,
     shared: RefCell<HashMap<(Node, Caller, Lane), Rc<Link>>>,
     /// The links of [`Lane::Alone`]. One is in use for as long as anybody else has it.
     alone: RefCell<HashMap<(Node, Caller), Pool>>,
@@ -77,6 +81,8 @@ pub struct Caller {
     /// The reply waits for the subscribers' nodes, of which one may have failed. Writes that publish
     /// nothing must not wait behind it.
     pub may_publish: bool,
+    /// The slot's keys are being fetched from the backups. Those of other slots must not wait for that.
+    pub is_cold: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -146,6 +152,24 @@ impl Routes for Cluster {
     fn ticket(&self, slot: Slot) -> Ticket {
         self.senders.ticket(slot)
     }
+
+    fn note_failure(&self, slot: Slot, failure: &Error) {
+        if matches!(failure, Error::NoEffect(why) if why.starts_with("TRYAGAIN slot ")) {
+            (self.cold_until.borrow_mut()).insert(slot, Instant::now() + COLD_FOR);
+        }
+    }
+
+    #[inline]
+    fn caller_for(&self, slot: Slot, caller: Caller) -> Caller {
+        let mut all = self.cold_until.borrow_mut();
+        let Some(is_cold) = all.get(&slot).map(|&until| Instant::now() < until) else {
+            return caller;
+        };
+        if !is_cold {
+            all.remove(&slot);
+        }
+        Caller { is_cold, ..caller }
+    }
 }
 
 impl Follower for Cluster {
@@ -211,6 +235,7 @@ impl Cluster {
             last_loss: Rc::default(),
             last_loss_at: Cell::new(None),
             loss_told_to_all: Default::default(),
+            cold_until: RefCell::default(),
             shared: RefCell::default(),
             alone: RefCell::default(),
             spares: RefCell::default(),
@@ -312,6 +337,7 @@ impl Cluster {
         let caller = Caller {
             is_deep,
             may_publish,
+            is_cold: caller.is_cold && matches!(lane, Lane::Reads | Lane::BulkReads | Lane::Writes),
             ..caller
         };
         let open = || match lane {

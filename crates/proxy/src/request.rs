@@ -120,6 +120,7 @@ impl<'c> Attempts<'c> {
         self.retries.note_size(request.commands());
         loop {
             let node = self.next_node().await?;
+            let caller = self.cluster.caller_for(request.slot, caller);
             let link = self.cluster.link(node, caller, self.lane(request.kind));
             let mut outcome = match self.clear(node, &link).await? {
                 Ok(()) => self.in_time(self.send(request, &link)).await,

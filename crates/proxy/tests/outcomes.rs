@@ -44,6 +44,21 @@ fn a_pipeline_of_long_reads_is_not_repeated_for_each_of_them() {
 }
 
 #[test]
+fn a_slot_that_was_not_ready_shares_no_link_with_other_slots() {
+    // The node has a thread for each link.
+    let rig = Rig::new(|command, tries| match (command, tries) {
+        ("GET {a}1", 0) => "-TRYAGAIN slot 15495 is not ready yet".into(),
+        _ => format!("+{:?}", std::thread::current().id()),
+    });
+    let link_of = |command| rig.connect().ask(command, 1);
+    let (reads, writes) = (link_of("GET {a}0"), link_of("INCR {a}0"));
+    assert_ne!(link_of("GET {a}1"), reads);
+    assert_ne!(link_of("GET {a}2"), reads);
+    assert_ne!(link_of("INCR {a}2"), writes);
+    assert_eq!((link_of("GET b"), link_of("INCR b")), (reads, writes));
+}
+
+#[test]
 fn a_refusal_is_passed_on_only_while_nothing_can_have_been_applied() {
     for refusal in ["-OOM full", "-UNAVAILABLE a segment is missing"] {
         let answer = |script: &[&'static str]| Rig::in_turn(script).connect().ask("INCR a", 1);

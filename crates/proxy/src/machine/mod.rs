@@ -62,6 +62,14 @@ pub trait Routes {
     fn counters(&self) -> &Counters;
     fn ticket(&self, slot: Slot) -> Ticket;
 
+    /// An attempt at a request for this slot has failed.
+    fn note_failure(&self, _: Slot, _: &Error) {}
+
+    /// Whose links a request for this slot shares.
+    fn caller_for(&self, _: Slot, caller: Caller) -> Caller {
+        caller
+    }
+
     fn time(&self) -> Time {
         self.time_of(self.now())
     }

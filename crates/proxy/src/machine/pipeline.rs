@@ -668,9 +668,10 @@ impl<H: Host> Pipeline<H> {
 
     fn begin_reads(self: &Rc<Self>, slot: Slot, line: &mut Line<H>, node: Node, first: Single) {
         let lane = self.host.kind_of_reads().lane();
+        let caller = self.host.routes().caller_for(slot, first.origin.caller);
         let mut reads = Reads {
             node,
-            link: self.host.link(node, first.origin.caller, lane),
+            link: self.host.link(node, caller, lane),
             lane,
             unanswered: 0,
             to_repeat: Vec::new(),
@@ -689,11 +690,11 @@ impl<H: Host> Pipeline<H> {
         reads.link.send(
             read,
             |read, wire| encode_one(&read.command, wire),
-            move |read, outcome| this.change(slot, |line| this.end_read(line, read, outcome)),
+            move |read, outcome| this.change(slot, |line| this.end_read(slot, line, read, outcome)),
         );
     }
 
-    fn end_read(&self, line: &mut Line<H>, mut read: Single, outcome: Outcome) {
+    fn end_read(&self, slot: Slot, line: &mut Line<H>, mut read: Single, outcome: Outcome) {
         let Turn::Reads(reads) = &mut line.turn else {
             panic!("a read was answered while its slot had none under way");
         };
@@ -705,6 +706,9 @@ impl<H: Host> Pipeline<H> {
                 (self.host).answer_read(read.ask.place, reply, &reads.link, reads.lane)
             }
             other => {
+                if let Err(failure) = &other {
+                    self.host.routes().note_failure(slot, failure);
+                }
                 let is_long = matches!(other, Err(Error::NoEffect(why)) if why == scatterback_protocol::ALONE);
                 reads.to_repeat.push((read, is_long))
             }
@@ -745,7 +749,7 @@ impl<H: Host> Pipeline<H> {
         let Some(node) = batch.course.next_node(routes)? else {
             return Ok(self.pause_until(slot, batch.course.retries.deadline));
         };
-        let caller = batch.course.origin.caller;
+        let caller = routes.caller_for(slot, batch.course.origin.caller);
         let link = self.host.link(node, caller, batch.course.lane(batch.kind));
         let cleared = match batch.writes() {
             true => self.clear_claims(&mut batch.course, &batch.claims, node, &link)?,
