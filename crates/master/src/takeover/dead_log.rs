@@ -420,6 +420,7 @@ impl DeadLog {
             match block {
                 Some(_) if segment.is_lost() => return Search::Lost,
                 Some(block) => return Search::Block(block),
+                None if budget.probes == 0 => return Search::Paused,
                 None => {
                     *place =
                         Place::end_of(self.next_suspect(&hashes, place.segment + 1..end, budget))
@@ -446,6 +447,9 @@ impl DeadLog {
             .loose(left.start)
             .take_while(|&it| it < left.end);
         while let Some(first) = loose.clone().next() {
+            if budget.probes == 0 {
+                return first;
+            }
             let author = self.segments[first].author;
             let batch = loose.clone().map(|it| &self.segments[it]);
             let batch = batch.take_while(|it| it.author == author);

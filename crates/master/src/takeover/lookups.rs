@@ -74,6 +74,8 @@ pub enum Search {
     Live,
     /// A directory or a manifest has yet to come.
     Wait,
+    /// The turn's budget is used up.
+    Paused,
     /// Something newer may be in a segment that is lost.
     Lost,
 }
@@ -314,6 +316,10 @@ impl Lookups {
                 _ if now >= lookup.expires => {}
                 Search::Wait => {
                     self.parked.push(lookup);
+                    continue;
+                }
+                Search::Paused => {
+                    self.runnable.push_back(lookup);
                     continue;
                 }
                 Search::Block(_) | Search::Live => {
