@@ -200,6 +200,9 @@ impl Schedule {
     /// come.
     fn repeat_unanswered(&mut self, now: Time, asks: &mut Vec<Ask>) {
         let interval = self.repeat_interval();
+        if now < self.last_answer + interval {
+            return;
+        }
         for (backup, Backup { requests, .. }) in self.backups.iter_mut().enumerate() {
             for request in requests {
                 if now >= request.repeat_at(self.last_answer, interval) {
@@ -329,18 +332,30 @@ impl Schedule {
         likely_max.max(self.timing.failure_timeout)
     }
 
+    /// Thousands of requests may be under way, so it looks at each only once answers have stopped.
     fn deadline(&self, now: Time) -> Time {
         let (interval, lateness) = (self.repeat_interval(), self.lateness());
-        let requests = self.backups.iter().flat_map(|backup| &backup.requests);
-        requests
-            .flat_map(|request| {
-                [
-                    request.first_sent + lateness,
-                    request.repeat_at(self.last_answer, interval),
-                ]
-            })
-            .chain(self.resting.front().map(|&(at, _)| at))
-            .filter(|&at| at > now)
+        let repeats_from = self.last_answer + interval;
+        let due = |Backup { requests, .. }: &Backup| {
+            let late = requests.partition_point(|it| it.first_sent + lateness <= now);
+            let next_late = requests.get(late).map(|it| it.first_sent + lateness);
+            let repeats = requests
+                .iter()
+                .map(|it| it.repeat_at(self.last_answer, interval));
+            let next_repeat = match now < repeats_from {
+                true => Some(repeats_from),
+                false => repeats.filter(|&at| at > now).min(),
+            };
+            next_late.into_iter().chain(next_repeat).min()
+        };
+        let busy = self.backups.iter().filter(|it| !it.requests.is_empty());
+        let rested = self
+            .resting
+            .front()
+            .map(|&(at, _)| at)
+            .filter(|&at| at > now);
+        busy.filter_map(due)
+            .chain(rested)
             .fold(Time::NEVER, Time::min)
     }
 }
