@@ -17,6 +17,7 @@
 
 mod batch;
 mod course;
+mod line;
 mod link_clock;
 mod order;
 mod pipeline;

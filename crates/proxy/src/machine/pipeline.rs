@@ -12,6 +12,7 @@
 //! Every attempt at a write, also by a job, is first [cleared](Pipeline::clear).
 
 use super::batch::{Batch, Next, Single};
+use super::line::{Line, Reads, Turn, Wait, Work};
 use super::order::{Claim, Keys, Listed, Number, Order};
 use super::request::unless_refused;
 use super::rest::Rest;
@@ -61,51 +62,6 @@ enum Standing {
     Impatient,
     /// None of its commands is sent any more.
     Dismissed,
-}
-
-/// One slot of one client.
-struct Line<H: Host> {
-    turn: Turn<H>,
-    waiting: VecDeque<Work>,
-}
-
-/// What has the slot.
-enum Turn<H: Host> {
-    Nothing,
-    Reads(Reads<H>),
-    Batch(Box<Batch>, Wait<H>),
-    Job(Claim),
-}
-
-struct Reads<H: Host> {
-    node: Node,
-    link: Rc<H::Link>,
-    lane: Lane,
-    unanswered: usize,
-    /// The first that failed, and all that were sent after it.
-    /// The flag says that the read is too long for a shared link.
-    to_repeat: Vec<(Single, bool)>,
-}
-
-/// What a batch waits for. Only an event with the same number ends the wait.
-struct Wait<H: Host> {
-    number: u64,
-    /// Where an attempt is under way, or the question for the clock that comes before it.
-    target: Option<(Node, Rc<H::Link>)>,
-    /// The attempt itself has been sent there.
-    is_sent: bool,
-    _alarm: Option<H::Alarm>,
-}
-
-enum Work {
-    Read(Single),
-    /// A read that has failed, and is tried alone until it succeeds.
-    Reread(Single),
-    Write(Single, Claim),
-    /// A write whose batch has failed.
-    Rewrite(Single, Claim),
-    /// Each slot that it waits for holds a reference to it, and the last to come free starts it.
-    Job(Rc<Box<dyn FnOnce()>>, Claim),
 }
 
 /// Whether an attempt at a write may be made now. If not, it is to be cleared again later.

@@ -1,0 +1,52 @@
+//! What one client has under way for one slot, and what waits behind that.
+
+use super::batch::{Batch, Single};
+use super::order::Claim;
+use super::{Host, Lane, Node};
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+/// One slot of one client.
+pub(super) struct Line<H: Host> {
+    pub turn: Turn<H>,
+    pub waiting: VecDeque<Work>,
+}
+
+/// What has the slot.
+pub(super) enum Turn<H: Host> {
+    Nothing,
+    Reads(Reads<H>),
+    Batch(Box<Batch>, Wait<H>),
+    Job(Claim),
+}
+
+pub(super) struct Reads<H: Host> {
+    pub node: Node,
+    pub link: Rc<H::Link>,
+    pub lane: Lane,
+    pub unanswered: usize,
+    /// The first that failed, and all that were sent after it.
+    /// The flag says that the read is too long for a shared link.
+    pub to_repeat: Vec<(Single, bool)>,
+}
+
+/// What a batch waits for. Only an event with the same number ends the wait.
+pub(super) struct Wait<H: Host> {
+    pub number: u64,
+    /// Where an attempt is under way, or the question for the clock that comes before it.
+    pub target: Option<(Node, Rc<H::Link>)>,
+    /// The attempt itself has been sent there.
+    pub is_sent: bool,
+    pub _alarm: Option<H::Alarm>,
+}
+
+pub(super) enum Work {
+    Read(Single),
+    /// A read that has failed, and is tried alone until it succeeds.
+    Reread(Single),
+    Write(Single, Claim),
+    /// A write whose batch has failed.
+    Rewrite(Single, Claim),
+    /// Each slot that it waits for holds a reference to it, and the last to come free starts it.
+    Job(Rc<Box<dyn FnOnce()>>, Claim),
+}
