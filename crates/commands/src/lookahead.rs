@@ -4,99 +4,186 @@
 //! requests behind it then met their own keys one by one, a pipeline would take a round trip to a
 //! backup for each. So each gets a *dry run*, which has no effect and only shows what it will wait
 //! for.
+//!
+//! A request on a large collection learns of one page after another. So the node keeps a copy of it,
+//! a *forerunner*, which gets another dry run each time that its page has come. A proxy has the same
+//! done for the requests that it must keep back, with `CLIENT FORESEE`.
 
 use crate::arguments::{Args, Keyword};
+use crate::families::auth;
 use crate::families::once::PREFIX_ARGS;
-use crate::host::Access;
+use crate::host::{Access, Host};
 use crate::outcome::{Outcome, Stop};
 use crate::receipts;
-use crate::request::Request;
+use crate::reply::Reply;
+use crate::request::{Request, Standing, Tally};
+use crate::session::Session;
+use crate::sweeper::Context;
 use crate::table::Command;
-use scatterback_protocol::takeover::Fetch;
-use std::collections::BTreeSet;
-use std::ops::Range;
+use crate::users::Role;
+use scatterback_protocol::takeover::{Fetch, FetchId};
+use scatterback_protocol::{Slot, Time, checksum};
+use std::collections::{BTreeSet, VecDeque};
 
-/// About a millisecond of dry runs. They go on when the held request is next tried.
+/// About a millisecond of dry runs. They go on in a later turn.
 pub const DRY_RUN_WORK: usize = 1 << 20;
+/// Only the oldest forerunners go on, so that a backlog is answered from its front and not all at its end.
+const ACTIVE_MAX: usize = 512;
+const BYTES_MAX: usize = 4 << 20;
+/// What a forerunner takes for each argument, besides its bytes.
+const ARGUMENT_BYTES: usize = 64;
+/// Its client may have gone, so it is given up after so many dry runs.
+const RUNS_MAX: u32 = 32;
 
-/// Which of a connection's requests need a dry run. They go by their offsets in its stream.
-///
-/// A request on a large collection learns of one page after another, and so needs several passes.
-/// Each pass leaves out the requests that had all their keys in an earlier one.
 #[derive(Default)]
-pub struct DryRuns {
-    /// How far the present pass has come, and how far any has.
-    passed: usize,
-    seen: usize,
-    /// The requests that lacked a key in their last dry run.
-    lacking: BTreeSet<usize>,
+pub struct Forerunners {
+    /// Oldest first.
+    queue: VecDeque<Forerunner>,
+    /// Of their arguments, since a request that is sent again needs no second forerunner.
+    checksums: BTreeSet<u32>,
+    bytes: usize,
 }
 
-/// What a dry run has found.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Finding {
-    LacksKeys,
-    HasKeys,
-}
-
-impl DryRuns {
-    /// Begins another pass with the front request.
-    pub fn begin_again(&mut self, front: usize) {
-        self.lacking = self.lacking.split_off(&front);
-        self.lacking.insert(front);
-        self.passed = front;
-    }
-
-    pub fn next(&self, front: usize) -> usize {
-        let from = self.passed.max(front);
-        let lacking = self.lacking.range(from..).next();
-        lacking.map_or(from.max(self.seen), |&offset| offset)
-    }
-
-    pub fn note(&mut self, request: Range<usize>, finding: Finding) {
-        (self.passed, self.seen) = (request.end, self.seen.max(request.end));
-        if finding == Finding::LacksKeys {
-            self.lacking.insert(request.start);
-        } else {
-            self.lacking.remove(&request.start);
-        }
-    }
+struct Forerunner {
+    args: Vec<Vec<u8>>,
+    role: Option<Role>,
+    slot: Slot,
+    awaited: Option<FetchId>,
+    expires: Time,
+    runs: u32,
 }
 
 /// Starts fetching the keys for which this request would be held. Its reply is dropped.
-pub fn dry_run<'a>(request: &mut Request<'a>, args: Args<'a>) -> Finding {
-    let work_max = request.tally.work + DRY_RUN_WORK;
-    loop {
-        request.tally.fetch = None;
-        let finding = foresee(request, args, false);
-        let gets_further =
-            finding == Finding::LacksKeys && request.tally.fetch == Some(Fetch::Ended);
-        if !gets_further || request.tally.work >= work_max {
-            return finding;
-        }
+pub fn dry_run<'a>(request: &mut Request<'a>, args: Args<'a>) {
+    let Some(slot) = run_until_stopped(request, args) else {
+        return;
+    };
+    let awaited = request.tally.fetch.and_then(Fetch::id);
+    // The commonest request of all hardly ever needs a second key.
+    if awaited.is_some() && args[0].eq_ignore_ascii_case(b"get") {
+        return;
+    }
+    let (all, (checksum, bytes)) = (&mut request.shared.forerunners, measure(args));
+    if all.bytes + bytes <= BYTES_MAX && all.checksums.insert(checksum) {
+        all.bytes += bytes;
+        all.queue.push_back(Forerunner {
+            args: args.iter().map(|it| it.to_vec()).collect(),
+            role: request.session.role,
+            slot,
+            awaited,
+            expires: request.clock.now + request.host.timing().read_kept(),
+            runs: 1,
+        });
     }
 }
 
 /// The same for a request that has just been held, and whose command would only do that work again.
-pub fn dry_run_of_held<'a>(request: &mut Request<'a>, args: Args<'a>) -> Finding {
-    foresee(request, args, true)
+pub fn dry_run_of_held<'a>(request: &mut Request<'a>, args: Args<'a>) {
+    foresee(request, args, true);
 }
 
-fn foresee<'a>(request: &mut Request<'a>, mut args: Args<'a>, has_run: bool) -> Finding {
+/// `CLIENT FORESEE`, which answers whether the command's slot may still lack keys.
+pub fn announce<'a>(request: &mut Request<'a>, args: Args<'a>) -> Outcome {
+    let command = Command::find(args)?;
+    auth::permit(request, command)?;
+    let slot = command.slot(args)?;
+    dry_run(request, args);
+    let is_cold = slot.is_some_and(|it| request.host.access(it) != Access::Open);
+    request.reply.integer(u64::from(is_cold));
+    Ok(())
+}
+
+/// Gives the forerunners that can get further their next dry runs. Returns whether more of them could.
+pub fn advance_forerunners(context: &mut Context) -> bool {
+    let (mut place, mut work) = (0, 0);
+    while place < context.shared.forerunners.queue.len().min(ACTIVE_MAX) {
+        if work >= DRY_RUN_WORK {
+            return true;
+        }
+        let queue = &mut context.shared.forerunners.queue;
+        if queue[place].is_due(context.host, context.clock.now) {
+            let mut forerunner = queue.remove(place).expect("it is there");
+            if !forerunner.run(context, &mut work) {
+                continue;
+            }
+            context.shared.forerunners.queue.insert(place, forerunner);
+        }
+        place += 1;
+    }
+    false
+}
+
+impl Forerunner {
+    fn is_due(&self, host: &dyn Host, now: Time) -> bool {
+        let is_fetching = self.awaited.is_some_and(|it| host.is_fetching(it));
+        now >= self.expires || !is_fetching && host.access(self.slot) != Access::Wait
+    }
+
+    /// Returns whether it goes on.
+    fn run(&mut self, context: &mut Context, work: &mut usize) -> bool {
+        context.arena.reset();
+        let args = Vec::from_iter(self.args.iter().map(Vec::as_slice));
+        let mut request = Request {
+            args: &[],
+            clock: context.clock,
+            host: context.host,
+            shared: context.shared,
+            session: &mut Session {
+                role: self.role,
+                ..Session::default()
+            },
+            reply: &mut Reply::default(),
+            arena: context.arena,
+            is_first_in_line: false,
+            standing: Standing::default(),
+            scope: None,
+            tally: Tally::default(),
+        };
+        let lacks_keys = run_until_stopped(&mut request, &args).is_some();
+        (self.awaited, self.runs) = (request.tally.fetch.and_then(Fetch::id), self.runs + 1);
+        *work += request.tally.work;
+        if context.shared.timer.end_request() {
+            *work += DRY_RUN_WORK;
+        }
+        let goes_on = lacks_keys && self.runs < RUNS_MAX && context.clock.now < self.expires;
+        if !goes_on {
+            let (all, (checksum, bytes)) = (&mut context.shared.forerunners, measure(&args));
+            all.checksums.remove(&checksum);
+            all.bytes -= bytes;
+        }
+        goes_on
+    }
+}
+
+fn measure(args: Args) -> (u32, usize) {
+    let add = |(sum, bytes), arg: &&[u8]| (checksum::extend(sum, arg), bytes + arg.len());
+    args.iter().fold((0, args.len() * ARGUMENT_BYTES), add)
+}
+
+/// Repeats the dry run while the keys that it lacks are settled on the spot.
+fn run_until_stopped<'a>(request: &mut Request<'a>, args: Args<'a>) -> Option<Slot> {
+    let work_max = request.tally.work + DRY_RUN_WORK;
+    loop {
+        request.tally.fetch = None;
+        let slot = foresee(request, args, false)?;
+        if request.tally.fetch != Some(Fetch::Ended) || request.tally.work >= work_max {
+            return Some(slot);
+        }
+    }
+}
+
+/// Returns the request's slot, if it lacks keys.
+fn foresee<'a>(request: &mut Request<'a>, mut args: Args<'a>, has_run: bool) -> Option<Slot> {
     let mut client = None;
     if args.len() > PREFIX_ARGS && Keyword::new(args[0]).as_str() == "once" {
         (client, args) = (Some(args[1]), &args[PREFIX_ARGS..]);
     }
-    let Some(command) = args.first().and_then(|_| Command::find(args).ok()) else {
-        return Finding::HasKeys;
-    };
-    let Ok(Some(slot)) = command.slot(args) else {
-        return Finding::HasKeys;
-    };
+    let command = args.first().and_then(|_| Command::find(args).ok())?;
+    let slot = command.slot(args).ok()??;
     match request.host.access(slot) {
         Access::Restoring { .. } => {}
-        Access::Wait => return Finding::LacksKeys,
-        _ => return Finding::HasKeys,
+        Access::Wait => return Some(slot),
+        _ => return None,
     }
     let (reply_bytes, mut lacks_keys) = (request.reply.written().len(), false);
     // The body always fails, so nothing that it has written is appended.
@@ -113,34 +200,5 @@ fn foresee<'a>(request: &mut Request<'a>, mut args: Args<'a>, has_run: bool) -> 
         Err(Stop::Unfinished)
     });
     request.reply.rewind(reply_bytes);
-    match lacks_keys {
-        true => Finding::LacksKeys,
-        false => Finding::HasKeys,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::Finding::*;
-    use super::*;
-
-    #[test]
-    fn a_pass_leaves_out_the_requests_that_had_all_their_keys() {
-        let mut dry_runs = DryRuns::default();
-        for (start, finding) in [
-            (0, LacksKeys),
-            (10, HasKeys),
-            (20, LacksKeys),
-            (30, HasKeys),
-        ] {
-            assert_eq!(dry_runs.next(0), start);
-            dry_runs.note(start..start + 10, finding);
-        }
-        dry_runs.begin_again(10);
-        for start in [10, 20, 40] {
-            assert_eq!(dry_runs.next(10), start);
-            dry_runs.note(start..start + 10, HasKeys);
-        }
-        assert_eq!(dry_runs.next(70), 70);
-    }
+    lacks_keys.then_some(slot)
 }

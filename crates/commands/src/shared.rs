@@ -55,6 +55,7 @@ pub struct Shared {
     pub slowlog: Slowlog,
     pub watches: Watches,
     pub waiters: Waiters,
+    pub forerunners: crate::lookahead::Forerunners,
     pub departed: Departed,
     pub trades: crate::trades::Trades,
     pub walks: Walks,

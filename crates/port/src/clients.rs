@@ -166,6 +166,9 @@ impl Clients {
             arena: &mut self.arena,
         };
         self.sweeper.sweep(&mut context);
+        if scatterback_commands::lookahead::advance_forerunners(&mut context) {
+            wake = clock.now;
+        }
         wake = wake.min(self.take_turns(clock, host));
         wake = wake.min(self.wake_behind_departed(clock.now));
         wake = wake.min(self.map_waiters.wake_at());

@@ -589,10 +589,6 @@ impl Connection {
         if !matches!(context.host.access(slot), Access::Restoring { .. }) {
             return 0;
         }
-        // The last dry run did not get as far as that key, and so will not have for the others.
-        if held.began_fetch && held.fetch != Some(Fetch::Ended) {
-            self.input.restart_dry_runs();
-        }
         let mut request = Request {
             args: &[],
             clock: context.clock,
@@ -615,11 +611,11 @@ impl Connection {
         {
             request.tally.work += REQUEST_WORK + length;
             // To run a costly request again would double the turn, and would show nothing new.
-            let finding = match is_front && held.work >= DRY_RUN_WORK {
+            match is_front && held.work >= DRY_RUN_WORK {
                 true => lookahead::dry_run_of_held(&mut request, args),
                 false => lookahead::dry_run(&mut request, args),
-            };
-            self.input.note_dry_run(length, finding);
+            }
+            self.input.note_dry_run(length);
             // It must not use up the share of those behind it.
             if std::mem::take(&mut is_front) {
                 work_max += request.tally.work;

@@ -5,7 +5,6 @@ use bumpalo::collections::Vec as ArenaVec;
 use scatterback_commands::arguments::Args;
 use scatterback_commands::arguments::Keyword;
 use scatterback_commands::families::once::PREFIX_ARGS;
-use scatterback_commands::lookahead::{DryRuns, Finding};
 use scatterback_commands::score;
 use scatterback_keyspace::read_ahead::Wanted;
 use scatterback_protocol::Time;
@@ -44,7 +43,8 @@ pub struct Input {
 /// What is kept only from when a request is held.
 #[derive(Default)]
 struct Held {
-    dry_runs: DryRuns,
+    /// The requests before this offset have had their dry runs.
+    dry_run_end: usize,
     /// The stream had reached each offset by roughly that time.
     arrivals: VecDeque<(usize, Time)>,
 }
@@ -133,22 +133,14 @@ impl Input {
         })
     }
 
-    /// Makes `next_for_dry_run` begin with the front request again.
-    pub fn restart_dry_runs(&mut self) {
-        let offset = self.offset;
-        self.dry_runs().begin_again(offset);
-    }
-
     /// Whether `next_for_dry_run` would give out the front request.
     pub fn front_needs_dry_run(&self) -> bool {
-        (self.held.as_ref()).is_none_or(|it| it.dry_runs.next(self.offset) == self.offset)
+        self.dry_run_end() == self.offset
     }
 
-    /// This is what came of the request that `next_for_dry_run` gave out.
-    pub fn note_dry_run(&mut self, length: usize, finding: Finding) {
-        let (offset, dry_runs) = (self.offset, self.dry_runs());
-        let start = dry_runs.next(offset);
-        dry_runs.note(start..start + length, finding);
+    /// The request that `next_for_dry_run` gave out has had its dry run.
+    pub fn note_dry_run(&mut self, length: usize) {
+        self.held.get_or_insert_default().dry_run_end = self.dry_run_end() + length;
     }
 
     /// The next whole request that needs a dry run, and its length. The front request
@@ -163,8 +155,7 @@ impl Input {
             let args = arguments.map(|range| &*arena.alloc_slice_copy(&request[range.clone()]));
             arena.alloc_slice_fill_iter(args)
         };
-        let offset = self.offset;
-        let ahead = self.dry_runs().next(offset) - offset;
+        let ahead = self.dry_run_end() - self.offset;
         let window = self.start + ahead..self.window_end();
         let rest = self.bytes.get_mut(window)?;
         let (args, length) = if ahead == 0 {
@@ -307,8 +298,8 @@ impl Input {
         self.len() == 0
     }
 
-    fn dry_runs(&mut self) -> &mut DryRuns {
-        &mut self.held.get_or_insert_default().dry_runs
+    fn dry_run_end(&self) -> usize {
+        (self.held.as_ref()).map_or(self.offset, |it| it.dry_run_end.max(self.offset))
     }
 
     fn len(&self) -> usize {

@@ -3,18 +3,18 @@
 use crate::clients::Clients;
 use crate::hang_ups::HangUps;
 use crate::link::{Dial, Link};
-use crate::machine::{Order, Routes};
+use crate::machine::{ColdSlots, Coldness, Order, Routes};
 use crate::map::{Map, Node};
 use crate::outlet::SendThreads;
 use crate::stats::Counters;
 use crate::{Access, Config};
 use foldhash::HashMap;
+use scatterback_client::Login;
 use scatterback_client::routing::{
     Departures, Follower, Home, OVERDUE, SILENCE_MAX, Senders, Stream, Ticket, survey_seeds,
 };
-use scatterback_client::{Error, Login};
 use scatterback_protocol::Time;
-use scatterback_resp::slot::Slot;
+use scatterback_resp::slot::{Slot, SlotRange};
 use scatterback_runtime::Live;
 use std::cell::{Cell, RefCell};
 use std::hash::{BuildHasher, RandomState};
@@ -28,9 +28,6 @@ use tokio::time::{Instant, sleep, timeout_at};
 /// For each node and caller. More clients than this may watch or block at once, but then some open
 /// a connection each.
 const SPARES_MAX: usize = 32;
-
-/// For so long after a node has found a slot not ready, that slot's requests go apart from others.
-const COLD_FOR: Duration = Duration::from_secs(10);
 
 pub struct Cluster {
     /// How long a request is tried.
@@ -60,7 +57,7 @@ pub struct Cluster {
     /// When a node last left our map, and the last such time whose map every node is known to have.
     pub last_loss_at: Cell<Option<Instant>>,
     pub loss_told_to_all: tokio::sync::Mutex<Option<Instant>>,
-    cold_until: RefCell<HashMap<Slot, Instant>>,
+    cold: ColdSlots,
     shared: RefCell<HashMap<(Node, Caller, Lane), Rc<Link>>>,
     /// The links of [`Lane::Alone`]. One is in use for as long as anybody else has it.
     alone: RefCell<HashMap<(Node, Caller), Pool>>,
@@ -153,22 +150,8 @@ impl Routes for Cluster {
         self.senders.ticket(slot)
     }
 
-    fn note_failure(&self, slot: Slot, failure: &Error) {
-        if matches!(failure, Error::NoEffect(why) if why.starts_with("TRYAGAIN slot ")) {
-            (self.cold_until.borrow_mut()).insert(slot, Instant::now() + COLD_FOR);
-        }
-    }
-
-    #[inline]
-    fn caller_for(&self, slot: Slot, caller: Caller) -> Caller {
-        let mut all = self.cold_until.borrow_mut();
-        let Some(is_cold) = all.get(&slot).map(|&until| Instant::now() < until) else {
-            return caller;
-        };
-        if !is_cold {
-            all.remove(&slot);
-        }
-        Caller { is_cold, ..caller }
+    fn cold(&self) -> &ColdSlots {
+        &self.cold
     }
 }
 
@@ -235,7 +218,7 @@ impl Cluster {
             last_loss: Rc::default(),
             last_loss_at: Cell::new(None),
             loss_told_to_all: Default::default(),
-            cold_until: RefCell::default(),
+            cold: ColdSlots::default(),
             shared: RefCell::default(),
             alone: RefCell::default(),
             spares: RefCell::default(),
@@ -278,6 +261,14 @@ impl Cluster {
             self.last_loss_at.set(Some(Instant::now()));
         }
         self.departures.borrow_mut().note_living(map.processes());
+        let has_moved = |&slot: &Slot| old.owner(slot) != map.owner(slot);
+        for slot in SlotRange::ALL
+            .iter()
+            .filter(|_| !old.nodes().is_empty())
+            .filter(has_moved)
+        {
+            self.cold.set(slot, Coldness::Suspected, self.time());
+        }
         // The versions go back if the store has lost its latest state.
         self.last_loss.update(|it| it.min(map.version));
         tracing::info!(version = map.version, nodes = map.nodes().len(), "new map");
@@ -337,7 +328,11 @@ impl Cluster {
         let caller = Caller {
             is_deep,
             may_publish,
-            is_cold: caller.is_cold && matches!(lane, Lane::Reads | Lane::BulkReads | Lane::Writes),
+            is_cold: caller.is_cold
+                && matches!(
+                    lane,
+                    Lane::Reads | Lane::BulkReads | Lane::Writes | Lane::Other
+                ),
             ..caller
         };
         let open = || match lane {

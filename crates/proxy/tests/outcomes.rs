@@ -59,6 +59,30 @@ fn a_slot_that_was_not_ready_shares_no_link_with_other_slots() {
 }
 
 #[test]
+fn requests_that_queue_for_a_slot_that_is_not_ready_are_announced_once() {
+    let is_announced = Mutex::new(false);
+    let rig = Rig::new(move |command, _| {
+        let mut is_announced = is_announced.lock().unwrap();
+        *is_announced |= command == "CLIENT FORESEE GET {a}3";
+        match command {
+            "GET {a}1" if !*is_announced => "-TRYAGAIN slot 15495 is not ready yet".into(),
+            _ => ":1".into(),
+        }
+    });
+    assert_eq!(
+        rig.connect().ask("GET {a}1;INCR {a}2;GET {a}3", 3),
+        ":1 :1 :1"
+    );
+    assert_eq!(rig.connect().ask("GET b;INCR b;GET b", 3), ":1 :1 :1");
+    let seen = rig.seen().into_iter().map(|it| it.command);
+    let announced = Vec::from_iter(seen.filter(|it| it.starts_with("CLIENT FORESEE")));
+    assert_eq!(
+        announced,
+        ["CLIENT FORESEE INCR {a}2", "CLIENT FORESEE GET {a}3"]
+    );
+}
+
+#[test]
 fn a_refusal_is_passed_on_only_while_nothing_can_have_been_applied() {
     for refusal in ["-OOM full", "-UNAVAILABLE a segment is missing"] {
         let answer = |script: &[&'static str]| Rig::in_turn(script).connect().ask("INCR a", 1);

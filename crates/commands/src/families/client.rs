@@ -97,6 +97,7 @@ pub fn client(request: &mut Request) -> Outcome {
             reply.ok();
             crate::failovers::subscribe(request, is_on);
         }
+        ("foresee", args @ [_, ..]) => crate::lookahead::announce(request, args)?,
         ("shared", [switch]) => {
             session.is_shared = is_on(switch)?;
             reply.ok();

@@ -19,7 +19,7 @@ use scatterback_protocol::{
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-const QUESTIONS_MAX: usize = 256;
+const QUESTIONS_MAX: usize = 512;
 /// For the keys that are being looked up, and again for those that were found to be unavailable.
 const KEY_BYTES_MAX: usize = 4 << 20;
 /// What a look-up takes besides its key.

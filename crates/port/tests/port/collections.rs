@@ -4,6 +4,7 @@
 use crate::rig::{Rig, encode};
 use fastrand::Rng;
 use scatterback_commands::{Access, Writes};
+use scatterback_format::entry::Encoded;
 use scatterback_log::{Config, Kind, Log, SlotState, hidden_tag};
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
 use std::collections::{BTreeMap, BTreeSet};
@@ -667,4 +668,72 @@ fn the_tombstones_of_freed_pages_do_not_fill_a_node_during_a_long_replay() {
         }
         assert_eq!(reply, "+OK :1 :3000");
     }
+}
+
+/// A board of 20,000 members whose source has died, and a way to answer the fetches so far.
+fn recovering_board() -> (Rig, impl Fn(&mut Rig) -> usize) {
+    let mut rig = Rig::new();
+    for first in (0..20_000).step_by(500) {
+        let pairs = String::from_iter((first..first + 500).map(|it| format!(" {it} m{it}")));
+        assert_eq!(rig.ask(&format!("ZADD board{pairs}")), ":500");
+    }
+    let source = begin_replay(&mut rig, false);
+    let entries = scatterback_log::entries(&source).map(|it| it.unwrap().bytes.to_vec());
+    let keyed = |entry: Vec<u8>| (Encoded::parse(&entry).unwrap().key().to_vec(), entry);
+    let mut newest = std::collections::BTreeMap::new();
+    newest.extend(entries.map(keyed));
+    let round_trip = move |rig: &mut Rig| {
+        let fetches = std::mem::take(&mut rig.host.fetches);
+        for key in &fetches {
+            let entry = newest.get(key).map(|it| Encoded::parse(it).unwrap());
+            rig.host.log.settle(Slot::of(b"board"), key, entry);
+        }
+        if let Access::Restoring { progress, .. } = &mut rig.host.access {
+            *progress += 1;
+        }
+        rig.serve();
+        fetches.len()
+    };
+    (rig, round_trip)
+}
+
+#[test]
+fn a_foreseen_request_has_no_effect_and_finds_all_its_pages_when_it_is_sent() {
+    let (mut rig, round_trip) = recovering_board();
+    assert_eq!(rig.ask("CLIENT FORESEE ZREM board m777"), ":1");
+    assert_eq!(rig.ask("CLIENT FORESEE ZRANK board m777"), ":1");
+    while round_trip(&mut rig) > 0 {}
+    assert_eq!(rig.ask("ZRANK board m777"), ":777");
+    assert!(rig.ask("CLIENT FORESEE ZRANK").starts_with("-ERR"));
+    assert_eq!(rig.ask("CLIENT FORESEE FLUSHALL"), ":0");
+    rig.host.access = Access::Open;
+    assert_eq!(rig.ask("CLIENT FORESEE DEL board; EXISTS board"), ":0 :1");
+}
+
+#[test]
+fn a_pipeline_on_a_large_collection_takes_as_few_round_trips_as_one_request() {
+    let [alone, together] = [1, 200].map(|count| {
+        let (mut rig, round_trip) = recovering_board();
+        let ranks = (0..count).map(|it| 10_000 + it * 47);
+        let request = |rank| format!("*3\r\n$5\r\nZRANK\r\n$5\r\nboard\r\n$6\r\nm{rank}\r\n");
+        rig.send_bytes(0, String::from_iter(ranks.clone().map(request)).as_bytes());
+        rig.save();
+        let trips = (0..).take_while(|_| round_trip(&mut rig) > 0).count();
+        let replies = Vec::from_iter(ranks.map(|rank| format!(":{rank}")));
+        assert_eq!(rig.read(0), replies.join(" "));
+        trips
+    });
+    assert!(together <= alone + 1, "{together} against {alone}");
+}
+
+#[test]
+fn a_chain_of_pages_is_followed_through_a_lapse_of_the_lease() {
+    let (mut rig, round_trip) = recovering_board();
+    assert_eq!(rig.ask("CLIENT FORESEE ZRANK board m777"), ":1");
+    let restoring = std::mem::replace(&mut rig.host.access, Access::Wait);
+    rig.wait_ms(150);
+    rig.serve();
+    rig.host.access = restoring;
+    while round_trip(&mut rig) > 0 {}
+    assert_eq!(rig.ask("ZRANK board m777"), ":777");
 }

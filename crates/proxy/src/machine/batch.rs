@@ -18,6 +18,8 @@ const BYTES_MAX: usize = 32 << 10;
 
 /// One command that can be part of a transaction.
 pub(super) struct Single {
+    /// A node has been told to fetch its keys. That is done once, in case the request kills masters.
+    pub is_announced: bool,
     pub ask: Ask,
     pub origin: Origin,
     pub command: Command,
@@ -123,6 +125,7 @@ impl Batch {
     pub fn into_writes(self) -> impl DoubleEndedIterator<Item = (Single, Claim)> {
         let origin = self.course.origin;
         let single = move |(ask, command)| Single {
+            is_announced: false,
             ask,
             origin: Origin {
                 client: Some(ask),

@@ -128,7 +128,9 @@ impl Course {
     ) -> Result<Instant, Error> {
         self.is_late |=
             matches!(&failure, Error::NoEffect(why) if NodeClock::reading_in(why).is_some());
-        routes.note_failure(self.slot, &failure);
+        routes
+            .cold()
+            .note_failure(self.slot, &failure, routes.time());
         self.become_waiter(routes);
         let (now, waiters) = (routes.now(), routes.counters().waiting.get() as usize);
         if self.retries.is_alone {

@@ -16,6 +16,7 @@
 //! | `rest` | those of them that the session has yet to take |
 
 mod batch;
+mod cold;
 mod course;
 mod line;
 mod link_clock;
@@ -27,6 +28,7 @@ mod voucher;
 
 pub use crate::cluster::{Caller, Lane};
 pub use crate::map::Node;
+pub use cold::{ColdSlots, Coldness};
 pub use course::Course;
 pub use link_clock::LinkClock;
 pub use order::{Keys, Order};
@@ -62,13 +64,12 @@ pub trait Routes {
     fn departures(&self) -> &RefCell<Departures<Node>>;
     fn counters(&self) -> &Counters;
     fn ticket(&self, slot: Slot) -> Ticket;
-
-    /// An attempt at a request for this slot has failed.
-    fn note_failure(&self, _: Slot, _: &Error) {}
+    fn cold(&self) -> &ColdSlots;
 
     /// Whose links a request for this slot shares.
-    fn caller_for(&self, _: Slot, caller: Caller) -> Caller {
-        caller
+    fn caller_for(&self, slot: Slot, caller: Caller) -> Caller {
+        let is_cold = self.cold().of(slot, || self.time()) == Coldness::Cold;
+        Caller { is_cold, ..caller }
     }
 
     fn time(&self) -> Time {

@@ -200,6 +200,7 @@ impl<H: Host> Pipeline<H> {
     /// For a command on one slot that can be part of a transaction. A read has no keys to change.
     pub fn submit(self: &Rc<Self>, slot: Slot, keys: Keys, command: Command, origin: Origin) {
         let single = Single {
+            is_announced: false,
             ask: origin.client.expect("a pipeline's commands have a client"),
             origin,
             command,
@@ -559,7 +560,10 @@ impl<H: Host> Pipeline<H> {
                 ) if waiting.is_empty() && reads.to_repeat.is_empty() => {
                     self.send_read(slot, reads, read)
                 }
-                (line, work) => line.waiting.push_back(work),
+                (line, work) => {
+                    line.waiting.push_back(work);
+                    self.foresee_waiting(slot, line)
+                }
             },
         }
         self.tidy();
@@ -586,7 +590,21 @@ impl<H: Host> Pipeline<H> {
             };
             self.begin(slot, line, work);
         }
+        self.foresee_waiting(slot, line);
         true
+    }
+
+    #[inline]
+    fn foresee_waiting(self: &Rc<Self>, slot: Slot, line: &mut Line<H>) {
+        if !line.waiting.is_empty() {
+            let singles = line.waiting.iter_mut().filter_map(|work| match work {
+                Work::Read(it) | Work::Reread(it) | Work::Write(it, _) | Work::Rewrite(it, _) => {
+                    Some(it)
+                }
+                Work::Job(..) => None,
+            });
+            super::cold::announce(self, slot, singles);
+        }
     }
 
     fn begin(self: &Rc<Self>, slot: Slot, line: &mut Line<H>, work: Work) {
@@ -663,7 +681,8 @@ impl<H: Host> Pipeline<H> {
             }
             other => {
                 if let Err(failure) = &other {
-                    self.host.routes().note_failure(slot, failure);
+                    let routes = self.host.routes();
+                    routes.cold().note_failure(slot, failure, routes.time());
                 }
                 let is_long = matches!(other, Err(Error::NoEffect(why)) if why == scatterback_protocol::ALONE);
                 reads.to_repeat.push((read, is_long))

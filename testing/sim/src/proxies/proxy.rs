@@ -16,7 +16,7 @@ use scatterback_protocol::map::Member;
 use scatterback_protocol::{Slot, Time};
 use scatterback_proxy::Counters;
 use scatterback_proxy::machine::{
-    self, Instant, Lane, LinkClock, Node, Order, Outcome, Pipeline, Routes,
+    self, ColdSlots, Instant, Lane, LinkClock, Node, Order, Outcome, Pipeline, Routes,
 };
 use scatterback_resp::frames::Scanner;
 use std::any::Any;
@@ -54,6 +54,7 @@ pub(super) struct Surroundings {
     nodes: RefCell<Vec<Node>>,
     owners: RefCell<BTreeMap<Slot, Option<Node>>>,
     departures: RefCell<Departures<Node>>,
+    cold: ColdSlots,
     counters: Counters,
     senders: Arc<Senders>,
     /// Otherwise no request would be refused for being long.
@@ -106,6 +107,7 @@ impl Proxy {
             nodes: RefCell::default(),
             owners: RefCell::new(slots.iter().map(|&slot| (slot, None)).collect()),
             departures: RefCell::default(),
+            cold: ColdSlots::default(),
             counters: Counters::default(),
             senders: Arc::new(Senders::with([index as u8; 12], || 0)),
             has_long_requests: cx.setup.long_requests,
@@ -346,6 +348,10 @@ impl Routes for Surroundings {
             .iter()
             .copied()
             .find(|it| it.addr == addr)
+    }
+
+    fn cold(&self) -> &ColdSlots {
+        &self.cold
     }
 
     fn departures(&self) -> &RefCell<Departures<Node>> {
