@@ -25,7 +25,8 @@ pub struct Options {
 const CASES_HELP: &str = "Each case is one or more of these words, joined by `+`: crash, dark, \
     restart, tls, connected (all nodes have connections to each other), seeks (of 8 ms), garbage \
     (1.3 times the live data on disk), slow (two disks in a hundred do 10 MB/s), rings=N (of copysets, or \
-    0 for any three nodes), 100GB (for each master, whose keys get 100,000 requests a second)";
+    0 for any three nodes), 100GB (for each master, whose keys get 100,000 requests a second), \
+    20GB (with disks of 1 GB/s, as in the largest measured run)";
 
 /// Returns whether every recovery ended.
 pub fn run(options: &Options) -> bool {
@@ -71,6 +72,11 @@ fn scenario(mut scenario: Scenario, case: &str) -> Option<Scenario> {
             "100GB" => {
                 (scenario.live_bytes, scenario.log_bytes) = (100_000_000_000, 100_000_000_000);
                 (scenario.free_bytes, scenario.keys_per_second) = (30_000_000_000, 100_000);
+            }
+            "20GB" => {
+                (scenario.live_bytes, scenario.log_bytes) = (20_000_000_000, 20_000_000_000);
+                (scenario.disk.rate, scenario.disk.head_share) = (1000.0 * MB, 0.005);
+                scenario.all_are_connected = true;
             }
             "garbage" => scenario.log_bytes = scenario.live_bytes / 10 * 13,
             "slow" => scenario.slow_disks = (scenario.nodes / 50, 10.0 * MB),
