@@ -21,3 +21,4 @@ Only the last was built. State machines still see only addresses, so the simulat
 **A CPU quota turns polling off.** It used to allow that from two cores on, but polling then took half of the quota or more, and a throttled node's pulse stops.
 
 **Seen in namespaces, with the chart's command lines and TLS:** a new cluster was ready 7 s after its names appeared, and the store and the coordinators 2 s after all had new addresses. A member that rejoined while another had no name took 31 s, because etcd 3.4 waits for it.
+The API server of Kubernetes 1.34 accepted the rendered chart and its secrets under strict validation, in one trial without kubelets.

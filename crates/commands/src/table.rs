@@ -297,6 +297,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
             "SORT key [BY pattern] [LIMIT offset count] [GET pattern ...] [ASC | DESC] [ALPHA] [STORE destination]"),
         read(-2, First, sort::sort_ro, "SORT_RO key [BY pattern] [LIMIT offset count] [GET pattern ...] [ASC | DESC] [ALPHA]"),
         write(-4, First, dump::restore, "RESTORE key ms payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ count]"),
+        write(-4, First, dump::restore, "RESTORE-ASKING key ms payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ count]"),
         read(-2, All, keys::exists, "TOUCH key [key ...]").split(Split::Sum),
         read(2, First, keys::type_of, "TYPE key"),
         write(-2, All, keys::del, "UNLINK key [key ...]").split(Split::Sum),

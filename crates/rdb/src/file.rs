@@ -4,7 +4,7 @@
 //! "REDIS" and 4 digits, or "VALKEY" and 3 | keys and opcodes | 0xff | CRC-64 (8 bytes)
 //! ```
 
-use crate::{Blob, Error, Reader, VALKEY_VERSION, Value, Writer, checksum, is_known_version, tag};
+use crate::{Blob, Error, Reader, VALKEY_VERSION, Value, Writer, checksum, tag};
 use crc_fast::{CrcAlgorithm, Digest};
 use std::io::{self, Seek, Write};
 
@@ -15,6 +15,8 @@ const VALKEY_HEADER: &[u8; HEADER_BYTES] = b"VALKEY080";
 const VALUE_BUDGET: usize = 64 << 30;
 
 pub(crate) mod opcode {
+    /// Only in files of Redis.
+    pub const NO_EVICTION: u8 = 0xf1;
     pub const SLOT_INFO: u8 = 0xf4;
     pub const FUNCTION: u8 = 0xf5;
     pub const MODULE_DATA: u8 = 0xf7;
@@ -35,6 +37,8 @@ pub enum Record<'v> {
     Functions(Blob<'v>),
     /// What a module has saved apart from its keys.
     ModuleData,
+    /// An empty collection, which bugs of old servers have left. Redis passes over it too.
+    Empty,
 }
 
 #[derive(Debug, PartialEq)]
@@ -50,8 +54,6 @@ pub struct KeyRecord<'v> {
 pub enum FileError {
     #[error("it is not an RDB file")]
     NotRdb,
-    #[error("its RDB version, {0}, is unknown")]
-    UnknownVersion(u16),
     #[error("it is cut short or damaged: its checksum is wrong")]
     BadChecksum,
     #[error("it cannot be read after byte {offset}: {why}")]
@@ -86,10 +88,13 @@ impl<'v> FileReader<'v> {
             .strip_prefix(b"REDIS")
             .or(header.strip_prefix(b"VALKEY"));
         let version = digits.and_then(|it| str::from_utf8(it).ok()?.parse().ok());
-        let version = version.ok_or(FileError::NotRdb)?;
-        if !is_known_version(version) {
-            return Err(FileError::UnknownVersion(version));
-        }
+        // No version has changed the meaning of a type's number, and a key of a new type is named.
+        let version: u16 = version.ok_or(FileError::NotRdb)?;
+        // `redis-cli --rdb -` cannot take back the random mark that ends a transfer.
+        let file = match file.split_last_chunk::<40>() {
+            Some((file, mark)) if mark.iter().all(u8::is_ascii_hexdigit) => file,
+            _ => file,
+        };
         let (body, sum) = match file.split_last_chunk() {
             Some((body, &sum)) if version >= 5 => (body, u64::from_le_bytes(sum)),
             _ => (file, 0),
@@ -156,6 +161,7 @@ impl<'v> FileReader<'v> {
                     expires_at_ms = Some(i64::from(u32::from_le_bytes(reader.array()?)) * 1000)
                 }
                 opcode::SLOT_INFO => _ = (reader.length()?, reader.length()?, reader.length()?),
+                opcode::NO_EVICTION if !reader.is_of_valkey => {}
                 opcode::SIZE_HINT => _ = (reader.length()?, reader.length()?),
                 opcode::NOTE => _ = (reader.string()?, reader.string()?),
                 opcode::IDLE_TIME => _ = reader.length()?,
@@ -170,6 +176,8 @@ impl<'v> FileReader<'v> {
         let key = reader.string()?;
         let value = match reader.value(tag) {
             Ok(value) => Ok(value),
+            Err(Error::Empty) => return Ok(Some(Record::Empty)),
+            Err(Error::Odd(what)) => Err(what),
             Err(Error::Unsupported(what)) if tag == tag::MODULE => {
                 skip_module(reader).map(|()| Err(what))?
             }
@@ -289,6 +297,22 @@ mod tests {
                 other => panic!("{other:?}"),
             }
         }
+    }
+
+    #[test]
+    fn an_odd_key_spoils_no_other_and_a_new_type_is_named() {
+        let file =
+            |records: &[&[u8]]| [b"VALKEY081", &records.concat()[..], b"\xff", &[0; 8]].concat();
+        let odd = file(&[b"\x02\x01e\0", b"\x03\x01z\x01\x01m\xfd", b"\0\x01k\x01v"]);
+        let [Record::Empty, Record::Key(nan), Record::Key(last)] = &read_all(&odd).unwrap()[..]
+        else {
+            panic!("not three records");
+        };
+        assert!(nan.value.is_err() && last.value == Ok(Value::String(b"v".into())));
+        let error = read_all(&file(&[b"\x17\x04path\0"]))
+            .unwrap_err()
+            .to_string();
+        assert!(error.contains("\"path\": its type, number 23"), "{error}");
     }
 
     #[test]

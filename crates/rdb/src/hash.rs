@@ -19,14 +19,13 @@ pub(crate) fn read<'v>(
     reader: &mut Reader<'v, '_>,
     tag: u8,
 ) -> Result<Vec<ExpiringField<'v>>, Error> {
-    let fields = match (tag, reader.is_of_valkey) {
-        (tag::EXPIRING_HASH, true) => reader.counted(|it| {
+    let fields = match reader.is_of_valkey {
+        true => reader.counted(|it| {
             let (name, value, at_ms) =
                 (it.string()?, it.string()?, u64::from_le_bytes(it.array()?));
             Ok((name, value, Some(at_ms).filter(|&it| it != u64::MAX)))
         })?,
-        (_, true) => return Err(Error::Malformed),
-        (_, false) => read_of_redis(reader, tag)?,
+        false => read_of_redis(reader, tag)?,
     };
     let is_sound = fields.iter().all(|it| it.2 <= Some(i64::MAX as u64));
     is_sound.then_some(fields).ok_or(Error::Malformed)

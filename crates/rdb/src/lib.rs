@@ -49,6 +49,13 @@ pub enum Error {
     Truncated,
     #[error("the data is malformed")]
     Malformed,
+    /// Like the next, it leaves the reader just after the value.
+    #[error("the collection is empty")]
+    Empty,
+    #[error("{0} are not supported")]
+    Odd(&'static str),
+    #[error("its type, number {0}, is not one that Scatterback has")]
+    UnknownType(u8),
     #[error("the value is too large")]
     TooLarge,
     #[error("{0} are not supported")]
@@ -80,6 +87,9 @@ mod tag {
     /// Redis has four: a table and a listpack, and the same two with the earliest deadline before them.
     pub const EXPIRING_HASH: u8 = 22;
     pub const LAST_EXPIRING_HASH: u8 = 25;
+    /// These two are of Redis alone.
+    pub const STREAM_4: u8 = 26;
+    pub const STREAM_5: u8 = 27;
 }
 
 impl Value<'_> {
@@ -113,9 +123,9 @@ pub const DECODING_WORK: usize = 6;
 /// Valkey has jumped to this version, to keep out of Redis's way.
 const VALKEY_VERSION: u16 = 80;
 
-/// Redis 8.8 has come to 14.
-pub fn is_known_version(version: u16) -> bool {
-    matches!(version, 1..=14 | VALKEY_VERSION)
+/// A payload of any other version is refused, as Redis would.
+fn is_known_version(version: u16) -> bool {
+    matches!(version, 1..=17 | VALKEY_VERSION..=81)
 }
 
 /// The checksum that ends a payload or a file.
@@ -149,8 +159,14 @@ fn open_payload(payload: &[u8]) -> Result<(&[u8], u16), Error> {
 pub fn restore<'v>(payload: &'v [u8], budget: &mut usize) -> Result<Value<'v>, Error> {
     let (body, version) = open_payload(payload)?;
     let mut reader = Reader::new(body, budget);
-    reader.is_of_valkey = version == VALKEY_VERSION;
-    let value = reader.byte().and_then(|tag| reader.value(tag))?;
+    reader.is_of_valkey = version >= VALKEY_VERSION;
+    let value = reader
+        .byte()
+        .and_then(|tag| reader.value(tag))
+        .map_err(|error| match error {
+            Error::Empty | Error::Odd(_) | Error::UnknownType(_) => Error::Malformed,
+            other => other,
+        })?;
     reader
         .rest()
         .is_empty()

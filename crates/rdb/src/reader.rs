@@ -105,22 +105,28 @@ impl<'v, 'b> Reader<'v, 'b> {
             tag::STREAM_1 | tag::STREAM_2 | tag::STREAM_3 => {
                 Value::Stream(stream::read(self, tag)?)
             }
+            tag::STREAM_4 | tag::STREAM_5 if !self.is_of_valkey => {
+                Value::Stream(stream::read(self, tag)?)
+            }
             tag::MODULE => return Err(Error::Unsupported("the types of modules")),
-            tag::EXPIRING_HASH..=tag::LAST_EXPIRING_HASH => {
+            tag::EXPIRING_HASH..=tag::LAST_EXPIRING_HASH
+                if tag == tag::EXPIRING_HASH || !self.is_of_valkey =>
+            {
                 Value::ExpiringHash(hash::read(self, tag)?)
             }
-            _ => return Err(Error::Malformed),
+            _ => return Err(Error::UnknownType(tag)),
         };
         let is_sound = match &value {
             Value::String(_) | Value::Stream(_) => true,
             Value::List(elements) | Value::Set(elements) => !elements.is_empty(),
             Value::Hash(fields) => !fields.is_empty(),
             Value::ExpiringHash(fields) => !fields.is_empty(),
-            Value::SortedSet(members) => {
-                !members.is_empty() && !members.iter().any(|it| it.1.is_nan())
+            Value::SortedSet(members) if members.iter().any(|it| it.1.is_nan()) => {
+                return Err(Error::Odd("scores that are not numbers"));
             }
+            Value::SortedSet(members) => !members.is_empty(),
         };
-        is_sound.then_some(value).ok_or(Error::Malformed)
+        is_sound.then_some(value).ok_or(Error::Empty)
     }
 
     /// So many bytes, as an element of a value.

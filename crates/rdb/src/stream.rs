@@ -80,7 +80,15 @@ pub fn read<'v>(reader: &mut Reader<'v, '_>, tag: u8) -> Result<Stream<'v>, Erro
         groups: Vec::new(),
     };
     stream.groups = groups::read(reader, tag, &stream)?;
-    is_sound.then_some(stream).ok_or(Error::Malformed)
+    if tag >= tag::STREAM_4 {
+        // This serves only `XADD ... IDMP`, which we lack: its settings, producers and counters.
+        let skip_entry = |it: &mut Reader| it.string().and_then(|_| id(it));
+        id(reader)?;
+        reader.counted(|it| it.string().and_then(|_| it.counted(skip_entry)))?;
+        id(reader)?;
+    }
+    let odd = Error::Odd("streams whose entries disagree with their length or ids");
+    is_sound.then_some(stream).ok_or(odd)
 }
 
 fn read_node<'v>(reader: &mut Reader<'v, '_>) -> Result<Vec<StreamEntry<'v>>, Error> {

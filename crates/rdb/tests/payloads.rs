@@ -94,7 +94,7 @@ fn a_flipped_bit_or_a_later_version_is_refused() {
     let mut payload = dump(&Value::String(b"abc".into()));
     payload[2] ^= 1;
     assert_eq!(restore(&payload, &mut 100), Err(Error::BadFooter));
-    let later = b"\0\x01a\x0f\0";
+    let later = b"\0\x01a\x4f\0";
     let payload = [&later[..], &checksum(later).to_le_bytes()].concat();
     assert_eq!(restore(&payload, &mut 100), Err(Error::BadFooter));
 }

@@ -54,7 +54,11 @@ pub fn restore(call: &mut Call) -> Outcome {
     call.keys.charge((granted - budget) * DECODING_WORK)?;
     let value = value.map_err(|why| match why {
         rdb::Error::BadFooter => error("ERR DUMP payload version or checksum are wrong"),
-        rdb::Error::Truncated | rdb::Error::Malformed => BAD_DATA,
+        rdb::Error::Truncated
+        | rdb::Error::Malformed
+        | rdb::Error::Empty
+        | rdb::Error::Odd(_)
+        | rdb::Error::UnknownType(_) => BAD_DATA,
         rdb::Error::TooLarge => TOO_MUCH,
         rdb::Error::Unsupported(_) => error_from(format!("ERR Bad data format: {why}")),
     })?;

@@ -64,10 +64,10 @@ fn read_group<'v>(reader: &mut Reader<'v, '_>, tag: u8, of: &Stream) -> Result<G
     })?;
     let mut unowned = BTreeMap::from_iter(listed.iter().map(|it| (it.id, it)));
     let has_repeats = unowned.len() < listed.len();
-    let consumers = reader.counted(|reader| {
+    let mut consumers = reader.counted(|reader| {
         let (name, seen_ms) = (reader.string()?, time(reader)?);
         let active_ms = match tag {
-            tag::STREAM_3 => time(reader)?,
+            tag::STREAM_3.. => time(reader)?,
             _ => seen_ms,
         };
         let own = |it: &mut Reader| {
@@ -83,6 +83,23 @@ fn read_group<'v>(reader: &mut Reader<'v, '_>, tag: u8, of: &Stream) -> Result<G
             pending: reader.counted(own)?,
         })
     })?;
+    if tag == tag::STREAM_5 {
+        // `XNACK` has given these back. A consumer without a name has them until another claims them.
+        let pending = reader.counted(|it| {
+            unowned
+                .remove(&raw_id(it)?)
+                .copied()
+                .ok_or(Error::Malformed)
+        });
+        let mut pending = pending?;
+        pending.sort_by_key(|it| it.id);
+        consumers.extend((!pending.is_empty()).then(|| Consumer {
+            name: Default::default(),
+            seen_ms: 0,
+            active_ms: None,
+            pending,
+        }));
+    }
     if has_repeats || !unowned.is_empty() || !are_distinct(consumers.iter().map(|it| &it.name)) {
         return Err(Error::Malformed);
     }

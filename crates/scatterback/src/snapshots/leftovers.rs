@@ -48,7 +48,7 @@ pub fn check(path: &Path, named: &[PathBuf]) -> anyhow::Result<()> {
 
 /// An append-only log begins with an RDB file, `NAME.NUMBER.base.rdb`, which looks whole.
 pub fn check_for_later_writes(file: &Path) -> anyhow::Result<()> {
-    let real = fs::canonicalize(file).with_context(|| format!("cannot read {file:?}"))?;
+    let real = fs::canonicalize(file).unwrap_or(file.into());
     let is_base = name_of(&real).ends_with(".base.rdb");
     if let Some(folder) = real.parent().filter(|_| is_base) {
         let mut paths = fs::read_dir(folder)?.flatten().map(|it| it.path());

@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use scatterback_client::{Client, Command, Reply, Slot};
 use std::collections::BTreeMap;
 
-/// Those of one node. A node of release 0.2.0 does not say how much data it has room for.
+/// Those of one node.
 pub struct Limits {
     pub value_bytes_max: usize,
     pub string_bytes_max: usize,
@@ -46,10 +46,10 @@ impl Limits {
         let (value_bytes_max, capacity_bytes) = (number("value-bytes-max")?, number("maxmemory")?);
         Some(Limits {
             value_bytes_max: value_bytes_max as usize,
-            string_bytes_max: number("string-bytes-max").unwrap_or(value_bytes_max) as usize,
+            string_bytes_max: number("string-bytes-max")? as usize,
             capacity_bytes,
-            data_bytes_max: number("data-bytes-max").unwrap_or(capacity_bytes),
-            data_bytes_free: number("data-bytes-free").unwrap_or(capacity_bytes),
+            data_bytes_max: number("data-bytes-max")?,
+            data_bytes_free: number("data-bytes-free")?,
         })
     }
 }

@@ -102,7 +102,7 @@ impl Source {
                 path.display()
             );
             for source in sources {
-                if seen.insert(fs::canonicalize(&source.path)?) {
+                if seen.insert(fs::canonicalize(&source.path).unwrap_or(source.path.clone())) {
                     all.push(source);
                 }
             }

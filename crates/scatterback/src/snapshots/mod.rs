@@ -43,12 +43,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 #[derive(Args)]
 struct ClusterFlags {
     /// The client addresses of some of the cluster's nodes
-    #[arg(
-        long,
-        required = true,
-        value_delimiter = ',',
-        value_name = "HOST:PORT,..."
-    )]
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
     cluster: Vec<Host>,
     #[command(flatten)]
     access: ClientAccess,
@@ -58,6 +53,7 @@ impl ClusterFlags {
     /// The client works only while its runtime is being run.
     fn connect(&self) -> anyhow::Result<(Runtime, Client)> {
         const FIRST_CONTACT: Duration = Duration::from_secs(10);
+        anyhow::ensure!(!self.cluster.is_empty(), "give --cluster HOST:PORT");
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let options = Options {
             timeout: PATIENCE,

@@ -20,15 +20,18 @@ use scatterback_rdb::file::{FileReader, KeyRecord, Record};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::File;
-use std::path::PathBuf;
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
 
 const MISFITS_SHOWN_MAX: u64 = 50;
+/// That of a cluster with the default size of segments.
+const USUAL_VALUE_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Args)]
 pub struct Flags {
     #[command(flatten)]
     cluster: ClusterFlags,
-    /// The folder of a whole snapshot, RDB files, or folders of RDB files
+    /// The folder of a whole snapshot, RDB files, folders of RDB files, or - for the standard input
     #[arg(required = true, value_name = "FOLDER_OR_RDB_FILE")]
     paths: Vec<PathBuf>,
     /// Load only the keys that match, as in SCAN
@@ -40,7 +43,7 @@ pub struct Flags {
     /// Load the rest even if the cluster cannot hold some keys
     #[arg(long)]
     skip_unsupported: bool,
-    /// Only check the files
+    /// Only check the files. Without --cluster, that assumes the default limits
     #[arg(long)]
     dry_run: bool,
 }
@@ -80,12 +83,21 @@ struct Counts {
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
     const UNCHANGED: &str = "nothing was restored";
     let files = open_all(&flags.paths).context(UNCHANGED)?;
-    let (runtime, client) = flags.cluster.connect()?;
-    let limits = runtime.block_on(Limits::of_each_node(&client))?;
+    let needs_cluster = !flags.dry_run || !flags.cluster.cluster.is_empty();
+    let cluster = needs_cluster.then(|| flags.cluster.connect()).transpose()?;
+    let limits = match &cluster {
+        Some((runtime, client)) => runtime.block_on(Limits::of_each_node(client))?,
+        None => Vec::new(),
+    };
     let selector = Selector {
         pattern: flags.pattern.as_ref().map(|it| it.as_encoded_bytes()),
-        value_bytes_max: limits[0].value_bytes_max,
-        string_bytes_max: limits[0].string_bytes_max,
+        value_bytes_max: limits
+            .first()
+            .map_or(USUAL_VALUE_BYTES_MAX, |it| it.value_bytes_max),
+        string_bytes_max: limits.first().map_or(
+            scatterback_keyspace::string::bytes_max(USUAL_VALUE_BYTES_MAX, true),
+            |it| it.string_bytes_max,
+        ),
     };
     let bytes = files.iter().map(|(_, file)| file.len() as u64).sum();
     let template = "{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left";
@@ -107,13 +119,14 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     );
     if flags.dry_run {
         // A node that does not answer may have the room that is lacking.
-        if limits.len() == client.nodes().len() {
+        if cluster.is_some_and(|(_, client)| limits.len() == client.nodes().len()) {
             check_room(&limits, &counts.slot_bytes)?;
         }
         println!("The files are sound, and have {wanted} keys to load.");
         return Ok(());
     }
 
+    let (runtime, client) = cluster.expect("only a dry run needs none");
     let progress = progress_bar(bytes, template)?.with_message("loading");
     let now_ms = runtime.block_on(cluster_time_ms(&client))?;
     client.set_time(now_ms);
@@ -156,11 +169,24 @@ fn open_all(paths: &[PathBuf]) -> anyhow::Result<Vec<(Source, Mmap)>> {
         // SAFETY: the file must not change while it is mapped. Redis and `snapshot` both write
         // a new file and rename it, so only an operator's mistake could do that.
         #[expect(unsafe_code, reason = "a file can be far larger than the memory")]
-        let mapped = File::open(&source.path).and_then(|file| unsafe { Mmap::map(&file) });
+        let mapped = open(&source.path).and_then(|file| unsafe { Mmap::map(&file) });
         let mapped = mapped.with_context(|| format!("cannot read {}", source.path.display()))?;
         files.push((source, mapped));
     }
     Ok(files)
+}
+
+/// A pipe cannot be read twice, so it is first copied to a temporary file.
+fn open(path: &Path) -> std::io::Result<File> {
+    let mut file = match path == "-" {
+        true => std::io::stdin().as_fd().try_clone_to_owned()?.into(),
+        false => File::open(path)?,
+    };
+    if file.metadata()?.is_file() {
+        return Ok(file);
+    }
+    let mut copy = tempfile::tempfile()?;
+    std::io::copy(&mut file, &mut copy).map(|_| copy)
 }
 
 /// Keys that have expired by this are left out. Only a script's `TIME` is refused by a node in doubt.
@@ -276,6 +302,7 @@ impl Selector<'_> {
     fn choose<'v>(&self, record: Record<'v>) -> Choice<'v> {
         let record = match record {
             Record::Key(record) => record,
+            Record::Empty => return Choice::Unwanted,
             Record::Functions(_) | Record::ModuleData if self.pattern.is_some() => {
                 return Choice::Unwanted;
             }

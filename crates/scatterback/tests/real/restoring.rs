@@ -23,6 +23,36 @@ struct Target {
     _ports: Ports,
 }
 
+/// Redis 8.8 made it, for `redis-cli --rdb -`. Of its stream's two entries, one has been given back.
+const BACKUP: &[u8] = include_bytes!("../../../rdb/tests/redis-8.8.rdb");
+
+#[test]
+fn a_piped_backup_of_redis_8_8_is_checked_without_a_cluster_and_loaded() {
+    let piped = |command: &mut Command| {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        writer.write_all(BACKUP).unwrap();
+        drop(writer);
+        run(command.stdin(reader))
+    };
+    let (code, said) = piped(Command::new(PROGRAM).args(["restore", "--dry-run", "-"]));
+    assert!(code == 0 && said.contains("have 3 keys"), "{said}");
+    let target = Target::with([]);
+    let (code, said) = piped(&mut tool(
+        "restore",
+        &target.cluster.client_addrs(),
+        &["/dev/stdin"],
+    ));
+    assert!(code == 0 && said.contains("Restored 3 keys"), "{said}");
+    assert_eq!(target.ask::<u32>(cmd("HGET").arg(&["bag", "potion"])), 3);
+    type Pending = Vec<(String, String, u64, u64)>;
+    let pending: Pending = target.ask(cmd("XPENDING").arg(&["jobs", "g", "-", "+", "9"]));
+    assert!(pending.iter().map(|it| &it.1).eq(["w", ""]), "{pending:?}");
+    // A node of a Redis Cluster sends this for `MIGRATE`.
+    let payload: Vec<u8> = target.ask(cmd("DUMP").arg("coins"));
+    target.ask::<()>(cmd("RESTORE-ASKING").arg("copy").arg(0).arg(payload));
+    assert_eq!(target.ask::<u32>(cmd("GET").arg("copy")), 100);
+}
+
 #[test]
 fn two_collections_whose_names_have_the_same_checksum_keep_their_own_values() {
     let alice = format!("{{guild}}{}", "b".repeat(70));

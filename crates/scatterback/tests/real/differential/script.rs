@@ -47,6 +47,7 @@ pub const ON_KEYS: &[&str] = &[
     "BITFIELD key [OVERFLOW+WRAP|OVERFLOW+SAT] SET|INCRBY bits place wide [GET+bits+place] [[OVERFLOW+x]]",
     // Valkey hides from `WATCH` a key that only a failed change has made, so one here succeeds.
     "BITFIELD key INCRBY u8 0 1 OVERFLOW FAIL SET|INCRBY bits place wide",
+    "RESTORE-ASKING key 0 value",
     "RESTORE key ms|0 value [REPLACE] [ABSTTL] [IDLETIME+int|FREQ+int] [[FREQ+1]]",
     "BITFIELD_RO key [GET+bits+place] [[SET+u8+0+1]]",
     "EVAL lua 1|1|1|1|1|1|1|-1|x|9 key key value", "EVAL_RO lua 1 key key value", "EVAL expression 1 key", "EVAL expression 1 key",
