@@ -26,3 +26,5 @@ Cluster clients send a change to every master, and would take "already exists" f
 ## Running one
 
 Our interpreter [frees its whole heap](scripts.md) after each script, and a request may run several times before it takes effect. State that outlived a call would break both, and no recovery could bring it back. So each call runs the compiled body, and keeps only the function that it wants.
+
+That has a price. In one run of a development build on a busy machine, a node did 179,000 pipelined `EVALSHA`s of one `GET` a second. The same as a function did 129,000, and 27,000 if its library had 30 functions. A library of 1,000 was refused as too slow.
