@@ -275,6 +275,9 @@ impl Connection {
                         Some(_) => &format!("TRYAGAIN slot {slot} is not ready yet"),
                         None => NOT_JOINED,
                     },
+                    Cause::Locked | Cause::Trading => {
+                        "TRYAGAIN a request across slots is waiting for another master"
+                    }
                     _ => "TRYAGAIN writes are backed up",
                 };
                 self.refuse(text, tally, context);
@@ -318,7 +321,7 @@ impl Connection {
                 .consider(args, &self.session, began, context.clock);
         }
         (self.session.requests, self.session.wait) = (self.session.requests + 1, None);
-        (self.session.listing, self.session.job) = (None, None);
+        (self.session.listing, self.session.job, self.session.trade) = (None, None, None);
         self.input.pop()
     }
 
@@ -361,7 +364,7 @@ impl Connection {
         (self.input, self.refusals) = (Input::default(), None);
         (self.session.transaction, self.session.flush_cursor) = (None, None);
         (self.session.wait, self.session.inquiry) = (None, None);
-        (self.session.listing, self.session.job) = (None, None);
+        (self.session.listing, self.session.job, self.session.trade) = (None, None, None);
         self.session.quitting = true;
     }
 

@@ -219,6 +219,7 @@ pub fn apply(
         if is_commit {
             announce(host.log(), slot, commit, shared);
         }
+        host.log().tidy_at_once(slot, commit);
         has_written = true;
     }
     // Until all of the slot is back, a promise that is not found may still come.

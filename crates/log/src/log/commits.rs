@@ -281,22 +281,35 @@ impl Log {
         Ok(())
     }
 
+    /// Tidies up after a small commit that has just been settled, so that all its records share one sync.
+    pub fn tidy_at_once(&mut self, slot: Slot, id: u64) {
+        let may_tidy = |log: &Log| {
+            let commits = &log.observers.commits;
+            (commits.all.get(&(slot, id))).is_some_and(|it| !it.is_running() && !it.is_promised)
+                && !commits.are_disks_full
+                && log.has_few_unsaved()
+                && log.is_whole(slot)
+        };
+        while may_tidy(self) && self.tidy((slot, id), |_, write| write).is_ok() {}
+    }
+
+    /// After a loss, the next owner may find less than this one has, and must still see the intents.
+    fn is_whole(&self, slot: Slot) -> bool {
+        let is_replaying = self.store.index().state(slot) == Some(SlotState::Replaying);
+        (!is_replaying || Mutant::TidyDuringReplay.is_on()) && self.gap(slot).is_none()
+    }
+
     /// Returns whether there is more to do at once.
     pub(super) fn tidy_turn(&mut self) -> bool {
         let commits = &self.observers.commits;
         if commits.all.is_empty() || commits.are_disks_full || !self.takes_part() {
             return false;
         }
-        // After a loss, the next owner may find less than this one has, and must still see the intents.
-        let is_whole = |slot| {
-            let is_replaying = self.store.index().state(slot) == Some(SlotState::Replaying);
-            (!is_replaying || Mutant::TidyDuringReplay.is_on()) && self.gap(slot).is_none()
-        };
         let mut ended = commits
             .all
             .iter()
             .filter(|(_, it)| !it.is_running() && !it.is_promised);
-        let next = ended.find(|&(&(slot, _), _)| is_whole(slot));
+        let next = ended.find(|&(&(slot, _), _)| self.is_whole(slot));
         (next.map(|(&commit, _)| commit)).is_some_and(|it| self.tidy(it, |_, write| write).is_ok())
     }
 
