@@ -28,9 +28,11 @@ def connect(port):
     return line
 
 
-def median_ms(line, requests, lines):
+def median_ms(line, requests, lines, pause=0):
     times, end = [], time.monotonic() + 0.3
     for request in itertools.cycle(requests):
+        if pause:
+            time.sleep(pause)
         began, left = time.monotonic(), lines
         line.sendall(request)
         while left:
@@ -49,6 +51,8 @@ def widths(port):
         writes = [encode("MSET", *(word for key in keys for word in (key, "1"))) for keys in groups]
         reads = [encode("MGET", *keys) for keys in groups]
         print(f"{width} keys: MSET {median_ms(line, writes, 1)} MGET {median_ms(line, reads, 2 * width + 1)} ms")
+        if width <= 2:
+            print(f"2 ms apart: MSET {median_ms(line, writes, 1, 0.002)} ms")
         if width == 2:
             print(f"a pipeline of 100: MSET {median_ms(line, [b''.join(writes)], 100)} ms")
 

@@ -1,6 +1,6 @@
 # At the proxy, the writes of a client that had timed out replaced newer values
 
-*The fix below has been replaced by [one rule](../late-writes-at-the-proxy.md).*
+*The fix below has been replaced by [one rule](../late-writes-at-the-proxy.md), and split transactions by [trades](../trades.md).*
 
 **State:** fixed, but for [what no server can tell](../../docs/guarantees.md#an-unanswered-write).
 

@@ -182,7 +182,7 @@ impl<'a, 'log> View<'a, 'log> {
         let source = Source::Borrowed(Box::new((copies, Copies::default())));
         let mut it = View::of(source, home.slot, None, home.wall_ms, home.seed, home.arena);
         (it.may_tie, it.may_chunk, it.deadline) = (home.may_tie, home.may_chunk, home.deadline);
-        (it.work_max, it.bytes_max) = (home.work_max, home.bytes_max);
+        (it.work_max, it.bytes_max, it.level) = (home.work_max, home.bytes_max, home.level);
         it
     }
 

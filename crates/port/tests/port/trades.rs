@@ -317,3 +317,40 @@ fn a_lent_key_is_free_as_soon_as_the_map_shows_that_its_home_has_been_replaced()
     rig.wait_ms(1);
     assert_eq!(rig.read(0), "$-1");
 }
+
+#[test]
+fn commands_that_need_the_latest_level_run_across_slots() {
+    let rig = &mut Rig::new();
+    let made = rig.ask("ACROSS 0 EXEC 8 HSETEX h EX 99 FIELDS 1 f v 6 XGROUP CREATE a g 0 MKSTREAM 6 XGROUP CREATE b g 0 MKSTREAM");
+    assert_eq!(made, "*3 :1 +OK +OK");
+    let read = rig.ask("XADD b 1-1 f v;ACROSS 0 CALL XREADGROUP GROUP g c STREAMS a b > >");
+    assert!(read.ends_with("1-1 *2 $1 f $1 v"), "{read}");
+    assert!(
+        rig.ask("HTTL h FIELDS 1 f;XPENDING b g")
+            .starts_with("*1 :99 *4 :1")
+    );
+}
+
+#[test]
+fn a_trade_publishes_only_once_its_verdict_is_saved_and_never_for_an_attempt_that_fails() {
+    let rig = &mut late::rig();
+    let trade = "ACROSS 15495 EXEC 2 INCR a 3 PUBLISH news 1 2 INCR b";
+    ask(rig, 3, "SUBSCRIBE news");
+    let stamp = expiring_stamp(rig);
+    rig.ask("SET b 5");
+    assert!(forward(rig, 1, stamp, trade).starts_with("-LATE"));
+    // Its first attempt gets no vote in time, since nothing is saved.
+    rig.send(2, trade);
+    rig.wait_ms(30);
+    assert!(rig.clients.stats().trade_counts.repeated > 0);
+    let is_verdict = |bytes: &[u8]| Encoded::parse(bytes).unwrap().kind() == Kind::Verdict;
+    while !entries(&rig.saved).any(|it| is_verdict(it.unwrap().bytes)) {
+        assert_eq!(rig.read(3), "");
+        assert!(rig.save_one_record());
+    }
+    rig.save();
+    assert_eq!(
+        [2, 3].map(|it| rig.read(it)),
+        ["*3 :1 :1 :6", "*3 $7 message $4 news $1 1"]
+    );
+}

@@ -259,6 +259,15 @@ fn a_move_under_which_masters_die_moves_one_element() {
 
 /// Makes so many of the steps by which a proxy of release 0.3 moves an element, and starts a new proxy after `then`.
 fn abandon_old_move(steps: usize, then: &str) -> Rig {
+    abandon_old_move_at(
+        Rig::with_trades(TIMEOUT, |_, _| RUN.into()),
+        None,
+        steps,
+        then,
+    )
+}
+
+fn abandon_old_move_at(rig: Rig, login: Option<Login>, steps: usize, then: &str) -> Rig {
     let [from, to] = [&b"jobs"[..], b"taken"].map(scatterback_client::Slot::of);
     let [here, there] = [from, to].map(|it| it.some_key() + "-moving-");
     let (name, note) = (format!("{:032x}-{from}-{to}", 1), "\"LEFT 900000 jobs\"");
@@ -268,14 +277,14 @@ fn abandon_old_move(steps: usize, then: &str) -> Rig {
         format!("RPUSH taken job;HSET {there} {name} arrived"),
         format!("DEL {here} {here}{name}"),
     ];
-    let mut rig = Rig::with_trades(TIMEOUT, |_, _| RUN.into()).with_jobs();
+    let mut rig = rig.with_jobs();
     let mut client = rig.connect();
     client.ask("PING", 1);
     rig.proxy_life = oneshot::channel().0;
     assert_eq!(client.0.read(&mut [0]).unwrap_or(0), 0);
     rig.node.port.ask(&all[..steps].join(";"));
     rig.node.port.ask(&then.replace("LEDGER", &here));
-    (rig.proxy, rig.proxy_life) = start_proxy(rig.node.addr, TIMEOUT, None);
+    (rig.proxy, rig.proxy_life) = start_proxy(rig.node.addr, TIMEOUT, login);
     rig
 }
 
@@ -286,6 +295,7 @@ fn a_move_that_an_older_proxy_has_left_at_any_step_ends_in_one_list() {
         (1, "PING", UNMOVED),
         (2, "PING", UNMOVED),
         (2, "DEL LEDGER", UNMOVED),
+        (2, "DEL jobs;RPUSH jobs next", UNMOVED),
         (3, "PING", MOVED),
         (4, "PING", MOVED),
     ];
@@ -303,4 +313,54 @@ fn its_element_waits_while_its_source_is_of_another_type_and_then_has_its_expiry
     rig.node.port.ask("DEL jobs");
     assert_eq!(rig.settled(), "*1 $3 job, *0");
     assert_ne!(rig.node.port.ask("TTL jobs"), ":-1");
+}
+
+/// A newer list keeps its own expiry, too.
+#[test]
+fn it_is_settled_under_a_clients_login_if_the_proxys_cannot_write() {
+    let script = |request: &str, earlier: &[String]| match request {
+        "CLIENT ROLE" => "+read-write".into(),
+        _ if request.starts_with("AUTH") => "+OK".into(),
+        // A login is checked once, and sent again only on a connection that is that user's.
+        _ if count(earlier, "AUTH game") < 2 => "-NOPERM".into(),
+        _ => RUN.into(),
+    };
+    let rig = Rig::start(TIMEOUT, Some(own_login()), None, true, Box::new(script));
+    let rig = abandon_old_move_at(
+        rig,
+        Some(own_login()),
+        2,
+        "DEL jobs;RPUSH jobs next;EXPIREAT jobs 9000000000",
+    );
+    eventually(|| rig.count(TRADE) > 0);
+    assert_eq!(rig.connect().ask("AUTH game secret", 1), "+OK");
+    assert_eq!(rig.settled(), UNMOVED);
+    assert_eq!(rig.node.port.ask("EXPIRETIME jobs"), ":9000000000");
+}
+
+#[test]
+fn a_move_that_stays_in_doubt_says_so_and_is_whole_or_undone() {
+    let cases = [
+        ([DIE; 2], LONG_TIMEOUT, UNMOVED),
+        ([RUN_AND_DIE; 2], LONG_TIMEOUT, MOVED),
+        (
+            [RUN_AND_HANG_UP, "-FORGOTTEN it may have run before"],
+            LONG_TIMEOUT,
+            MOVED,
+        ),
+        (
+            [HANG_UP, "-FORGOTTEN it may have run before"],
+            LONG_TIMEOUT,
+            UNMOVED,
+        ),
+        ([RUN_AND_HANG_UP; 2], TIMEOUT, MOVED),
+        ([HANG_UP; 2], TIMEOUT, UNMOVED),
+    ];
+    for_each(cases, |(fates, timeout, expected)| {
+        let script = move |_: &str, earlier: &[String]| fates[earlier.len().min(1)].into();
+        let rig = Rig::with_trades(timeout, script).with_jobs();
+        let reply = rig.connect().ask(MOVE, 1);
+        assert!(reply.starts_with("-INDOUBT"), "{fates:?}: {reply}");
+        assert_eq!(rig.settled(), expected, "{fates:?}");
+    });
 }

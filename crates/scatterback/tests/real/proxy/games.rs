@@ -45,15 +45,24 @@ fn blocked_clients_outlast_the_timeout_and_their_master() {
 
 #[test]
 fn a_pop_waits_for_lists_in_several_slots_and_takes_one_element() {
+    pop_from_several_slots("", "$-1");
+}
+
+#[test]
+fn so_it_does_if_other_writes_across_slots_are_refused() {
+    pop_from_several_slots("--split-writes=off", "--split-writes");
+}
+
+fn pop_from_several_slots(flags: &str, reply_to_move: &str) {
     let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
-    let proxy = Proxy::start(&fixture, "--split-writes=off");
+    let proxy = Proxy::start(&fixture, flags);
     let [high, low] = ["node-1", "node-2"].map(|it| format!("{{{}}}jobs", fixture.key_on(it).0));
     let (mut line, pop) = (proxy.connect(), format!("BRPOP {high} {low}"));
     assert_eq!(line.ask(&format!("{pop} 0.01")), "*-1");
     assert!(line.ask(&format!("{pop} -1")).contains("negative"));
     assert!(
         line.ask(&format!("LMOVE {high} {low} LEFT LEFT"))
-            .contains("--split-writes")
+            .contains(reply_to_move)
     );
     assert_eq!(
         line.ask(&format!(
