@@ -27,6 +27,8 @@ pub struct Active {
     store: Store,
     /// When no write to the store was last under way.
     store_idle_at: Time,
+    /// The last write took so long that another could get this coordinator replaced.
+    is_store_slow: bool,
     /// When it last had reason to believe that no other coordinator has written to the store.
     knew_store_at: Time,
     detector: Detector,
@@ -50,6 +52,7 @@ impl Active {
         event_log.observe(store.committed(), store.current_write(), turn.wall_ms);
         let mut active = Active {
             store,
+            is_store_slow: false,
             store_idle_at: turn.now,
             knew_store_at: turn.now,
             detector: Detector::new(turn.ticks),
@@ -251,6 +254,7 @@ impl Active {
     /// Acts on what the store has just recorded (rule: store-before-acting).
     pub fn committed(&mut self, turn: &mut Turn) {
         self.knew_store_at = turn.now;
+        self.is_store_slow = turn.now > self.store_idle_at + turn.config.timing.failure_timeout;
         self.recoveries.note_commit(turn.now - self.store_idle_at);
         let before = &self.store.committed().map;
         let since = if before.is_formed() {
@@ -346,6 +350,14 @@ impl Active {
     fn keep_sight_of_store(&mut self, turn: &Turn) {
         if self.store.is_writing() {
             return;
+        }
+        // A standby may be cut off with the dead nodes, and has no other sign that the cluster goes on.
+        if turn.is_due(Timing::coordinator_silence)
+            && !self.is_store_slow
+            && self.detector.hears_anyone(turn)
+            && self.store.committed().map.members.values().any(|it| !it.up)
+        {
+            self.store.touch();
         }
         if !self.store.committed().map.is_formed() || self.detector.hears_everyone(turn) {
             self.knew_store_at = turn.now;

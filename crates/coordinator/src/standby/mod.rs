@@ -312,9 +312,12 @@ impl Standby {
             }
             return false;
         };
+        let nodes = || state.map.up().map(|member| member.profile.peer_addr);
+        let hears_only_the_dead =
+            nodes().next().is_some() && !nodes().any(|it| self.store_check.has_heard(it));
         if !state.map.is_formed()
             || Mutant::TrustStoreUnasked.is_on()
-            || turn.now < self.trusts_store_until
+            || turn.now < self.trusts_store_until && !hears_only_the_dead
         {
             return true;
         }
@@ -322,8 +325,7 @@ impl Standby {
         if !has_followed {
             self.store_check.inquiry(turn);
         }
-        let nodes = state.map.up().map(|member| member.profile.peer_addr);
-        if !self.store_check.is_over(nodes, turn.ticks, turn.config) {
+        if !self.store_check.is_over(nodes(), turn.ticks, turn.config) {
             self.lacking = Lacking::default();
             return false;
         }
@@ -398,7 +400,10 @@ impl Standby {
     }
 
     fn loaded(&mut self, state: State, leader_is_gone: bool, turn: &mut Turn) {
-        self.known = Some((state.cluster, state.counter));
+        let earlier = self.known.replace((state.cluster, state.counter));
+        if earlier.is_some_and(|(_, counter)| counter < state.counter) {
+            self.store_check.store_moved_at = turn.ticks;
+        }
         self.level = state.map.feature_level;
         self.hears_leader_since = None;
         let leader = state.map.coordinator.as_ref().map(|leader| leader.addr);

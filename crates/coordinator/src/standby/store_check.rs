@@ -24,6 +24,8 @@ pub struct StoreCheck {
     /// Those that have answered a ping. A request to join does not show that the inquiry was read.
     ponged: BTreeSet<Addr>,
     first_answer: Option<Ticks>,
+    /// When another coordinator was last seen to have written to the store.
+    pub store_moved_at: Ticks,
     /// Those that are still members.
     running: BTreeSet<Addr>,
     /// Those whose last answer to a ping had a doubt.
@@ -280,11 +282,12 @@ impl StoreCheck {
         self.answered.contains(&node) && self.ponged.contains(&node)
     }
 
-    fn has_heard(&self, node: Addr) -> bool {
+    pub fn has_heard(&self, node: Addr) -> bool {
         self.answered.contains(&node)
     }
 
-    /// Whether all of these nodes have answered, or the silent ones have had their time.
+    /// Whether all of these nodes have answered, or the silent ones have had their time. A standby that
+    /// only dead nodes answer would condemn all others, so it also waits until the store stands still.
     pub fn is_over(
         &self,
         nodes: impl Iterator<Item = Addr>,
@@ -299,6 +302,8 @@ impl StoreCheck {
             true
         } else if heard.len() > silent.len() {
             waited > config.ticks_in(Timing::probe)
+        } else if heard.is_empty() {
+            waited.min(ticks - self.store_moved_at) > config.ticks_in(Timing::store_check)
         } else {
             waited > config.ticks_in(Timing::store_check)
         }

@@ -186,23 +186,30 @@ fn a_coordinator_that_is_cut_off_with_a_few_nodes_is_replaced_and_does_not_belie
     }
 }
 
-/// It still reaches the store, and takes over again because those few answer it. No pulse is involved.
+/// It still reaches the store, and those few answer it. Nobody writes, so nothing else moves the store.
 #[test]
-#[should_panic(expected = "most nodes were declared dead")]
-fn known_bug_a_coordinator_that_stays_cut_off_with_a_few_nodes_condemns_the_rest() {
-    let without_pulses = |seed| Setup {
-        blocks_datagrams: true,
-        ..setup(seed)
-    };
-    play_with(without_pulses, |world| {
-        world.isolate(&[0, 1, world.active_coordinator()], FOREVER);
-        world.run_for(SECOND * 10);
-        assert_eq!(
-            world.observer.deaths.len(),
-            2,
-            "most nodes were declared dead"
-        );
-    });
+fn a_coordinator_that_stays_cut_off_with_a_few_nodes_condemns_no_others() {
+    for (blocks_datagrams, is_active) in
+        [(true, true), (false, true), (true, false), (false, false)]
+    {
+        let setup = |seed| Setup {
+            blocks_datagrams,
+            ..setup(seed)
+        };
+        play_with(setup, |world| {
+            let active = world.active_coordinator();
+            let cut_off = world.coordinators().find(|&id| (id == active) == is_active);
+            world.isolate(&[0, 1, cut_off.unwrap()], FOREVER);
+            for _ in 0..3 {
+                world.run_for(SECOND * 10);
+                let deaths = world.observer.deaths.len();
+                assert_eq!(
+                    deaths, 2,
+                    "without datagrams: {blocks_datagrams}, active: {is_active}"
+                );
+            }
+        });
+    }
 }
 
 #[test]
