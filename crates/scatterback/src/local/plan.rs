@@ -14,10 +14,10 @@ use std::time::Duration;
 
 /// With more nodes than this for each core, they yield. With fewer, that only delays their answers.
 const NODES_PER_CORE_MAX: usize = 8;
-/// So many nodes nap for this long for each that shares a core, if at least two do.
+/// So many nodes nap for this long for each that shares a core, if at least two do. Among so many that
+/// they yield, naps did harm.
 const NAPPING_NODES_MIN: usize = 64;
 const NAP_PER_NODE_US: usize = 200;
-const NAP_MAX_US: usize = 8000;
 /// A node cannot tell that it shares its cores with others, so it is told when they have fewer each.
 const CORES_PER_NODE_FOR_TWO_THREADS: usize = 4;
 
@@ -94,8 +94,10 @@ impl Plan<'_> {
         } else if settings.nodes * CORES_PER_NODE_FOR_TWO_THREADS > cores {
             node.flag("replication-thread", "off");
         }
-        if settings.nodes >= NAPPING_NODES_MIN.max(cores.saturating_mul(2)) {
-            let nap_us = (NAP_PER_NODE_US * settings.nodes / cores).min(NAP_MAX_US);
+        if settings.nodes >= NAPPING_NODES_MIN
+            && (2..NODES_PER_CORE_MAX).contains(&(settings.nodes / cores))
+        {
+            let nap_us = NAP_PER_NODE_US * settings.nodes / cores;
             node.flag("nap", format!("{nap_us}us"));
         }
         if settings.allow_flush {
