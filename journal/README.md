@@ -50,6 +50,7 @@ master's keys waited until its whole log had been replayed.
 - [old-disks.md](old-disks.md): finding out disks that have gone back in time
 - [racks.md](racks.md): surviving the loss of a whole rack
 - [where-requests-wait.md](where-requests-wait.md): what clients waited for after the verdict: a saturated proxy, its retries, and a crowded machine
+- [cut-off-coordinator.md](cut-off-coordinator.md): keeping a coordinator that is cut off with a few nodes from condemning the rest
 - [many-deaths.md](many-deaths.md): from a verdict to the manifests, for one death, a zone, and a thousand nodes
 - [without-a-coordinator.md](without-a-coordinator.md): why one crash need not stop every master while the coordinators
   are down

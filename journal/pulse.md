@@ -94,6 +94,6 @@ One profile supports it. With nine nodes on three cores, a debug build and only 
 - **A thousand nodes on one machine cannot afford any pulse.** We expected the pace to take care of that, and e4af3e40 also gave nodes with `--yield-cpu` an interval of at least 40 ms. Their pulses still took 2.5 cores of a saturated machine, for a limit of 200 to 350 ms. Since 516b7407 such nodes have none.
 - **The pulse weakened a test without failing it.** A script paused a master for up to 900 ms, and relied on its living through many of those pauses. Only its mutant showed that ([the change](changed-fault-tests/pulse.md)).
 - **Witnesses alone do not show that a coordinator is on the larger side.** One that was cut off with three of nine nodes drew all three, and declared a healthy node dead 7 ms before it was replaced. No pulse now counts as stopped while more nodes are missed than miss them.
-- **A new test found an old bug,** which needs no pulse and is still open. A deposed coordinator that is cut off with two of nine nodes, but reaches the store, takes over again after 3 s and declares the other seven dead.
+- **A new test found an old bug,** which needs no pulse and has [since been fixed](cut-off-coordinator.md). A deposed coordinator that is cut off with two of nine nodes, but reaches the store, takes over again after 3 s and declares the other seven dead.
   A standby that only a minority answers should perhaps take over only if the store has stood still meanwhile.
 - The pulse has not been tried between separate machines.

@@ -35,7 +35,7 @@ The proxy judges a departed client by the acknowledgements of its replies, so be
 - We did not shard the proxy, which would give more. A departed client's writes are ordered against all other clients' within one thread, and shards would lose that order.
 
 **The hold.** A node refused a proxy's request for a key that it had yet to fetch, so that healthy keys on the same link would not wait. But in `unplugged` that made 6,000 of the 14,000 reads and 8,000 writes in a recovery's first 175 ms refusals, each with two timers at the proxy. In `zone`, a round trip on a link rose to 146 ms.
-A node now holds such a request for up to 20 ms from its arrival, and meanwhile fetches the keys of those behind it. Under 20 refusals were left in `unplugged`, and 170 in `rack`. The price is that a healthy key can wait 20 ms behind a recovering one, even at an idle proxy.
+A node now holds such a request for up to 20 ms from its arrival, and meanwhile fetches the keys of those behind it. Under 20 refusals were left in `unplugged`, and 160 in `rack`. The price is that a healthy key can wait 20 ms behind a recovering one, even at an idle proxy.
 The Rust client gains too: the burst after a crash, which [had risen from 75 to 116 ms](cost-of-0.3.0.md), took 66 in the next run. That build also had changes to the takeover.
 
 ## A hundred nodes on one machine

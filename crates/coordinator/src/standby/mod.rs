@@ -306,15 +306,21 @@ impl Standby {
 
     /// Whether the nodes' answers so far allow it to take over.
     fn check_store(&mut self, turn: &mut Turn) -> bool {
-        let Step::AskingNodes { state, .. } = &self.step else {
+        let Step::AskingNodes {
+            state,
+            was_answered,
+            ..
+        } = &self.step
+        else {
             if matches!(self.step, Step::Watching { .. }) || self.behind.is_some() {
                 self.lacking = Lacking::default();
             }
             return false;
         };
         let nodes = || state.map.up().map(|member| member.profile.peer_addr);
-        let hears_only_the_dead =
-            nodes().next().is_some() && !nodes().any(|it| self.store_check.has_heard(it));
+        let hears_only_the_dead = *was_answered
+            && nodes().next().is_some()
+            && !nodes().any(|it| self.store_check.has_heard(it));
         if !state.map.is_formed()
             || Mutant::TrustStoreUnasked.is_on()
             || turn.now < self.trusts_store_until && !hears_only_the_dead
