@@ -64,7 +64,7 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-/// How often a proxy that is stopping looks whether its clients have gone.
+/// How often a proxy that is stopping looks whether its clients have gone, and one that is starting asks for the level.
 const DRAIN_POLL: Duration = Duration::from_millis(5);
 /// How often a proxy asks whether the level has been raised.
 const LEVEL_POLL: Duration = Duration::from_secs(1);
@@ -144,6 +144,10 @@ impl Proxy {
         listeners.iter().for_each(Listener::note_arrivals);
         let accept = async {
             self.cluster.await_map(|map| !map.nodes().is_empty()).await;
+            // Otherwise it would cut the commands that the cluster runs whole.
+            while self.cluster.home.lacks_level() {
+                tokio::join!(self.ask_level(), sleep(DRAIN_POLL));
+            }
             tracing::info!("proxy is ready");
             let accept = listeners.into_iter().map(|it| it.accept_for(&self));
             tokio::select! {
@@ -172,14 +176,19 @@ impl Proxy {
         }
     }
 
-    /// Each new connection tells the cluster's level. It never returns.
+    /// Each new connection tells the cluster's level.
+    async fn ask_level(&self) {
+        if let Some(&node) = fastrand::choice(self.cluster.map().nodes()) {
+            drop(timeout(LEVEL_POLL, self.cluster.connect(node)).await);
+        }
+    }
+
+    /// It never returns.
     async fn follow_level(&self) {
         let (cluster, home) = (&self.cluster, &self.cluster.home);
         while home.is_scatterback() && !home.has_trades() {
             sleep(LEVEL_POLL).await;
-            if let Some(&node) = fastrand::choice(cluster.map().nodes()) {
-                drop(timeout(LEVEL_POLL, cluster.connect(node)).await);
-            }
+            self.ask_level().await;
         }
         if home.has_trades() && self.config.splits_writes == Some(true) {
             transit::settle_abandoned(cluster).await;

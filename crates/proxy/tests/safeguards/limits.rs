@@ -256,3 +256,16 @@ fn pipelined_writes_do_not_pass_for_a_transaction_of_the_clients() {
     let transaction = rig.await_request("EXEC", 1).command;
     assert_eq!(transaction, "INCR {t}a,INCR {t}b,EXEC");
 }
+
+#[test]
+fn a_proxy_takes_no_client_until_a_node_has_told_it_the_level() {
+    // Its first connections are to a node that has no map yet.
+    let rig = Rig::real(
+        |_| {},
+        |it| {
+            let level = if it.repeats < 8 { 0 } else { 7 };
+            (it.command == "CLIENT CLUSTER").then(|| format!("*2\r\n$3\r\nrig\r\n:{level}"))
+        },
+    );
+    assert_eq!(rig.connect().ask("MSET a 1 b 1", 1), "+OK");
+}
