@@ -69,3 +69,5 @@ A segment has no keeper for the first moments after it is closed, while its mast
 - The copy that a segment has left is freed at its backup's next inventory of that log, which among 1,000 nodes takes up to 13 minutes.
 - The coordinator ignores the copysets when it repairs a dead log, which is soon retired.
 - A master that can use no copyset, as with very lopsided zones, draws any three. `status` counts that in the odds.
+- A master that gets a new log and keeps its replicas, as a woken one does, has its directories sent to keepers anew.
+- Loading 24 nodes with segments of 64 KiB took 15.1 and 15.4 s with copysets and keepers, against 14.2 and 14.9 s with neither.

@@ -43,3 +43,7 @@ Each old node had 41 slots of 1.5 MB and a disk of 10 MB/s, so the disks need 4.
 | nodes before | with 16 moves at a time | now |
 |---|---|---|
 | 16 | 30 s, on five shared cores | 7 s on 32 cores, and 18 s on three busy ones |
+| 64 | 62 and 75 s, on five shared cores | 69 s on about six busy ones |
+
+All 64 new nodes now received at once. But that run took 330 s of processor time, for its segments of 64 KiB, so the processors set its pace and it says nothing about the disks.
+At full size a slot moves at 92 MB/s, and the disks of a pair of nodes allow 67. So by calculation, doubling 400 nodes takes the 8 to 15 minutes that the disks need.
