@@ -43,6 +43,8 @@ pub struct Config {
     pub timing: Timing,
     /// How long a segment that has two copies left waits for its third backup to return.
     pub repair_delay: Duration,
+    /// Only the simulator lowers it, so that large clusters have the juries of small ones.
+    pub spares_max: usize,
     pub seed: u64,
     /// Reads may do without a late backup, while the clocks of others show that the lease runs.
     pub trusts_clocks: bool,

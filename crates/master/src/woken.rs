@@ -12,7 +12,7 @@ use scatterback_protocol::ClusterId;
 use scatterback_protocol::image::{self, Deed};
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::ToCoordinator;
-use scatterback_protocol::{AssignmentId, Backoff, FeatureLevel, LogId, Retry, SlotRange};
+use scatterback_protocol::{AssignmentId, Backoff, LogId, Retry, SlotRange};
 use scatterback_protocol::{Time, Timing};
 use std::io::{self, Read, Write};
 
@@ -34,7 +34,7 @@ pub struct Claim {
 impl Estate {
     /// The slots that could return to the log `woken`, in order, with their slot epochs.
     pub(crate) fn slots(&self, woken: LogId, map: &ClusterMap) -> Vec<(SlotRange, AssignmentId)> {
-        let all = (map.assignments()).filter(|_| map.feature_level >= FeatureLevel::RELEASE_0_3);
+        let all = map.assignments();
         all.filter_map(|it| Some((it.slots, it.epoch_of_return(self.earlier, woken)?)))
             .collect()
     }

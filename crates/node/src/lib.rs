@@ -67,6 +67,8 @@ pub struct Config {
     pub scrub_interval: Duration,
     /// How long a segment that has two copies left waits for its third backup to return.
     pub repair_delay: Duration,
+    /// Only the simulator lowers it, so that large clusters have the juries of small ones.
+    pub spares_max: usize,
     /// Changes when the machine reboots.
     pub boot_id: u64,
     pub notes: scatterback_protocol::segment::EarlierNotes,

@@ -58,6 +58,7 @@ pub struct Setup {
     pub forgetful: bool,
     /// The cluster begins at the lowest feature level, with a mix of old and new builds.
     pub mixed_builds: bool,
+    pub spares_max: usize,
     /// Each node has a watcher, which reports its exit unless the machine has lost power.
     pub watchers: bool,
     /// Each node runs its backup half on a second thread.
@@ -223,6 +224,7 @@ impl Setup {
             crowded: rng.one_in(12),
             forgetful: rng.one_in(6),
             mixed_builds: seed % 4 == 3,
+            spares_max: scatterback_protocol::segment::SPARES_MAX,
             watchers: !rng.one_in(3),
             replication_threads: seed % 5 < 2,
             drifting_clocks: seed % 7 < 4,
@@ -269,6 +271,7 @@ impl Setup {
             crowded: false,
             forgetful: false,
             mixed_builds: false,
+            spares_max: scatterback_protocol::segment::SPARES_MAX,
             watchers: false,
             replication_threads: false,
             drifting_clocks: false,

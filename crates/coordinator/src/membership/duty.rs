@@ -71,7 +71,7 @@ pub fn announce_moves(store: &Store, out: &mut Outbox) {
     });
     for node in BTreeSet::from_iter(donors.map(|it| it.node)) {
         let donor = &state.map.members[&node];
-        if donor.duty != Duty::Full && state.map.feature_level >= FeatureLevel::RELEASE_0_3 {
+        if donor.duty != Duty::Full {
             out.send(donor.profile.peer_addr, ToNode::MoveProposed);
         }
     }

@@ -8,7 +8,7 @@ use crate::store::Store;
 use crate::{Ticks, Turn};
 use scatterback_protocol::map::{ClusterMap, Duty, Fault, Member, Trust};
 use scatterback_protocol::pulse::Loss;
-use scatterback_protocol::{COPIES, FeatureLevel, LogId, NodeId, Timing};
+use scatterback_protocol::{COPIES, LogId, NodeId, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// From here on, over one write in a hundred waits for TCP's timer.
@@ -41,9 +41,6 @@ impl Records {
     /// Proposes the changes of trust. Returns a lossy master whose slots its backups can give to
     /// others far sooner than it could itself.
     pub fn review(&mut self, detector: &Detector, store: &mut Store, turn: &Turn) -> Option<LogId> {
-        if store.committed().map.feature_level < FeatureLevel::RELEASE_0_3 {
-            return None;
-        }
         let up = Vec::from_iter(store.draft().map.up().map(|it| it.id));
         let loss = |node| detector.health(node).map(|it| it.loss);
         let mut losses = Vec::from_iter(up.iter().filter_map(|&it| loss(it)));

@@ -82,7 +82,7 @@ impl Replication {
             chain: Chain::new(me.log, config, now),
             segments: Segments::new(me.log),
             copying: Copying::new(me, config),
-            placement: Placement::new(me, config.timing, rng),
+            placement: Placement::new(me, config.timing, config.spares_max, rng),
             spreading: Spreading::default(),
             keepers: Keepers::new(me),
             next_chores: Retry::default(),

@@ -10,7 +10,7 @@ use scatterback_protocol::map::site::{Domain, Site};
 use scatterback_protocol::map::{ClusterMap, Duty, Member, copysets};
 use scatterback_protocol::probes::Probes;
 use scatterback_protocol::segment::SPARES_MAX;
-use scatterback_protocol::{COPIES, FeatureLevel, LogId, NodeId, Penalties, Retry, Time, Timing};
+use scatterback_protocol::{COPIES, LogId, NodeId, Penalties, Retry, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Where there are few racks or zones, every spare shares one. The best of so many is then taken.
@@ -19,6 +19,7 @@ const SPARES_DRAWN_MAX: usize = 48;
 pub struct Placement {
     me: Member,
     timing: Timing,
+    spares_max: usize,
     rng: fastrand::Rng,
     /// The nodes that are up on other machines, and meet the standard.
     candidates: Vec<NodeId>,
@@ -93,10 +94,11 @@ struct Drawbacks {
 }
 
 impl Placement {
-    pub fn new(me: &Member, timing: Timing, rng: fastrand::Rng) -> Placement {
+    pub fn new(me: &Member, timing: Timing, spares_max: usize, rng: fastrand::Rng) -> Placement {
         Placement {
             me: me.clone(),
             timing,
+            spares_max,
             rng,
             candidates: Vec::new(),
             ineligible: BTreeSet::new(),
@@ -403,8 +405,7 @@ impl Placement {
         turn: &Turn,
     ) -> Vec<BackupId> {
         let mut jury = backups.to_vec();
-        while (COPIES..COPIES + SPARES_MAX).contains(&jury.len())
-            && turn.map.feature_level >= FeatureLevel::RELEASE_0_3
+        while (COPIES..COPIES + self.spares_max).contains(&jury.len())
             && let Some((spare, _)) = self.choose(&jury, Use::Spare { preferred }, turn)
         {
             jury.push(spare);
@@ -643,7 +644,7 @@ mod tests {
         };
         for me in map.up().take(6) {
             let rng = fastrand::Rng::with_seed(me.log.0);
-            let mut placement = Placement::new(me, Timing::default(), rng);
+            let mut placement = Placement::new(me, Timing::default(), SPARES_MAX, rng);
             placement.follow_map(turn);
             placement.renew_homes(turn);
             let mut spares = Vec::new();

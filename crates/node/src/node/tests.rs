@@ -20,6 +20,7 @@ fn node() -> Node {
         durability: Durability::Disk,
         timing: Default::default(),
         scrub_interval: Duration::from_secs(3600),
+        spares_max: scatterback_protocol::segment::SPARES_MAX,
         repair_delay: Duration::ZERO,
         boot_id: 1,
         notes: Default::default(),

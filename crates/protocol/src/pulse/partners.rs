@@ -6,7 +6,7 @@
 
 use super::PulseOrder;
 use crate::map::{ClusterMap, Member};
-use crate::{Addr, ClusterId, FeatureLevel, NodeId};
+use crate::{Addr, ClusterId, NodeId};
 
 /// Two must report a node, so it may fail together with its own rack and two more machines.
 const PARTNERS: usize = 4;
@@ -22,9 +22,6 @@ impl PulseOrder {
         me: &Member,
         coordinators: &[Addr],
     ) -> PulseOrder {
-        if map.feature_level < FeatureLevel::RELEASE_0_3 {
-            return PulseOrder::default();
-        }
         let up = Vec::from_iter(map.up());
         let nodes = choose(&up, Some(me), PARTNERS).into_iter();
         let mut partners = Vec::from_iter(nodes.map(|it| (it.profile.peer_addr, Some(it.log))));

@@ -241,6 +241,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             Durability::Memory => disk::Durability::Memory,
         },
         scrub_interval: flags.scrub_interval,
+        spares_max: scatterback_protocol::segment::SPARES_MAX,
         repair_delay: flags.repair_delay,
         timing: common.timing(),
         boot_id,

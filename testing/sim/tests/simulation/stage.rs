@@ -27,10 +27,10 @@ pub fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// The cluster stays at the last release's feature level, where a head's jury is only its backups.
+/// A head's jury is only its backups, as it is among four machines.
 pub fn without_spares(setup: Setup) -> Setup {
     Setup {
-        mixed_builds: true,
+        spares_max: 0,
         ..setup
     }
 }
