@@ -6,6 +6,7 @@ use crate::view::{Effects, LOOKUP_WORK, check_work};
 use scatterback_log::{Entry, Gap, Intent, Kind, Log, Superseded, Ties, decision_key};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{Seq, Slot};
+use std::ops::Range;
 
 /// For each unsaved version of a key that a read of what is saved has to step back through.
 const UNDO_WORK: usize = 128;
@@ -15,6 +16,7 @@ pub(crate) struct Reader<'v, 'a> {
     pub slot: Slot,
     pub final_above: Option<Seq>,
     pub is_of_saved: bool,
+    pub part: Option<Range<usize>>,
     pub effects: &'v mut Effects<'a>,
 }
 
@@ -46,6 +48,15 @@ impl<'a> Reader<'_, 'a> {
     fn settled_entry<'l>(&mut self, log: &'l Log, key: &'a [u8]) -> Outcome<Option<Entry<'l>>> {
         scatterback_probes::lag();
         let (slot, not_ready) = (self.slot, Stop::Held(self.slot, Cause::NotReady));
+        if let Some(part) = self
+            .part
+            .take()
+            .filter(|_| !self.is_of_saved && self.final_above.is_none())
+        {
+            let (entry, checked_bytes) = log.get_part(slot, key, part).unzip();
+            self.effects.work += checked_bytes.unwrap_or(0) / 4;
+            return Ok(entry);
+        }
         let mut entry = match self.is_of_saved {
             true => {
                 let mut steps = 0;

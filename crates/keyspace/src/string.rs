@@ -17,7 +17,7 @@ use std::ops::Range;
 pub(crate) const METADATA_BYTES: usize = 8;
 const CHUNKED_BYTES_MAX: usize = 64 << 20;
 const CHUNK_BYTES_MAX: usize = 2048;
-/// Up to this length, appending the whole string again costs little more than its chunk and their tree.
+/// Up to this length, copying the whole string costs little more than its chunk and their tree.
 const PATCHED_WHOLE_BYTES_MAX: usize = 16 << 10;
 static ZEROS: [u8; CHUNK_BYTES_MAX] = [0; CHUNK_BYTES_MAX];
 
@@ -65,6 +65,28 @@ pub fn get<'a, 'log>(keys: &mut View<'a, 'log>, key: &'a [u8]) -> Outcome<Option
         }
         value => Ok(value),
     }
+}
+
+/// Runs `find`, whose caller will use only this part of a string's bytes. The rest need not be checked for damage.
+#[inline]
+pub fn using_only<'a, 'log, T>(
+    keys: &mut View<'a, 'log>,
+    part: Range<usize>,
+    find: impl FnOnce(&mut View<'a, 'log>) -> T,
+) -> T {
+    keys.part = Some(part);
+    let found = find(keys);
+    keys.part = None;
+    found
+}
+
+/// These bytes of a string, as far as there are any.
+pub fn read<'a, 'log>(
+    keys: &mut View<'a, 'log>,
+    key: &'a [u8],
+    part: Range<usize>,
+) -> Outcome<&'log [u8]> {
+    using_only(keys, part.clone(), |keys| Text::open(keys, key))?.read(keys, part)
 }
 
 /// Replaces whatever the key has, without looking at that.
@@ -188,7 +210,7 @@ impl<'a: 'log, 'log> Text<'a, 'log> {
         let Form::Chunked(chunks, layout) = &mut self.form else {
             unreachable!("it has just been cut")
         };
-        layout.len = len;
+        let has_grown = std::mem::replace(&mut layout.len, len) < len;
         let (size, stored) = (layout.chunk_bytes, chunks.len());
         let (place, mut added) = (offset..offset + new.len(), Vec::new());
         let ranks = layout.ranks(&place);
@@ -218,7 +240,9 @@ impl<'a: 'log, 'log> Text<'a, 'log> {
             let added = Vec::from_iter(added.iter().map(|it| stored_chunk(it)));
             chunks.insert_at(keys, stored, &added)?;
         }
-        chunks.set_metadata(keys, &layout.encode());
+        if has_grown || new.is_empty() {
+            chunks.set_metadata(keys, &layout.encode());
+        }
         Ok(())
     }
 

@@ -106,6 +106,8 @@ pub struct View<'a: 'log, 'log> {
     inherited: ManuallyDrop<ArenaVec<'log, Inherited<'log>>>,
     /// Whether the entry that was last looked up has [`Ties::Broken`].
     has_met_torn: bool,
+    /// See [`crate::string::using_only`].
+    pub(crate) part: Option<std::ops::Range<usize>>,
     togetherness: Togetherness<'a>,
 }
 
@@ -227,6 +229,7 @@ impl<'a, 'log> View<'a, 'log> {
             positions: HashTable::new(),
             inherited: ManuallyDrop::new(ArenaVec::new_in(arena)),
             has_met_torn: false,
+            part: None,
             togetherness: Togetherness::Needed,
         }
     }
@@ -838,6 +841,7 @@ impl<'a, 'log> View<'a, 'log> {
             slot: self.slot,
             final_above: self.final_above,
             is_of_saved: self.is_of_saved,
+            part: self.part.clone(),
             effects: &mut self.effects,
         };
         let entry = match &mut self.source {

@@ -45,7 +45,7 @@ struct Bounds {
 
 pub fn getbit(call: &mut Call) -> Outcome {
     let offset = bit_offset(call.args[2], 1)?;
-    let byte = open(call)?.read(&mut call.keys, offset / 8..offset / 8 + 1)?;
+    let byte = string::read(&mut call.keys, call.args[1], offset / 8..offset / 8 + 1)?;
     call.reply.flag(bit(byte, offset % 8));
     Ok(())
 }

@@ -3,6 +3,7 @@
 use crate::arguments::{Args, Keyword, excerpt, integer};
 use crate::outcome::{Outcome, Stop, error, error_from};
 use crate::request::Call;
+use scatterback_keyspace::string::using_only;
 
 /// The ways to give a time: from now, or from 1970.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -178,9 +179,7 @@ fn set_expiry(call: &mut Call, unit: Unit) -> Outcome {
 }
 
 fn get_expiry(call: &mut Call, unit: Unit) -> Outcome {
-    match call
-        .keys
-        .get(call.args[1])?
+    match using_only(&mut call.keys, 0..0, |keys| keys.get(call.args[1]))?
         .map(|value| value.expires_at_ms)
     {
         None => call.reply.integer(-2),

@@ -4,6 +4,7 @@ use crate::arguments::{Keyword, integer};
 use crate::outcome::{Outcome, SYNTAX, error};
 use crate::request::Call;
 use scatterback_keyspace::collection::{Collection, Type};
+use scatterback_keyspace::string::using_only;
 use scatterback_protocol::Slot;
 
 pub fn del(call: &mut Call) -> Outcome {
@@ -21,14 +22,14 @@ pub fn del(call: &mut Call) -> Outcome {
 pub fn exists(call: &mut Call) -> Outcome {
     let mut found = 0;
     for key in &call.args[1..] {
-        found += usize::from(call.keys.get(key)?.is_some());
+        found += usize::from(using_only(&mut call.keys, 0..0, |keys| keys.get(key))?.is_some());
     }
     call.reply.integer(found);
     Ok(())
 }
 
 pub fn type_of(call: &mut Call) -> Outcome {
-    let value = call.keys.get(call.args[1])?;
+    let value = using_only(&mut call.keys, 0..0, |keys| keys.get(call.args[1]))?;
     call.reply
         .status(value.map_or("none", |value| Type::name_of(value.kind, value.bytes)));
     Ok(())

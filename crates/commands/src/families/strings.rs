@@ -150,7 +150,8 @@ pub fn msetex(call: &mut Call) -> Outcome {
 }
 
 pub fn strlen(call: &mut Call) -> Outcome {
-    let length = open(call)?.len();
+    let length =
+        string::using_only(&mut call.keys, 0..0, |keys| Text::open(keys, call.args[1]))?.len();
     call.reply.integer(length);
     Ok(())
 }
@@ -163,7 +164,12 @@ pub fn append(call: &mut Call) -> Outcome {
 }
 
 pub fn getrange(call: &mut Call) -> Outcome {
-    let (start, end, text) = (integer(call.args[2])?, integer(call.args[3])?, open(call)?);
+    let (start, end) = (integer(call.args[2])?, integer(call.args[3])?);
+    let used = match start.min(end) {
+        0.. => start as usize..end as usize + 1,
+        _ => 0..usize::MAX,
+    };
+    let text = string::using_only(&mut call.keys, used, |keys| Text::open(keys, call.args[1]))?;
     let from_start =
         |index: i64| if index < 0 { (index + text.len() as i64).max(0) } else { index } as usize;
     let range = match start < 0 && end < 0 && start > end {

@@ -149,6 +149,16 @@ impl Log {
         self.store.get(slot, key).map(Encoded::decode)
     }
 
+    /// As [`Self::get`], but of a string only this part may be used. Also returns how many bytes it has checked.
+    pub fn get_part(
+        &self,
+        slot: Slot,
+        key: &[u8],
+        part: Range<usize>,
+    ) -> Option<(Entry<'_>, usize)> {
+        self.store.get_part(slot, key, part)
+    }
+
     /// As [`Self::get`], if the log ended with its last saved record. Adds to `steps` for each
     /// unsaved entry of the key that it passes over.
     pub fn get_saved(

@@ -161,3 +161,32 @@ fn a_composite_is_folded_only_once_it_is_saved() {
     merge_first_buffer(&mut log);
     assert!(log.take_revision().unwrap().added[0].length > 500);
 }
+
+#[test]
+fn a_read_of_part_of_a_long_string_checks_all_that_it_may_use() {
+    let write = Write {
+        kind: Kind::String,
+        value: &[7; 20_000],
+        ties: crate::Ties::Listed(b"ties"),
+        ..VICTIM
+    };
+    let (end, part) = (write.encoded_bytes(), 10_200..10_210);
+    let start = end - write.ties.encoded_bytes() - write.value.len();
+    let used = (0..start)
+        .chain(start + part.start..start + part.end)
+        .chain(start + 20_000..end);
+    for bit in used.flat_map(|byte| 8 * byte..8 * byte + 8) {
+        let mut log = Log::new(Config {
+            memory_bytes: 1 << 20,
+            segment_bytes: 128 << 10,
+            hash_seed: [1, 2],
+        });
+        log.adopt(SlotRange::ALL, AssignmentId(1), SlotState::Owned);
+        log.append(slot(), &[write]).unwrap();
+        let checked = |log: &Log| log.get_part(slot(), VICTIM.key, part.clone()).unwrap().1;
+        assert!(checked(&log) > end && checked(&log) <= 4096);
+        let buffer = log.store.buffers().find(FIRST_BUFFER).unwrap();
+        log.store.buffers_mut()[buffer].flip(bit);
+        assert_stops(bit, || _ = checked(&log));
+    }
+}

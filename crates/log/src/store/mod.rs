@@ -12,6 +12,7 @@ mod dead_tombstones;
 mod image;
 mod index;
 mod page_pool;
+mod parts;
 pub(crate) mod patcher;
 mod region;
 mod table;
@@ -42,6 +43,7 @@ pub(crate) struct Store {
     index: Index,
     /// The index tables of dropped slots. Their entries still count as live in their buffers.
     dropped: Vec<Table>,
+    block_sums: parts::BlockSums,
     /// No entry that was removed from the index had a higher number.
     pub newest_removed: Seq,
 }
@@ -67,6 +69,7 @@ impl Store {
             index: Index::new(config.hash_seed, buffers.location_bits()),
             buffers,
             dropped: Vec::new(),
+            block_sums: Default::default(),
             newest_removed: Seq(0),
         }
     }
@@ -175,6 +178,18 @@ impl Store {
     #[inline]
     pub fn get(&self, slot: Slot, key: &[u8]) -> Option<Encoded<'_>> {
         Some(self.entry(self.locate(slot, key)?).verified())
+    }
+
+    /// See [`crate::Log::get_part`].
+    pub fn get_part(
+        &self,
+        slot: Slot,
+        key: &[u8],
+        part: Range<usize>,
+    ) -> Option<(Entry<'_>, usize)> {
+        let entry = self.entry(self.locate(slot, key)?);
+        let checked_bytes = self.block_sums.verify(entry, part);
+        Some((entry.decode(), checked_bytes))
     }
 
     /// Visits about `count` of the slot's live entries from the hash `cursor` on, and returns the
