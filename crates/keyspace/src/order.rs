@@ -64,9 +64,18 @@ impl<'v> SortKey<'v> {
 /// The first eight bytes as a big-endian number. Bytes that are missing count as zeros.
 #[inline]
 pub fn leading_number(bytes: &[u8]) -> u64 {
-    let shifts = (0..8).rev().map(|place| 8 * place);
-    let places = bytes.iter().zip(shifts);
-    places.fold(0, |number, (&byte, shift)| {
-        number | u64::from(byte) << shift
-    })
+    // Two loads that may overlap take the place of a loop, whose length could not be predicted.
+    let end = |last: u64| last << (64 - 8 * bytes.len());
+    match (
+        bytes.first_chunk(),
+        bytes.first_chunk().zip(bytes.last_chunk()),
+    ) {
+        (Some(&all), _) => u64::from_be_bytes(all),
+        (None, Some((&first, &last))) => {
+            u64::from(u32::from_be_bytes(first)) << 32 | end(u32::from_be_bytes(last).into())
+        }
+        (None, None) => (bytes.iter().zip([56, 48, 40])).fold(0, |number, (&byte, shift)| {
+            number | u64::from(byte) << shift
+        }),
+    }
 }

@@ -70,8 +70,8 @@ impl Type {
 
     /// The first tree gives the ranks. The last finds an item by its name, unless it goes by position.
     ///
-    /// A change appends a whole leaf, and each leaf takes about 45 bytes of memory besides its
-    /// items. A new score changes three leaves, so a sorted set's are the smallest.
+    /// A change copies a whole leaf, and each leaf takes about 45 bytes of memory besides its items.
+    /// A much smaller one could not be patched. See `journal/patches.md`.
     pub(crate) fn trees(self) -> &'static [Tree] {
         const fn tree(root: u64, order: Order, leaf_bytes_max: usize) -> Tree {
             Tree {
@@ -83,7 +83,7 @@ impl Type {
         match self {
             Type::Hash | Type::Set => const { &[tree(0, Order::Hash, 640)] },
             Type::List | Type::Chunks => const { &[tree(0, Order::Position, 1024)] },
-            Type::SortedSet => const { &[tree(0, Order::Value, 176), tree(1, Order::Hash, 176)] },
+            Type::SortedSet => const { &[tree(0, Order::Value, 512), tree(1, Order::Hash, 512)] },
             Type::Stream => const { &[tree(0, Order::Name, 1024)] },
             Type::GroupedStream => const { &[tree(0, Order::Name, 512)] },
         }

@@ -352,6 +352,8 @@ fn wanted_item(words: Words<&[u8]>) -> Option<Wanted<'_>> {
     };
     let (name, needs_rank, new_score) = match Keyword::new(command).as_str() {
         "hget" | "hset" | "hincrby" | "sismember" | "sadd" | "zscore" => (second, false, None),
+        "hdel" | "hexists" | "hincrbyfloat" | "hsetnx" | "srem" => (second, false, None),
+        "hexpire" | "hpexpire" | "hgetex" | "httl" | "hpttl" => (last, false, None),
         "zrank" | "zrevrank" | "zrem" => (second, true, None),
         "zincrby" => (last, true, None),
         "zadd" => (last, true, score::guess(second)),

@@ -11,13 +11,13 @@
 //! A small hash has the first kind in its header. A large one has both in a second tree, whose
 //! counts say in one descent how many fields have expired.
 
-use super::cost::{BUILD_WORK, HASH_BYTE_WORK};
+use super::cost::{BATCH_MIN, BUILD_WORK, HASH_BYTE_WORK};
 use super::names::{NameIndex, find};
 use crate::item::{Item, Varint};
 use crate::order::{Order, SortKey, leading_number};
 use crate::outcome::Outcome;
 use crate::pages::Pages;
-use crate::tree::{self, Change, Leaf, Target, Tree};
+use crate::tree::{self, Change, Edit, Leaf, Target, Tree};
 use crate::view::View;
 use std::ops::Range;
 
@@ -229,11 +229,35 @@ fn change_tree(keys: &mut View, pages: &mut Pages, all: &[Retiming]) -> Outcome 
             (new.map(|at| by_time(keys, name, at)), true),
             (Some(by_name(keys, name, new.unwrap_or(0))), new.is_some()),
         ];
-        let change = |(item, is_put): (Option<_>, _)| Some(Change::new(TREE.order, item?, is_put));
-        changes.extend(items.into_iter().filter_map(change));
+        changes.extend(
+            items
+                .into_iter()
+                .filter_map(|(item, is_put)| Some((item?, is_put))),
+        );
     }
-    TREE.change_all(keys, pages, changes, &mut |_, _| {})
-        .map(drop)
+    if changes.len() as u64 >= BATCH_MIN {
+        let changes = changes
+            .iter()
+            .map(|&(item, is_put)| Change::new(TREE.order, item, is_put));
+        return TREE
+            .change_all(keys, pages, changes.collect(), &mut |_, _| {})
+            .map(drop);
+    }
+    let target = |item| Target::Key(TREE.order.key(item));
+    keys.prefetching(|keys| {
+        keys.gather(&changes, |keys, it| {
+            TREE.leaf(keys, *pages, target(it.0)).map(drop)
+        })
+    })?;
+    for (item, is_put) in changes {
+        let (path, new) = (
+            TREE.path(keys, *pages, target(item))?,
+            Item::encode_all(is_put.then_some(item)),
+        );
+        let edit = Edit::at_key(TREE.order, path.leaf.items, TREE.order.key(item), &new);
+        TREE.edit(keys, pages, path, edit)?;
+    }
+    Ok(())
 }
 
 fn by_time<'a: 'n, 'n>(keys: &mut View<'a, '_>, name: &'n [u8], at_ms: u64) -> Item<'n> {

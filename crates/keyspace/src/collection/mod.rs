@@ -13,7 +13,7 @@ mod names;
 use crate::item::Item;
 use crate::order::{Order, SortKey};
 use crate::outcome::{CORRUPT, Outcome, WRONG_TYPE};
-use crate::pages::{Page, Pages};
+use crate::pages::Pages;
 use crate::tree::{self, Change, Edit, Leaf, Path, Target, Tree};
 use crate::view::{Value, View};
 use cost::{
@@ -21,7 +21,7 @@ use cost::{
 };
 use deadlines::Deadlines;
 use header::{Header, Paged, Shape};
-use names::find;
+use names::{find, hinted_leaf, replace_by_hint};
 use scatterback_log::Entry;
 use scatterback_probes::{Mark, Mutant};
 use std::ops::Range;
@@ -132,15 +132,10 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             Shape::Paged(paged) => {
                 keys.charge(HASH_BYTE_WORK * name.len())?;
                 let key = self.of.by_name().order.key(Item::named(name));
-                // A page is deleted in the record that takes it out of its tree. So any leaf that
-                // has the name has its value, however that leaf was found.
-                if let Some(number) = keys.hinted_page(paged.pages.id, key.head)
-                    && let Page::Leaf(items) = paged.pages.read(keys, number, false)?
+                if let Some((_, items)) = hinted_leaf(keys, paged.pages, key)?
+                    && let Some((_, item)) = find(items, name)
                 {
-                    keys.count_items(items);
-                    if let Some((_, item)) = find(items, name) {
-                        return Ok(Some(item.value));
-                    }
+                    return Ok(Some(item.value));
                 }
                 self.of.by_name().items_at(keys, paged.pages, key)?
             }
@@ -632,16 +627,22 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         let new = value.map(|value| Item { name, value });
         keys.check_value_size(new.map_or(0, Item::encoded_bytes))?;
         keys.charge(EDIT_WORK + HASH_BYTE_WORK * name.len())?;
-        let target = match self.shape {
+        let encoded = Item::encode_all(new);
+        let target = match &mut self.shape {
             Shape::Whole(_) => Target::Rank(0),
-            Shape::Paged(_) => Target::Key(by_name.order.key(Item::named(name))),
+            Shape::Paged(paged) => {
+                let key = by_name.order.key(Item::named(name));
+                if let Some(old) = replace_by_hint(keys, (by_name, paged), (key, name), &encoded)? {
+                    return self.rank_anew(keys, Some(old), new.zip(Some(&encoded[..])));
+                }
+                Target::Key(key)
+            }
         };
         let path = self.path(keys, by_name, target)?;
         let (place, old) = names::place_of(path.leaf.items, name, by_name.order);
         if old == new && (old.is_none() || !self.of.is_touched_by_any_put()) {
             return Ok(old.map(|it| it.value));
         }
-        let encoded = Item::encode_all(new);
         let edit = Edit {
             place,
             new: &encoded,
@@ -656,41 +657,30 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         if self.is_paged() {
             self.edit(keys, by_name, path, edit)?;
         }
-        let mut only_leaf = None;
-        let is_skipped = new.is_some() && Mutant::OldScoreStaysRanked.is_on();
-        if let Some(old) = old.filter(|_| !is_skipped) {
-            only_leaf = self.edit_sorted(keys, old, None)?;
-        }
-        if let Some(new) = new {
-            only_leaf = self.edit_sorted(keys, new, Some(&encoded))?;
-        }
-        self.finish_change(keys, only_leaf)
-            .map(|()| old.map(|it| it.value))
+        self.rank_anew(keys, old, new.zip(Some(&encoded[..])))
     }
 
-    /// Removes an item from the tree of ranks, or inserts it if it is given `encoded`.
-    fn edit_sorted(
+    /// Follows a change to the tree of names, and ends it. Returns the old value.
+    fn rank_anew(
         &mut self,
         keys: &mut View<'a, 'log>,
-        item: Item,
-        encoded: Option<&[u8]>,
+        old: Option<Item<'log>>,
+        new: Option<(Item, &[u8])>,
     ) -> Outcome<Option<&'log [u8]>> {
-        let tree = self.of.ranked();
-        let key = tree.order.key(item);
-        let path = self.path(keys, tree, Target::Key(key))?;
-        let end = path.leaf.items.len();
-        let next = Item::walk(path.leaf.items).find(|&(_, other)| tree.order.key(other) >= key);
-        let place = match next {
-            Some((place, other)) if other == item => place,
-            Some((place, _)) => place.start..place.start,
-            None => end..end,
-        };
-        let edit = Edit {
-            gain: i64::from(encoded.is_some()) - i64::from(!place.is_empty()),
-            new: encoded.unwrap_or_default(),
-            place,
-        };
-        self.edit(keys, tree, path, edit)
+        let (tree, mut only_leaf) = (self.of.ranked(), None);
+        let is_skipped = new.is_some() && Mutant::OldScoreStaysRanked.is_on();
+        let edits = [old.filter(|_| !is_skipped).map(|it| (it, &[][..])), new];
+        for (item, encoded) in edits
+            .into_iter()
+            .flatten()
+            .filter(|_| tree.order != Order::Hash)
+        {
+            let key = tree.order.key(item);
+            let path = self.path(keys, tree, Target::Key(key))?;
+            let edit = Edit::at_key(tree.order, path.leaf.items, key, encoded);
+            only_leaf = self.edit(keys, tree, path, edit)?;
+        }
+        (self.finish_change(keys, only_leaf)).map(|()| old.map(|it| it.value))
     }
 
     /// Removes up to `count` items from `rank` on, as far as they are in one leaf, and inserts

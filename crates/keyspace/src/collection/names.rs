@@ -1,8 +1,12 @@
 //! Finding items by name, and removing duplicate names.
 
 use super::cost::{BUILD_WORK, HASH_BYTE_WORK};
+use super::header::Paged;
 use crate::item::Item;
-use crate::order::Order;
+use crate::order::{Order, SortKey};
+use crate::outcome::Outcome;
+use crate::pages::{Page, Pages};
+use crate::tree::{Edit, Tree};
 use crate::view::View;
 use hashbrown::HashTable;
 use siphasher::sip::SipHasher13;
@@ -71,6 +75,53 @@ pub fn place_of<'v>(
         Some((place, item)) => (place, Some(item)),
         None => (items.len()..items.len(), None),
     }
+}
+
+/// The number and the items of the leaf in which the name with this key probably is. A page is deleted
+/// in the record that takes it out of its tree, so any leaf that has the name is the right one.
+#[inline]
+pub fn hinted_leaf<'log>(
+    keys: &mut View<'_, 'log>,
+    pages: Pages,
+    key: SortKey,
+) -> Outcome<Option<(u64, &'log [u8])>> {
+    if let Some(number) = keys.hinted_page(pages.id, key.head)
+        && let Page::Leaf(items) = pages.read(keys, number, false)?
+    {
+        keys.count_items(items);
+        return Ok(Some((number, items)));
+    }
+    Ok(None)
+}
+
+/// Replaces a name's item by another, which is encoded in `new`, if that needs no descent. Returns the old one.
+pub fn replace_by_hint<'log>(
+    keys: &mut View<'_, 'log>,
+    (tree, paged): (Tree, &mut Paged),
+    (key, name): (SortKey, &[u8]),
+    new: &[u8],
+) -> Outcome<Option<Item<'log>>> {
+    if !new.is_empty()
+        && let Some(leaf @ (_, items)) = hinted_leaf(keys, paged.pages, key)?
+        && let Some((place, old)) = find(items, name).filter(|it| items[it.0.clone()] != *new)
+        && tree.edit_in_place(
+            keys,
+            &mut paged.pages,
+            leaf,
+            &Edit {
+                place,
+                new,
+                gain: 0,
+            },
+        )
+    {
+        if tree.root == 0 {
+            paged.item_bytes =
+                (paged.item_bytes + new.len() as u64).saturating_sub(old.encoded_bytes() as u64);
+        }
+        return Ok(Some(old));
+    }
+    Ok(None)
 }
 
 /// What [`remove_duplicates`] costs for these items.

@@ -217,6 +217,31 @@ impl Tree {
         self.store_root(keys, pages, node, old_level, growth)
     }
 
+    /// Makes an edit that needs no [`Path`], since no count changes and the leaf keeps a good size.
+    /// Returns false, and does nothing, for any other.
+    pub fn edit_in_place(
+        self,
+        keys: &mut View,
+        pages: &mut Pages,
+        (page, items): (u64, &[u8]),
+        edit: &Edit,
+    ) -> bool {
+        let (most, bytes) = (
+            self.bytes_max(keys, 0),
+            items.len() + edit.new.len() - edit.place.len(),
+        );
+        let is_simple = edit.gain == 0
+            && page != self.root
+            && (bytes == items.len() || (most / 3..=most).contains(&bytes));
+        if is_simple {
+            assert_ne!(self.order, Order::Position, "its sum goes by pages");
+            self.sum_items(pages, &items[edit.place.clone()], edit.new);
+            let edited = edit.apply(keys, items);
+            pages.put_kept_leaf(keys, page, edited);
+        }
+        is_simple
+    }
+
     #[inline]
     fn descend<'log>(
         self,
@@ -451,7 +476,18 @@ impl Step<'_> {
     }
 }
 
-impl Edit<'_> {
+impl<'e> Edit<'e> {
+    /// In a sorted leaf, puts the encoded item `new`, or nothing, in the place of this key.
+    pub fn at_key(order: Order, items: &[u8], key: SortKey, new: &'e [u8]) -> Self {
+        let place = match Item::walk(items).find(|&(_, other)| order.key(other) >= key) {
+            Some((place, other)) if order.key(other) == key => place,
+            Some((place, _)) => place.start..place.start,
+            None => items.len()..items.len(),
+        };
+        let gain = i64::from(!new.is_empty()) - i64::from(!place.is_empty());
+        Edit { place, new, gain }
+    }
+
     /// Returns a leaf's page: its level, and then the new items.
     pub fn apply<'a>(&self, keys: &mut View<'a, '_>, items: &[u8]) -> &'a [u8] {
         keys.join(&[

@@ -66,11 +66,10 @@ impl<'v> Node<'v> {
 
     /// Whether it needs no cutting.
     pub fn fits(&self, keys: &View, most: usize) -> bool {
-        self.weight(most) <= most
-            && match self {
-                Node::Leaf(_) => true,
-                Node::Branch(_, children) => fits_a_value(keys, children),
-            }
+        match self {
+            Node::Leaf(items) => items.len() <= most || Item::walk(items).nth(1).is_none(),
+            Node::Branch(_, children) => self.weight(most) <= most && fits_a_value(keys, children),
+        }
     }
 
     /// The true length of the boundaries that it stores, which its weight does not show.
