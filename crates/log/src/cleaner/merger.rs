@@ -39,6 +39,8 @@ pub(crate) struct Backlog {
     /// A write waits for memory, and compaction cannot help it.
     is_last_resort: bool,
     garbage: usize,
+    /// It counts as garbage too, or all patched values would be folded in one burst.
+    unfolded: usize,
     garbage_allowed: usize,
     /// What the disk may hold of one slot's dead tombstones. A slot can have two dead logs as its
     /// sources, so this is half of what a replay may borrow for them.
@@ -74,7 +76,7 @@ impl Backlog {
     fn excess(self) -> usize {
         match self.is_last_resort {
             true => usize::MAX,
-            false => self.garbage.saturating_sub(self.garbage_allowed),
+            false => (self.garbage + self.unfolded).saturating_sub(self.garbage_allowed),
         }
     }
 }
@@ -125,6 +127,7 @@ impl Merger {
         Backlog {
             is_last_resort,
             garbage,
+            unfolded: memory.store.unfolded_bytes,
             garbage_allowed: allowed.min(self.garbage_max_for_tombstones.unwrap_or(usize::MAX)),
             dead_tombstones_allowed,
             all_dead_tombstones_allowed: dead_tombstones_allowed.saturating_add(spare_bytes / 2),

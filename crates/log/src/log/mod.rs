@@ -424,7 +424,7 @@ impl Log {
         // A chain lies in one log. Its patches take memory beside the composite, and folding it takes disk.
         let may_patch = self.may_patch
             && slot_state == SlotState::Owned
-            && memory.shortfall(2 * record.bytes) == 0
+            && memory.used_bytes() + 2 * record.bytes <= memory.limits.memory_bytes
             && memory.store.dead_key_bytes <= memory.slack_bytes() / 3
             && !self.observers.commits.are_disks_full;
         let (store, observers) = (&mut self.store, &mut self.observers);

@@ -83,6 +83,8 @@ pub(crate) struct Footprint {
     pub buffer_bytes: usize,
     /// The part of that garbage which is in buffers of composites.
     pub composite_garbage: usize,
+    /// See [`crate::store::Buffers::unfolded_bytes`].
+    pub unfolded_bytes: usize,
     pub dead_key_bytes: usize,
     /// Some slot has a source, so its tombstones cannot be dropped.
     pub tombstones_must_stay: bool,

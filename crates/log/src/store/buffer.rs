@@ -44,6 +44,8 @@ pub struct Buffer {
     /// Then it has no replicas.
     pub(super) holds_composites: bool,
     pub(super) pins: Pins,
+    /// The patches that its replicas hold, until a merge takes it.
+    pub(super) patch_bytes: usize,
     region: Region,
     held: Range<usize>,
     disk_bytes: usize,
@@ -70,6 +72,7 @@ impl Buffer {
             stage,
             holds_composites: false,
             pins: Pins::default(),
+            patch_bytes: 0,
             region,
             held: 0..0,
             disk_bytes: 0,

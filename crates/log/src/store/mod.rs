@@ -101,6 +101,7 @@ impl Store {
             index_average_bytes: self.index.average_bytes(),
             buffer_bytes: self.buffers.held_bytes(),
             composite_garbage: self.buffers.composite_garbage(),
+            unfolded_bytes: self.buffers.unfolded_bytes(),
             dead_key_bytes: self.buffers.dead_key_bytes(),
             tombstones_must_stay: !self.index.all_owned(),
         }

@@ -86,7 +86,7 @@ impl Patcher {
             },
         );
         debug_assert!(patch::apply(buffers.entry(old), buffers.entry(stored)).is_some());
-        buffers.mark_dead(stored, None);
+        buffers.note_patch(stored);
         Some(composite)
     }
 }

@@ -440,7 +440,7 @@ fn a_command_that_is_too_large_for_one_turn_has_no_effect() {
     let mut rig = Rig::without_jobs();
     for batch in 0..300 {
         let members: String = (batch * 1000..(batch + 1) * 1000)
-            .map(|it| format!(" {it} m{it}"))
+            .map(|it| format!(" {it} member{it}"))
             .collect();
         ask(&mut rig, &format!("ZADD {{t}}z{members}"));
         while rig.host.log.maintain(rig.clock.wall_ms, true) {}
@@ -459,7 +459,7 @@ fn a_command_that_is_too_large_for_one_turn_has_no_effect() {
     // To keep a few is as cheap as to remove a few.
     assert_eq!(
         rig.ask("ZREMRANGEBYRANK {t}z 0 -1001; ZRANGE {t}z 0 0"),
-        ":299000 *1 $7 m299000"
+        ":299000 *1 $12 member299000"
     );
 }
 
