@@ -670,8 +670,7 @@ impl Request {
             self.command,
             Command::Collection(CollectionCommand::Score(..))
         ) && reply.is_error("ERR key, value or request too large");
-        let is_too_new = reply.is_error("ERR fields that expire need feature level");
-        reply.is_refusal() || is_too_new || is_too_large || is_guarded && *reply == Reply::Nil
+        reply.is_refusal() || is_too_large || is_guarded && *reply == Reply::Nil
     }
 
     /// The value that this reply confirms as written.
