@@ -11,10 +11,11 @@ pub use gap::Gap;
 pub mod image;
 mod rollback;
 mod size;
+mod turns;
 
 pub use rollback::Prefix;
 
-use crate::cleaner::{Candidates, Compactor, Merger};
+use crate::cleaner::{Compactor, Merger};
 use crate::disk_log::{DiskLog, Revision, RevisionId};
 use crate::memory::{AppendError, Backpressure, Budget, Memory, Purpose, Record, Usage};
 use crate::observers::{DueCursor, DueHashes, Observers, OrphanCandidates, ReceiptCursor};
@@ -25,7 +26,7 @@ use crate::store::{BufferId, ENTRY_BYTES_AVERAGE, SlotState, Store, damage};
 use crate::sweeper::Sweeper;
 use crate::tail::{Appended, Superseded, Tail};
 use scatterback_format::entry::{Encoded, Entry, Kind, Write};
-use scatterback_probes::{Mark, Mutant, Stopwatch};
+use scatterback_probes::{Mutant, Stopwatch};
 use scatterback_protocol::pages::{PageOrder, Pages};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
@@ -796,109 +797,13 @@ impl Log {
                 self.observers.orphans.free_forgotten() | self.observers.due.free_forgotten();
             let is_shedding = self.shedder.advance(&mut self.store);
             let write_waits = self.backpressure.take_write_waits();
-            let compacted = self.compaction_turn(wall_ms, write_waits);
-            let merged = self.merge_turn(wall_ms, write_waits, compacted);
+            let compacted = turns::compaction_turn(self, wall_ms, write_waits);
+            let merged = turns::merge_turn(self, wall_ms, write_waits, compacted);
             let wall_ms = wall_ms + u64::from(Mutant::ExpireEarly.is_on()) * 86_400_000;
-            let swept = self.sweep_turn(wall_ms, may_append, write_waits);
+            let swept = turns::sweep_turn(self, wall_ms, may_append, write_waits);
             let tidied = may_append && self.tidy_turn();
             swept || tidied || compacted || merged || is_shedding || is_forgetting
         })
-    }
-
-    /// Returns whether a buffer is being compacted.
-    fn compaction_turn(&mut self, wall_ms: u64, write_waits: bool) -> bool {
-        let (memory, clock) = (self.memory(), self.store.buffers().clock());
-        let has_replayed = self.replay.take_activity();
-        let pressure = (self.compactor).begin_turn(&memory, clock, has_replayed, write_waits);
-        let Some(pressure) = pressure else {
-            return self.compactor.has_job();
-        };
-        if !self.is_winding_down && self.compactor.wants_victim(pressure, wall_ms) {
-            self.close_open_buffers(memory.slack_bytes() / 2);
-            let pinned = self.sweeper.visiting();
-            let candidates =
-                Candidates::new(self.store.buffers(), &self.tail, pinned, self.memory());
-            let victim = match pressure.wants_memory() {
-                true => candidates.most_memory_garbage(write_waits),
-                false => candidates.most_composite_garbage(),
-            };
-            (self.compactor).start(self.store.buffers_mut(), victim, wall_ms);
-        }
-        self.compactor.advance(&mut self.store, pressure)
-    }
-
-    /// Merging is the last resort if a write waits, and compaction cannot help it.
-    fn merge_turn(&mut self, wall_ms: u64, write_waits: bool, is_compacting: bool) -> bool {
-        let (memory, is_last_resort) = (self.memory(), write_waits && !is_compacting);
-        let has_memory = !is_compacting || !Compactor::is_behind(&memory);
-        let room_to_grow = self.budget.room_to_grow(&memory);
-        let backlog = (self.merger).backlog(&memory, &self.disk_log, room_to_grow, is_last_resort);
-        if !self.is_winding_down && self.merger.wants_victims(backlog, &self.disk_log, wall_ms) {
-            let (buffers, pinned) = (self.store.buffers(), self.sweeper.visiting());
-            let candidates = Candidates::new(buffers, &self.tail, pinned, self.memory());
-            let victims = (self.merger).choose_victims(&candidates, backlog, &self.disk_log);
-            if !(self.merger).start(self.store.buffers_mut(), victims, wall_ms) {
-                let garbage_max = backlog.open_garbage_max();
-                return garbage_max.is_some_and(|most| self.close_open_buffers(most));
-            }
-        }
-        let (store, disk_log) = (&mut self.store, &mut self.disk_log);
-        (self.merger).advance(
-            (store, &self.tail),
-            disk_log,
-            &mut self.backpressure,
-            backlog,
-            has_memory,
-        )
-    }
-
-    /// The head and the replayed buffers are out of the cleaner's reach. Closes them if they hold
-    /// more than `garbage_max`, and returns whether they did.
-    fn close_open_buffers(&mut self, garbage_max: usize) -> bool {
-        let memory = self.memory();
-        let is_short = memory.shortfall(memory.slack_bytes() / 4 + memory.limits.segment_bytes) > 0;
-        let buffers = self.store.buffers_mut();
-        let closes_head =
-            (self.tail.head()).is_some_and(|it| buffers[it].disk_garbage() > garbage_max);
-        let offers_replayed = is_short && self.replay.garbage_bytes(buffers) > garbage_max;
-        if closes_head {
-            self.tail.close_head(buffers);
-        }
-        if offers_replayed {
-            Mark::ReplayOfferedEarly.hit();
-            (self.replay).offer(buffers, &mut self.disk_log, self.sweeper.visiting());
-        }
-        buffers.close_composites(Some(garbage_max)) || closes_head || offers_replayed
-    }
-
-    /// Returns whether there is more to sweep at once.
-    fn sweep_turn(&mut self, wall_ms: u64, may_append: bool, write_waits: bool) -> bool {
-        let (log, memory) = ((&self.store, &self.tail), self.memory());
-        let mut turn = self.sweeper.begin_turn(log, &memory, wall_ms, write_waits);
-        while let Some(turn) = &mut turn
-            && let Some((slot, key)) = (self.sweeper).next_expired(
-                (&mut self.store, &self.tail),
-                &self.observers.orphans,
-                wall_ms,
-                turn,
-            )
-        {
-            let is_free = self.reservations.holder(slot, &key).is_none();
-            let may_append = may_append && (is_free || Mutant::ExpireReserved.is_on());
-            if may_append {
-                turn.append();
-            }
-            if may_append && self.append(slot, &[Write::tombstone(&key)]).is_ok() {
-                Mark::KeyExpiredUnread.hit();
-                self.keys_expired += 1;
-            } else {
-                self.sweeper.leave_expired();
-            }
-        }
-        if let Some(bytes) = self.sweeper.take_needed_bytes() {
-            (self.merger).allow_for_tombstones(bytes, &self.memory(), &self.disk_log);
-        }
-        turn.is_some_and(|turn| turn.is_over() || write_waits)
     }
 }
 
