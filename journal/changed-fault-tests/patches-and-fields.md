@@ -11,3 +11,4 @@ No limit, timing or seed was changed.
 | `lose_first_page` in the port's `torn.rs` | It also takes a patch for a leaf. | It knew leaves by their size, and found none. |
 | `every_kind_of_request_comes_...` | Half the hash's fields have deadlines, and two more requests use them. | More is covered. |
 | `a_command_that_is_too_large_for_one_turn_has_no_effect` | Its members are five bytes longer. | With larger leaves, the copy fitted one record, and so was no longer too large. |
+| `first_merge_never_gets_its_copies` | It patches one key after another, nine times each, and holds back the first segment with a folded key. | Once folding began earlier, later merges saved the same keys again, and its mutant escaped. |

@@ -98,13 +98,18 @@ pub fn first_merge_never_gets_its_copies(world: &mut World) {
     (0..24).for_each(|key| create(world, master, &format!("text{key}")));
     world.run_for(SECOND);
     world.obstruct(Fate::Lost, FOREVER, move |it| match &it.message {
-        Backup(ToBackup::Fetched { fetch, .. }) if it.from == master => {
-            *first.get_or_init(|| fetch.segment.id) == fetch.segment.id
+        Backup(ToBackup::Fetched {
+            fetch,
+            bytes: Some(bytes),
+        }) if it.from == master => {
+            let is_folded = bytes.windows(4).any(|it| it == b"a---");
+            is_folded && *first.get_or_init(|| fetch.segment.id) == fetch.segment.id
         }
         _ => false,
     });
-    for at in 0..10 {
-        for key in 0..24 {
+    // A key that was patched again after that merge would be saved by the next.
+    for key in 0..24 {
+        for at in 0..9 {
             expect(
                 world,
                 master,
@@ -124,8 +129,8 @@ pub fn first_merge_never_gets_its_copies(world: &mut World) {
         expect(
             world,
             owner,
-            &format!("GETRANGE @text{key} 0 10"),
-            "aaaaaaaaaa-",
+            &format!("GETRANGE @text{key} 0 9"),
+            "aaaaaaaaa-",
         );
     }
 }
