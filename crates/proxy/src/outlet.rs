@@ -222,7 +222,9 @@ impl Outlet {
 impl AsyncWrite for Outlet {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
-        if this.threads.is_crowded(&mut this.period) {
+        // The runtime may not know yet that a new socket has room, and a drop could not wait for that.
+        let is_new = this.period.is_none();
+        if this.threads.is_crowded(&mut this.period) && !is_new {
             let mut contents = lock(&this.tray.contents);
             if contents.writer.is_ok() && contents.waiting.len() + bytes.len() <= WAITING_BYTES_MAX
             {
@@ -306,8 +308,9 @@ mod tests {
     async fn a_thread_finishes_a_send_that_had_no_room_and_reports_one_that_has_failed() {
         let (ours, mut theirs) = duplex(10);
         let mut outlet = crowded().outlet(ours);
+        outlet.write_all(b"first").await.unwrap();
         outlet.write_all(&[7; 100]).await.unwrap();
-        theirs.read_exact(&mut [0; 100]).await.unwrap();
+        theirs.read_exact(&mut [0; 105]).await.unwrap();
         drop(theirs);
         outlet.write_all(b"lost").await.unwrap();
         outlet.tray().send_now();
@@ -316,11 +319,15 @@ mod tests {
 
     #[tokio::test]
     async fn an_outlet_that_is_dropped_sends_what_waits_and_closes() {
-        let (ours, theirs) = duplex(100);
-        let mut outlet = crowded().outlet(ours);
-        let _kept = outlet.tray();
-        outlet.write_all(b"last").await.unwrap();
-        drop(outlet);
-        assert_eq!(all_of(theirs).await, b"last");
+        for writes in [1, 2] {
+            let (ours, mut theirs) = tokio::net::UnixStream::pair().unwrap();
+            let mut outlet = crowded().outlet(ours);
+            let _kept = outlet.tray();
+            for _ in 0..writes {
+                outlet.write_all(b"!").await.unwrap();
+            }
+            drop(outlet);
+            assert_eq!(theirs.read_to_end(&mut Vec::new()).await.unwrap(), writes);
+        }
     }
 }
