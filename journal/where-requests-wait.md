@@ -32,6 +32,7 @@ We sampled the processor time of the proxy's thread every 50 ms, and counted and
 The proxy judges a departed client by the acknowledgements of its replies, so before it looks at a socket it sends what waits there. The same change gave the proxy a node's settings for its heap, its table of files and its turns on a core, which we did not measure apart.
 
 - At first the threads slept whenever they ran out of work, and waking them took 20% of the proxy's time. They now look again by their own timer, and that share is 1%.
+- We ran the proxy's tests with every send forced through the threads. One showed that a new connection's only reply could be lost at its close, so a first send is never handed over. Another often outlasted its rig's timeout on a starved machine.
 - We did not shard the proxy, which would give more. A departed client's writes are ordered against all other clients' within one thread, and shards would lose that order.
 
 **The hold.** A node refused a proxy's request for a key that it had yet to fetch, so that healthy keys on the same link would not wait. But in `unplugged` that made 6,000 of the 14,000 reads and 8,000 writes in a recovery's first 175 ms refusals, each with two timers at the proxy. In `zone`, a round trip on a link rose to 146 ms.

@@ -30,6 +30,7 @@ pub const WAITING_BYTES_MAX: usize = 8 << 10;
 
 pub struct SendThreads {
     queue: Arc<Queue>,
+    has_threads: bool,
     period_began: Cell<Instant>,
     connections: Cell<usize>,
     was_crowded: Cell<bool>,
@@ -86,11 +87,12 @@ impl SendThreads {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let this = Rc::new(SendThreads {
             queue: Arc::default(),
+            has_threads: cores >= 2,
             period_began: Cell::new(Instant::now()),
             connections: Cell::new(0),
             was_crowded: Cell::new(false),
         });
-        for _ in 0..(cores / 2).clamp(1, THREADS_MAX) {
+        for _ in 0..(cores / 2).min(THREADS_MAX) {
             let (queue, thread) = (this.queue.clone(), std::thread::Builder::new());
             (thread.name("send_thread".into())).spawn(move || queue.work())?;
             lock(&this.queue.line).threads += 1;
@@ -124,7 +126,7 @@ impl SendThreads {
         }
         let began = self.period_began.get();
         (self.connections).update(|it| it + usize::from(period.replace(began) != Some(began)));
-        self.was_crowded.get() || self.connections.get() >= CROWD
+        self.has_threads && (self.was_crowded.get() || self.connections.get() >= CROWD)
     }
 }
 
