@@ -65,6 +65,8 @@ pub struct Progress {
     /// A participant has said no, perhaps with an error for the client.
     pub failure: Option<Option<String>>,
     pub runs: u32,
+    /// What those have cost. Waits for faults and for other requests do not count.
+    pub spent: Duration,
     /// While its commands are running as a job.
     pub run: Option<Arc<Run>>,
     /// With the writes of the home's own record.

@@ -20,6 +20,7 @@ use scatterback_protocol::trade::{NEEDS_LEVEL, TradeId};
 use scatterback_protocol::{ALONE, FeatureLevel, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Each attempt waits twice as long as the one before, up to so many times as long as the first.
 const PATIENCES_MAX: u32 = 32;
@@ -27,6 +28,8 @@ const PATIENCES_MAX: u32 = 32;
 const NEW_IDS: u32 = 64;
 /// A few commands on deep trees need no more.
 const RUNS_WITHOUT_GUESSES: u32 = 16;
+/// What each further run counts for against the limit on time, besides its work.
+const ROUND_TRIP: Duration = Duration::from_micros(250);
 
 pub fn across(request: &mut Request) -> Outcome {
     check_level(request)?;
@@ -178,7 +181,11 @@ impl Attempt {
                 None => match self.try_to_run(request, args, id)? {
                     // It has been answered from its receipt.
                     None => return Ok(()),
-                    Some(Finding::Lacks(wanted)) => self.borrow(request, wanted),
+                    Some(Finding::Lacks(wanted, work)) => {
+                        // A unit of work takes about a nanosecond.
+                        self.progress.spent += ROUND_TRIP + Duration::from_nanos(work as u64);
+                        self.borrow(request, wanted)
+                    }
                     Some(Finding::LacksIds(count)) => {
                         self.terms.new_ids = count;
                         self.begin_again(request)
@@ -204,9 +211,8 @@ impl Attempt {
     ) -> Outcome<Option<Finding>> {
         let (progress, count) = (&mut self.progress, u64::from(self.terms.new_ids));
         let limits = request.shared.config.jobs.limits;
-        let age = request.clock.now - request.session.began.unwrap_or(request.clock.now);
         let guesses = progress.runs > RUNS_WITHOUT_GUESSES;
-        if guesses && age > limits.time {
+        if guesses && progress.spent > limits.time {
             let limit = format!("--job-time {:?}", limits.time);
             let text = format!("ERR the request ran for too long ({limit}), and has had no effect");
             return Err(Stop::Refused(text.into()));

@@ -32,8 +32,8 @@ pub struct Run {
 }
 
 pub enum Finding {
-    /// These keys are yet to be borrowed.
-    Lacks(BTreeMap<Slot, Vec<Vec<u8>>>),
+    /// These keys are yet to be borrowed, as so much work has shown.
+    Lacks(BTreeMap<Slot, Vec<Vec<u8>>>, usize),
     /// It needs so many ids for new collections.
     LacksIds(u32),
     /// With each slot's writes, in parts that fit a message.
@@ -65,7 +65,7 @@ impl Run {
 
     fn find<'a>(&self, call: &mut Call<'a, '_>, order: &Order<'a>) -> Outcome<Finding> {
         let most = call.keys.value_bytes_max();
-        let lacks = |keys: &mut dyn Iterator<Item = &[u8]>| {
+        let lacks = |keys: &mut dyn Iterator<Item = &[u8]>, work| {
             let mut wanted = BTreeMap::<_, Vec<_>>::new();
             for (slot, key) in keys.map(|it| self.borrowed.place_of(it)) {
                 if wanted.entry(slot).or_default().push_mut(key).len() > KEY_BYTES_MAX {
@@ -79,11 +79,12 @@ impl Run {
                 keys.sort_unstable();
                 keys.dedup();
             }
-            Ok((!wanted.is_empty()).then_some(Finding::Lacks(wanted)))
+            Ok((!wanted.is_empty()).then_some(Finding::Lacks(wanted, work)))
         };
         if order.keys().any(|it| it.starts_with(&MARK)) {
             return Err(RESERVED_NAME);
-        } else if let Some(lack) = lacks(&mut order.keys().filter(|it| !self.borrowed.has(it)))? {
+        } else if let Some(lack) = lacks(&mut order.keys().filter(|it| !self.borrowed.has(it)), 0)?
+        {
             return Ok(lack);
         }
         let across = View::across(&call.keys, self.borrowed.clone());
@@ -111,7 +112,7 @@ impl Run {
                     .iter()
                     .copied()
                     .chain(guessed.iter().map(Vec::as_slice));
-                let lack = lacks(&mut unread.chain(wanted))?;
+                let lack = lacks(&mut unread.chain(wanted), effects.work)?;
                 return Ok(lack.expect("a view is held only for keys that it lacks"));
             }
             Err(stop) => return Err(stop),
@@ -119,7 +120,7 @@ impl Run {
             Ok(()) if keys.writes().iter().any(|it| it.value.len() > most) => {
                 return Err(too_large(most));
             }
-            Ok(()) if let Some(lack) = lacks(&mut unread)? => return Ok(lack),
+            Ok(()) if let Some(lack) = lacks(&mut unread, keys.work())? => return Ok(lack),
             Ok(()) => {}
         }
         let is_foreign = |it: &Publication| it.is_sharded() && Slot::of(it.channel()) != order.home;

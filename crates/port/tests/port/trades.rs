@@ -354,3 +354,17 @@ fn a_trade_publishes_only_once_its_verdict_is_saved_and_never_for_an_attempt_tha
         ["*3 :1 :1 :6", "*3 $7 message $4 news $1 1"]
     );
 }
+
+#[test]
+fn a_trades_runs_count_against_the_limit_on_time_and_its_waits_do_not() {
+    for (keys, reply) in [(30, "$-1"), (9000, "-ERR the request ran for too long")] {
+        let rig = &mut Rig::new();
+        rig.host.access = scatterback_commands::Access::Wait;
+        let script = format!("for i = 1, {keys} do redis.call('GET', i) end");
+        rig.send(0, &format!("ACROSS 0 CALL EVAL \"{script}\" 0"));
+        rig.wait_ms(1500);
+        rig.host.access = scatterback_commands::Access::Open;
+        rig.serve();
+        assert!(rig.read(0).starts_with(reply));
+    }
+}
