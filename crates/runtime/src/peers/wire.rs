@@ -371,9 +371,10 @@ mod tests {
             b"\x82\x03\x81\x82\x01\x82\x07\0",
             b"\x82\x03\x81\x82\x01\x81\x07",
         );
-        assert!(greet(5, whole).is_ok());
-        assert!(greet(4, whole).unwrap_err().ends_with(UPGRADE_STEP));
-        assert!(greet(5, short).unwrap_err().contains("malformed"));
+        let lowest = FeatureLevels::OF_THIS_BUILD.lowest.0 as u8;
+        assert!(greet(lowest, whole).is_ok());
+        assert!(greet(lowest - 1, whole).unwrap_err().ends_with(UPGRADE_STEP));
+        assert!(greet(lowest, short).unwrap_err().contains("malformed"));
     }
 
     #[test]
