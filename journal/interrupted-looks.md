@@ -49,5 +49,6 @@ The reason was that a line of such clients would take every seat in an outage.
 Clients that have waited and closed are now dismissed only if the departed alone fill half of their seats or half of the memory. Each gets an error if it still reads.
 
 **Memory failed first.** With overtaking gone, 60 writes of 30 kB in a proxy of 2 MiB got two clients evicted, and one write never ran. But an eviction does not free requests that are under way. Those of departed clients now count as a disconnected client's do: large requests wait for them to end, and nobody is evicted for them.
+That passed, but only by waiting out the test's timeout, and lost a write in 15 of 40 crowded runs. Each waiting client held its write twice, as input and as a request. A large request is now dropped from the input as soon as it is taken.
 
 This deleted the overtaking, its `-INDOUBT`, and the flag on every claim that said whether an outage held it up.

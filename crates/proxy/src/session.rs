@@ -226,6 +226,11 @@ impl Session {
                 if self.client.ending.is_set() {
                     return;
                 }
+                // The next request may wait long, and a large one would be held twice meanwhile.
+                if start < buffer.len() && request_bytes > buffer.capacity() / 2 {
+                    (buffer, start) = (buffer[start..].to_vec(), 0);
+                    charge.set(buffer.capacity());
+                }
             }
             buffer.drain(..start);
             if buffer.is_empty() {

@@ -373,7 +373,11 @@ mod tests {
         );
         let lowest = FeatureLevels::OF_THIS_BUILD.lowest.0 as u8;
         assert!(greet(lowest, whole).is_ok());
-        assert!(greet(lowest - 1, whole).unwrap_err().ends_with(UPGRADE_STEP));
+        assert!(
+            greet(lowest - 1, whole)
+                .unwrap_err()
+                .ends_with(UPGRADE_STEP)
+        );
         assert!(greet(lowest, short).unwrap_err().contains("malformed"));
     }
 
