@@ -28,7 +28,7 @@ use segment::{Scan, Segment};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-/// The most that the caches take together, but for a large node's block tables.
+/// The most that the caches take together, but for a large node's directories.
 const CACHE_BYTES_MAX: usize = 160 << 20;
 /// After a restart of everything, a backup answers for as much data as its node's memory holds. Block tables
 /// are 1/512 of that, and each that is not kept costs a look-up the read of a whole directory.
@@ -91,7 +91,11 @@ impl DeadLogs {
             for_block: BTreeMap::new(),
             for_segment: BTreeMap::new(),
             to_cut: VecDeque::new(),
-            runs: Cache::new(tenth, timing.read_kept()),
+            // New owners drift apart, and each would have the directories read anew.
+            runs: Cache::new(
+                tenth.max(memory_bytes / MEMORY_PER_TABLE_BYTE),
+                timing.read_kept(),
+            ),
             block_tables: Cache::new(
                 (tenth * 2).max(memory_bytes / MEMORY_PER_TABLE_BYTE),
                 timing.block_table_kept(),
