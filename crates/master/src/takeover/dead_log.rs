@@ -464,11 +464,20 @@ impl DeadLog {
         left.end
     }
 
-    /// Does some of the merging of directories, or undoes it without `has_memory`. Returns whether
-    /// more is to be done.
-    pub fn merge(&mut self, has_memory: bool, budget: &mut Budget) -> bool {
-        if !has_memory {
-            self.locator.unmerge();
+    /// Whether so many look-ups had better wait for [`Self::merge`].
+    pub fn must_merge(&self, lookups: usize) -> bool {
+        self.locator.is_urgent(lookups)
+    }
+
+    pub fn unmerge(&mut self) {
+        self.locator.unmerge();
+    }
+
+    /// Does some of the merging of directories. Unless it must, it lets them all come first. Returns
+    /// whether more is to be done at once.
+    pub fn merge(&mut self, lookups: usize, budget: &mut Budget) -> bool {
+        if !self.must_merge(lookups) && !self.directories.is_idle() {
+            return false;
         }
         let runs_of = |position: usize| self.segments[position].runs().expect("it is listed");
         self.locator.merge(runs_of, &mut budget.cells);

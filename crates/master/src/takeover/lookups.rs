@@ -222,6 +222,11 @@ impl Lookups {
         self.pending_ids.contains(&id)
     }
 
+    /// How many are searching, or waiting to.
+    pub fn count(&self) -> usize {
+        self.runnable.len() + self.parked.len()
+    }
+
     /// Whether no client is waiting for a key.
     pub fn is_idle(&self) -> bool {
         self.pending.keys.is_empty()
@@ -319,7 +324,10 @@ impl Lookups {
                     continue;
                 }
                 Search::Paused => {
-                    self.runnable.push_back(lookup);
+                    match budget.awaits_merge {
+                        true => self.runnable.push_back(lookup),
+                        false => self.runnable.push_front(lookup),
+                    }
                     continue;
                 }
                 Search::Block(_) | Search::Live => {
