@@ -4,10 +4,10 @@
 use crate::world::network::id_of;
 use crate::world::place::Place;
 use crate::world::{Id, World};
+use scatterback_protocol::COPIES;
 use scatterback_protocol::admin::{IncompleteLog, Status};
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::slot::SLOT_COUNT;
-use scatterback_protocol::{COPIES, Time};
 
 /// Returns the first thing that is wrong. `status` is the active coordinator's answer.
 pub(crate) fn check(world: &World, status: Option<&Status>) -> Result<(), String> {
@@ -86,16 +86,11 @@ fn awaits_the_gone(world: &World, lost: &IncompleteLog) -> bool {
             let jurors = world.observer.jury(head);
             // A master names a spare without asking it, so that incarnation may have ended just before.
             let was_named_too_late = |id: Id| {
-                head.open.spares.iter().any(|spare| {
-                    let member = world.observer.map.members.get(&spare.node);
-                    member.is_some_and(|it| {
-                        id_of(it.profile.peer_addr) == id && it.log != spare.incarnation
-                    })
-                })
+                let mut spares = head.open.spares.iter();
+                spares.any(|it| world.observer.ended_as.contains(&(id, it.incarnation)))
             };
-            let has_ended = |&&id: &&Id| match world.observer.ended[id] {
-                at if is_gone(id) || at >= head.opened_at => true,
-                at => at > Time(0) && was_named_too_late(id),
+            let has_ended = |&&id: &&Id| {
+                is_gone(id) || world.observer.ended[id] >= head.opened_at || was_named_too_late(id)
             };
             jurors.iter().any(|&id| is_gone(id))
                 && jurors.iter().filter(has_ended).count() >= COPIES

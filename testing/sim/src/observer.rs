@@ -26,6 +26,8 @@ pub struct Observer {
     pub heads: BTreeMap<LogId, Vec<Head>>,
     /// For each process, when it last ended, and when its disk last lost something.
     pub ended: Vec<Time>,
+    /// The incarnations that the map showed for processes when those ended.
+    pub ended_as: BTreeSet<(Id, LogId)>,
     pub damaged: Vec<Time>,
     pub unwritable_until: Vec<Time>,
     /// For each dead log, the moments at which its end could have been recorded with only two
@@ -77,6 +79,7 @@ impl Observer {
             tap: None,
             heads: BTreeMap::new(),
             ended: vec![Time(0); processes],
+            ended_as: BTreeSet::new(),
             damaged: vec![Time(0); processes],
             unwritable_until: vec![Time(0); processes],
             short_handed: BTreeMap::new(),
@@ -90,6 +93,13 @@ impl Observer {
             losses_accepted: 0,
             known_limits_met: 0,
         }
+    }
+
+    pub(crate) fn note_end(&mut self, id: Id, now: Time) {
+        self.ended[id] = now;
+        let members = self.map.members.values();
+        let its = members.filter(|it| id_of(it.profile.peer_addr) == id);
+        self.ended_as.extend(its.map(|it| (id, it.log)));
     }
 
     pub fn owner(&self, slot: Slot) -> Option<Id> {

@@ -158,7 +158,7 @@ impl Place {
         {
             cx.observer.journal_lost[self.id] = cx.now;
         }
-        cx.observer.ended[self.id] = cx.now;
+        cx.observer.note_end(self.id, cx.now);
         for job in std::mem::take(&mut self.jobs) {
             let done = cx.rng.usize(..=job.ops.len());
             disk::run(&job.ops[..done], |op| self.execute(cx, values, op));
