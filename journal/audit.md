@@ -19,7 +19,7 @@ Some earlier runs broke P81 too, and P5 beside a slow disk.**
 
 ## The audit in this repository
 
-[testing/audit](../testing/audit/README.md) has the program and its [121 promises](../testing/audit/PROMISES.md). It checks 114 of them, in 100 scenarios. For release 0.2.0, it checked 100 of 105, in 87. Up to release 0.1.0, it checked 80 of 82, in 70. Up to 954f715, it checked 76 of 80, in 58.
+[testing/audit](../testing/audit/README.md) has the program and its [137 promises](../testing/audit/PROMISES.md). It checks 127 of them, in 115 scenarios. For release 0.3.0, it checked 114 of 121, in 100. For release 0.2.0, it checked 100 of 105, in 87. Up to release 0.1.0, it checked 80 of 82, in 70. Up to 954f715, it checked 76 of 80, in 58.
 [Some scenarios had to change](changed-fault-tests.md) with the fixes. Every whole run is listed here. The machine had 32 cores. In all but [the run at 6737967](#the-run-at-6737967) it was overloaded with other work, so the audit ran at a
 raised priority. Before 6737967, two timed scenarios ran at once, beside untimed ones. No history in these runs was illegal, apart from the losses that a scenario accepts on purpose.
 
@@ -398,6 +398,50 @@ These checks of older scenarios changed. No other fault, load or limit did.
 | P81 and P89 | A departing client shuts its socket down, or resets it if replies are unread, before it closes it. | The promises count from the close's arrival. |
 | P28, in `calm` | The string that is too long has 64 MiB and a byte, and a list's element has the former size. The script of a million `SET`s makes a billion. The nodes have a `job-time` of 1 s. | The former requests are now legal, and each endless one would take a minute. |
 | P28, in `costly-requests` | It waits for the endless script's error. | That checks the default `job-time`. |
+
+### The runs for release 0.4.0
+
+An auditor who wrote none of the release added 16 promises and 15 scenarios, most of them with [traders](../testing/audit/README.md#the-riders). The traders' groups have keys in several slots, so the old search now checks strict serializability too.
+These scenarios were written from the manual, but their author then read some of the code. Up to four ran at once on seven cores, at a load of 60 to 200.
+
+| commit | seed | scenarios | broken |
+|---|---|---|---|
+| 647cadd8 | 9401 | nine older ones, unchanged | P40 in `upgrade-by-manual`; P72 in `snapshot` |
+| 4a8e20a1 | 9402 | `calm-trades`, `torn-trades` | P122; P40 |
+| 4a8e20a1 | 9403 | `trades`, `restarts`, and `cuts` until we stopped it. Fields had no deadlines across slots in this run and the next. | P122; P72 |
+| 4a8e20a1 | 9404 | eight other new ones | P81; P74. Three were in error. |
+| 7bf8c8d9 | 9405 | five new ones, and `accept-loss` | P125; P114. One was in error. |
+| 7bf8c8d9 | 9406 | `upgrade-to-trades` | P123 |
+
+These findings were the product's.
+
+| finding | cause | outcome |
+|---|---|---|
+| P122: across slots, a field's deadline was refused as needing level 7, at level 7. | A trade's view was not told the level. | Fixed in 6486438a. |
+| P122: a proxy that started together with all nodes refused requests across slots. | Nodes without a map had named level 0. By reading, it would also have cut an `MGET` into parts for up to a second. | Fixed in df28e67b. |
+| P123: a client sent one `SET` of 195 kB 1,273 times in 32 s, and was redirected to the end. | The first read of a large retry made its connection seem backed up, so the retry counted as pipelined behind the last refusal. Release 0.3.0 does the same. We noticed only because the load took 20 s to stop. | Open. |
+| P114: beside other load, a long script across slots was refused as late until the proxy gave up, though nobody had written its keys. | Not known. | Open. |
+| P81: four newer values were replaced, each after a timeout of 22 ms at a proxy. | The kernel dates packets by ticks, and here those lagged by 10 to 16 ms in 1.4% of samples. We measured the fourth client's wait of 22.7 ms as 12 ms of ticks, and no other client of that run had under 20. | Open. |
+
+These were the audit's or the machine's.
+
+| finding | cause |
+|---|---|
+| P72: two snapshots had not ended after two minutes. | Each of four jobs asks for 4,096 slots in turn, and on our overloaded cores an answer took 30 to 60 ms. With 48 jobs, which `cuts` now has, ten took 5 to 48 s. |
+| P125: a restored snapshot had a write to one key, and lacked an earlier one to a key of another slot. | That is true, but was never promised: only each slot is of one instant. `cuts` now demands one instant of groups whose every write has all their keys. |
+| P74, in the first `upgrade-to-trades` | It sent new commands to old proxies. |
+| Three errors with seed 9404 | `lost-copyset` looked for a node's name in the wrong field. The forgery of a second delivery could pick a read of pending entries, which may repeat. |
+
+#### The checks that changed for release 0.4.0
+
+No fault, load or limit of an older scenario changed.
+
+| check | change | why |
+|---|---|---|
+| P40, in the upgrades | A new proxy may refuse an `MSET` across slots until 2 s after the level is raised. It must then have no effect. | The changelog says so, and has an order of steps that avoids it. `upgrade-to-trades` takes that order, and allows no refusal. |
+| P40 and P71, after `accept-loss` | A healthy key may get `-TORN` if an `MSET` has written it together with one that was given up. Its history must still be legal. | Such an `MSET` is now a transaction. |
+| P81 and P89 | A departing client shuts down both sides of its socket. | Until its close, it would acknowledge a reply, as a client that still reads does. |
+| all but the upgrades | The proxies no longer have `--split-writes`. | The default now allows those writes. |
 
 ## The audit of the second version
 

@@ -41,16 +41,24 @@ func (c *conn) queued(request uintptr) (bytes int32) {
 // nothing while a child of this process is between its fork and its exec, since that child has a copy of the socket.
 func (c *conn) hangUp() {
 	tcp := c.Conn.(*net.TCPConn)
-	if c.queued(syscall.TIOCINQ) == 0 {
-		tcp.CloseWrite()
+	raw, _ := tcp.SyscallConn()
+	if c.queued(syscall.TIOCINQ) == 0 { // with only its sending side shut, it would acknowledge a reply, as a client that still reads does
+		raw.Control(func(fd uintptr) { syscall.Shutdown(int(fd), syscall.SHUT_RDWR) })
 	} else {
-		raw, _ := tcp.SyscallConn()
 		raw.Control(func(fd uintptr) {
 			nowhere := syscall.RawSockaddr{Family: syscall.AF_UNSPEC}
 			syscall.Syscall(syscall.SYS_CONNECT, fd, uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere))
 		})
 	}
 	tcp.Close()
+}
+
+// ticks reads the coarse clock by which the kernel dates packets.
+func ticks() time.Duration {
+	const monotonicCoarse = 6
+	var t syscall.Timespec
+	syscall.Syscall(syscall.SYS_CLOCK_GETTIME, monotonicCoarse, uintptr(unsafe.Pointer(&t)), 0)
+	return time.Duration(t.Nano())
 }
 
 // A leaver writes "old", gets no reply in time, closes its connection, and writes "new" over another.

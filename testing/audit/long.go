@@ -92,10 +92,14 @@ func (s *scene) startLongRequests(stringSize int) {
 	tallies := &family{kind: "tally", promises: "P114 P115"}
 	long := &family{kind: "long", promises: "P117", command: oneOf("SET a V", "SET a V", "GET a", "GET a", "GET b", "COPY a b REPLACE", "RENAME b a")}
 	for range 5 {
-		s.newGroup(tallies, s.busySlot(), tallyItems)
+		if g := s.newGroup(tallies, s.busySlot(), tallyItems); s.trades {
+			s.spreadOut(g)
+		}
 	}
 	for _, size := range []int{3 << 20, stringSize} {
-		s.newGroup(long, s.busySlot(), size)
+		if g := s.newGroup(long, s.busySlot(), size); s.trades {
+			s.spreadOut(g)
+		}
 	}
 	if missed := s.each(slices.Concat(tallies.groups, long.groups), time.Minute, func(c *client, g *group) *op {
 		if c.timeout = patience; g.family == long {

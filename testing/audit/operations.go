@@ -89,7 +89,7 @@ func (s *scene) upgrade() {
 		}
 		s.settle()
 	}
-	output, code := s.tool(30*time.Second, "raise-feature-level")
+	output, code := s.raiseLevel()
 	s.say("raise-feature-level: %d, %s", code, strings.Join(strings.Fields(output), " "))
 	s.expect(code == 0, "P74", "raise-feature-level ended with %d: %s", code, output)
 	pair := s.pair(0)

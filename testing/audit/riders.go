@@ -102,7 +102,7 @@ func (c *client) setForAnHour(g *group) *op {
 func (s *scene) startRiders() {
 	s.riders.started, s.riders.proxy = true, s.newProxy(2)
 	for range 8 {
-		s.worker(direct, 8*time.Millisecond, s.impatientClient())
+		s.worker(direct, 8*time.Millisecond, s.impatientClient(false))
 	}
 	for range 4 {
 		s.worker(stale, 40*time.Millisecond, s.stockPipeline)
@@ -128,8 +128,9 @@ func (c *client) otherKey(kind string) (key string, slot int) {
 }
 
 // impatientClient writes "old" to one key after another. If no reply comes in time, it closes its connection and writes "new"
-// at the same process or at another. Now and then it closes at once, and goes on at the same process.
-func (s *scene) impatientClient() func(*client) {
+// at the same process or at another. Now and then it closes at once, and goes on at the same process. If its requests span slots,
+// it sends them to the traders' proxies.
+func (s *scene) impatientClient(spansSlots bool) func(*client) {
 	const setOld = "return redis.call('SET', KEYS[1], 'old')"
 	var keys [64]string
 	var slots [64]int
@@ -140,9 +141,12 @@ func (s *scene) impatientClient() func(*client) {
 		}
 		key, slot := keys[i], slots[i]
 		place := func(n int) string {
+			if spansSlots && n < 3 {
+				return s.traders.proxies[n].clientAddr
+			}
 			return []*proc{s.proxies[0], s.proxies[1], s.riders.proxy, s.ownerOf(slot)}[n].clientAddr
 		}
-		first, second, shape := c.rng.IntN(4), c.rng.IntN(4), c.rng.IntN(8)
+		first, second, shape := c.rng.IntN(4-count(spansSlots)), c.rng.IntN(4), c.rng.IntN(8)
 		addr, timeout := place(first), time.Duration([]int{22, 30, 50, 80, 150, 300}[c.rng.IntN(6)])*time.Millisecond
 		if c.rng.IntN(12) == 0 {
 			timeout, second, shape = 0, first, c.rng.IntN(3)
@@ -158,6 +162,10 @@ func (s *scene) impatientClient() func(*client) {
 			{{"EVALSHA", fmt.Sprintf("%x", sha1.Sum([]byte(setOld))), "1", key}},
 			{{"MULTI"}, {"EVAL", "return redis.call('SET', ARGV[1], 'old')", "0", key}, {"EXEC"}},
 		}[shape]
+		promises := map[bool]string{true: "P81", false: "P89"}[timeout > 0]
+		if spansSlots {
+			requests, promises = c.lateTrades(key)[shape], promises+" P124"
+		}
 		isNew := c.conns[addr] == nil
 		cn, err := c.connect(addr)
 		if err != nil || s.riders.rewriting.Load() > 200 {
@@ -174,7 +182,7 @@ func (s *scene) impatientClient() func(*client) {
 			cn.SetDeadline(time.Time{})
 			err = cn.out.Flush()
 		}
-		from := now()
+		from, firstTick := now(), ticks()
 		for ; err == nil && replies < len(requests); replies += count(err == nil) {
 			cn.SetDeadline(time.Now().Add(timeout))
 			_, err = cn.read()
@@ -186,6 +194,7 @@ func (s *scene) impatientClient() func(*client) {
 			time.Sleep(time.Duration(c.rng.IntN(15_000)) * time.Microsecond)
 		}
 		hasGivenUp, unread := sent && errors.Is(err, os.ErrDeadlineExceeded) && cn.unsent() == 0, cn.queued(syscall.TIOCINQ)
+		waited := ticks() - firstTick
 		cn.hangUp()
 		if delete(c.conns, addr); err != nil {
 			keys[i] = ""
@@ -193,8 +202,8 @@ func (s *scene) impatientClient() func(*client) {
 		if !hasGivenUp {
 			return
 		}
-		why := fmt.Sprintf("%v went to %s at %.4f and had %d replies; after a timeout of %v the client closed at %.4f, with %d bytes unread",
-			requests, addr, from.Seconds(), replies, timeout, now().Seconds(), unread)
+		why := fmt.Sprintf("%v went to %s at %.4f and had %d replies; after a timeout of %v the client closed at %.4f, with %d bytes unread, after %v of ticks",
+			requests, addr, from.Seconds(), replies, timeout, now().Seconds(), unread, waited)
 		s.riders.rewriting.Add(1)
 		s.workers.Add(1)
 		go func() {
@@ -207,10 +216,10 @@ func (s *scene) impatientClient() func(*client) {
 			why += fmt.Sprintf(`; %s acknowledged "new" at %.4f`, next, now().Seconds())
 			if timeout > 0 {
 				s.riders.meet("clients that gave up")
-				s.riders.expectAtEnd(lastValue{key, "new", "P81", why})
-			} else if next == addr {
+				s.riders.expectAtEnd(lastValue{key, "new", promises, why})
+			} else if next == addr && !s.isMortal(addr) { // a proxy that has restarted is another process
 				s.riders.meet("clients that closed at once")
-				s.riders.expectAtEnd(lastValue{key, "new", "P89", why})
+				s.riders.expectAtEnd(lastValue{key, "new", promises, why})
 			}
 		}()
 	}

@@ -162,9 +162,9 @@ func (s *scene) stall(kind int) {
 }
 
 func (s *scene) stutter() {
-	ps, end := slices.Concat(s.nodes, s.proxies, []*proc{s.riders.proxy}), now()+30*time.Second
+	ps, end := slices.Concat(s.nodes, s.proxies, []*proc{s.riders.proxy}, s.traders.proxies), now()+30*time.Second
 	for range 24 {
-		s.worker(direct, 8*time.Millisecond, s.impatientClient())
+		s.worker(direct, 8*time.Millisecond, s.impatientClient(false))
 	}
 	s.fault("stutter", ps...)
 	go func() {

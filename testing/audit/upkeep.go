@@ -221,7 +221,7 @@ func (s *scene) upgradeByManual() {
 	s.startRiders()
 	for _, isRaised := range []bool{false, true} {
 		if isRaised {
-			output, code := s.tool(30*time.Second, "raise-feature-level")
+			output, code := s.raiseLevel()
 			s.expect(code == 0, "P74", "raise-feature-level ended with %d: %s", code, output)
 		}
 		wrong, mend := s.wrongMinority(7200, 3)
@@ -242,11 +242,15 @@ func (s *scene) upgradeByManual() {
 
 // tearTransfers moves amounts between the two keys of many ledgers, and later writes one key of each alone.
 // After the loss, a ledger must add up to 0, or have a key that gets -TORN.
-func (s *scene) tearTransfers() {
+func (s *scene) tearTransfers(spansSlots bool) {
 	const transfer = "redis.call('INCRBY', KEYS[1], ARGV[1]) return redis.call('DECRBY', KEYS[2], ARGV[1])"
 	var ledgers []string
+	second := map[string]string{}
 	for i := range 3000 {
 		ledgers = append(ledgers, fmt.Sprint(tags[s.busySlot()], "other-ledger", i))
+		if second[ledgers[i]] = ledgers[i] + "b"; spansSlots {
+			second[ledgers[i]] = fmt.Sprint(tags[s.busySlot()], "other-ledger", i, "b")
+		}
 	}
 	var mu sync.Mutex
 	outcomes := map[string]int{}
@@ -260,7 +264,7 @@ func (s *scene) tearTransfers() {
 		})
 	}
 	forAll(func(c *client, ledger string) {
-		c.raw(c.fixed, "EVAL", transfer, "2", ledger+"a", ledger+"b", strconv.Itoa(1+c.rng.IntN(1000)))
+		c.raw(c.fixed, "EVAL", transfer, "2", ledger+"a", second[ledger], strconv.Itoa(1+c.rng.IntN(1000)))
 		time.Sleep(80 * time.Millisecond) // so that the transfers lie in many segments
 	})
 	forAll(func(c *client, ledger string) { c.raw(c.fixed, "INCRBY", ledger+"a", "0") })
@@ -276,7 +280,7 @@ func (s *scene) tearTransfers() {
 	}
 	s.settle()
 	forAll(func(c *client, ledger string) {
-		r, outcome := c.raw(c.fixed, "MGET", ledger+"a", ledger+"b"), "half"
+		r, outcome := c.raw(c.fixed, "MGET", ledger+"a", second[ledger]), "half"
 		if r.isError() {
 			outcome = r.words(nil)[0]
 		} else if s.expect(r.items[0].number()+r.items[1].number() == 0, "P98", "after accept-loss, the two keys of %s are served as %v", ledger, r.words(nil)) {

@@ -438,7 +438,7 @@ func (s *scene) upgradeUnderPauses() {
 	s.settle()
 	raised := make(chan bool)
 	go func() {
-		raised <- s.within(60*time.Second, func() bool { _, code := s.tool(30*time.Second, "raise-feature-level"); return code == 0 })
+		raised <- s.within(60*time.Second, func() bool { _, code := s.raiseLevel(); return code == 0 })
 	}()
 	s.sleep(0, 60)
 	for range 4 {
