@@ -33,7 +33,16 @@ The same question found three more gaps, by reading.
 | Choose for each use the side of the clock that is safe | Each side is unsafe for some use. |
 | **A close is always judged by dates from after it was seen, and a look that took over 1 ms is taken again** | Chosen. It costs a reading of the clock for each look, and a system call for each close. |
 
-**What is left.** The kernel dates a close only by its ticks, and those can stand still while the host withholds the processor that counts them. A running proxy sees the close by its own clock. One that is paused as well has nothing else to go by, and the guarantees say so. On a busy virtual machine, 5 of 212,421 readings found the ticks over 12 ms behind, and none over 15. A wait of 30 ms passes for none only beyond that.
+**Late ticks.** The kernel dates a close only by its ticks, and those can stand still while the host withholds the processor that counts them. A running proxy sees the close by its own clock. One that is late as well has nothing else to go by. On a busy virtual machine, 5 of 212,421 readings found the ticks over 12 ms behind, and none over 15. We took that for harmless, and were wrong.
+The next audit had clients that gave up after 22 ms on overloaded cores, and lost 4 of about 26,000 newer values. In the one run that logged ticks, the lost one was the only wait of 1,125 that had fewer than 15 ms of them: 12.
+
+| option | verdict |
+|---|---|
+| Ask the kernel for an exact date | It gives one only with data, and a close has none. |
+| Count a close as giving up from 8 ms on | That refuses more clients that only end their input. With 100 ticks a second, one tick would be enough. |
+| **Do so from two ticks and 8 ms on, and only if the fine clock allows that 20 ms have passed** | Chosen. A server that sees the close at once judges as before. |
+
+A wait of which fewer ticks were counted still cannot be told from a close at once.
 
 ## A crowded proxy
 

@@ -2,12 +2,14 @@
 
 use rustix::event::{Timespec, epoll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_getres, clock_gettime};
 use scatterback_protocol::late;
 use socket2::Socket;
 use std::fs::File;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
 
 /// Lets the process open as many files as it may, and returns that number.
 pub fn raise_file_limit() -> usize {
@@ -236,6 +238,7 @@ fn sight_with(
     // With dates from before the close, a long wait would pass for none.
     if has_hung_up {
         info = tcp_info(socket);
+        info.since_data = allow_for_late_ticks(&info, coarse_clock());
     }
     late::Sighting {
         // A reset ends the wait for an acknowledgement too, so it is looked for last.
@@ -250,6 +253,26 @@ fn sight_with(
         // Replies that the client has no room for do not count. With those unread, its close is a reset.
         has_unacknowledged: info.packets_under_way > 0,
     }
+}
+
+/// The kernel dates a close by ticks, and under a busy host several can be missing from a wait. So one that
+/// is plainly more than none counts as long, if this machine's fine clock leaves room for that.
+fn allow_for_late_ticks(info: &TcpInfo, (tick, lag): (Duration, Duration)) -> Duration {
+    let has_waited = info.since_data >= info.since_packet + (tick * 2).max(late::GRACE * 2 / 5);
+    match has_waited && info.since_data + lag >= late::GRACE {
+        true => info.since_data.max(info.since_packet + late::GRACE),
+        false => info.since_data,
+    }
+}
+
+/// The length of the kernel's tick, and how long ago it counted the last.
+fn coarse_clock() -> (Duration, Duration) {
+    let length = |time| Duration::try_from(time).unwrap_or_default();
+    let [coarse, fine] = [ClockId::MonotonicCoarse, ClockId::Monotonic].map(clock_gettime);
+    (
+        length(clock_getres(ClockId::MonotonicCoarse)),
+        length(fine - coarse),
+    )
 }
 
 /// Sockets that are watched for what [`has_hung_up`] shows. It is readable while it has one to report.
@@ -312,22 +335,21 @@ impl AsRawFd for HangUps {
 
 /// How long ago a TCP socket last sent data, last got data, and last got anything, such as a close.
 /// The kernel counts that in ticks of a few milliseconds.
-pub fn last_traffic(socket: std::os::fd::RawFd) -> [std::time::Duration; 3] {
+pub fn last_traffic(socket: std::os::fd::RawFd) -> [Duration; 3] {
     let info = tcp_info(socket);
     [info.since_sent, info.since_data, info.since_packet]
 }
 
 /// Part of what the kernel knows of a TCP socket. What it does not tell is zero.
 pub struct TcpInfo {
-    pub since_sent: std::time::Duration,
-    pub since_data: std::time::Duration,
-    pub since_packet: std::time::Duration,
+    pub since_sent: Duration,
+    pub since_data: Duration,
+    pub since_packet: Duration,
     pub packets_under_way: u64,
 }
 
 #[expect(unsafe_code)]
 pub fn tcp_info(socket: std::os::fd::RawFd) -> TcpInfo {
-    use std::time::Duration;
     // The start of `struct tcp_info`, up to `tcpi_last_ack_recv`.
     let mut info = [0u8; 60];
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -359,7 +381,7 @@ mod tests {
     use super::*;
     use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
-    use std::time::{Duration, Instant};
+    use std::time::Instant;
 
     #[test]
     fn a_client_that_gives_up_in_the_middle_of_a_look_has_not_closed_at_once() {
@@ -378,6 +400,27 @@ mod tests {
         });
         assert_eq!(sighting.socket, late::Socket::HungUp);
         assert!(sighting.since_data >= sighting.since_packet + late::GRACE);
+    }
+
+    #[test]
+    fn a_wait_from_which_ticks_may_be_missing_counts_as_long() {
+        let wait = |[data, packet, tick, lag]: [u64; 4]| {
+            let [since_data, since_packet, tick, lag] =
+                [data, packet, tick, lag].map(Duration::from_millis);
+            let info = TcpInfo {
+                since_data,
+                since_packet,
+                ..tcp_info(-1)
+            };
+            (allow_for_late_ticks(&info, (tick, lag)) - since_packet).as_millis()
+        };
+        // The close is seen late, or the ticks still stand.
+        assert_eq!([[30, 18, 4, 1], [8, 0, 4, 14]].map(wait), [20, 20]);
+        // It is seen at once, or lies only across a tick.
+        assert_eq!(
+            [[12, 0, 4, 1], [30, 26, 4, 1], [30, 20, 10, 1]].map(wait),
+            [12, 4, 10]
+        );
     }
 
     #[test]
