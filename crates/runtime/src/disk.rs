@@ -79,7 +79,6 @@ impl Disk {
     }
 
     pub fn start(&mut self, DiskJob { lane, ops }: DiskJob, may_spin: bool) -> io::Result<()> {
-        let may_spin = may_spin && !crate::is_on_trial("disk-sleeps");
         self.folder.may_spin.store(may_spin, Relaxed);
         let worker = match self.workers.entry(lane) {
             Entry::Occupied(entry) => entry.into_mut(),

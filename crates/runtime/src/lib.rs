@@ -69,10 +69,3 @@ pub enum Error {
     #[error(transparent)]
     System(#[from] io::Error),
 }
-
-/// Whether this word is in `TRIAL`, which chooses among the designs that are being compared.
-pub(crate) fn is_on_trial(word: &str) -> bool {
-    static WORDS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    WORDS.split(',').any(|it| it == word)
-}

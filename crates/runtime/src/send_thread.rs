@@ -135,7 +135,7 @@ impl SendThread {
     pub fn shared_reads(&self, now: Time) -> Option<Arc<SharedReads>> {
         let is_helped =
             now < self.crowded_until.get() && self.cores.borrow_mut().as_mut()?.are_spare(now);
-        (is_helped && !crate::is_on_trial("own-reads")).then(|| self.reads.clone())
+        is_helped.then(|| self.reads.clone())
     }
 
     /// A thread's queue and its backlog. None if a send is better made on the spot.

@@ -23,11 +23,6 @@ pub struct Spin {
 
 impl Spin {
     pub fn new(cores: Cores) -> Spin {
-        let is_replicating = std::thread::current().name() == Some("replication");
-        let sleeps = crate::is_on_trial(
-            ["serving-sleeps", "replication-sleeps"][usize::from(is_replicating)],
-        );
-        let cores = if sleeps { Cores::with(1, None) } else { cores };
         Spin {
             average_wait: SPIN_MAX,
             cores,
