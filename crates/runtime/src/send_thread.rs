@@ -23,7 +23,7 @@ use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::ops::Deref;
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -43,7 +43,7 @@ const BACKLOG_BYTES_MAX: usize = 4 << 20;
 const SEND_COST_BYTES: usize = 16 << 10;
 /// The serving thread can keep no more of them busy.
 const THREADS_MAX: usize = 6;
-/// Beyond this backlog, a further thread is woken.
+/// Beyond this backlog of a thread that hardly rests, a further one is woken.
 const SHORT_BACKLOG_BYTES: usize = 6 * SEND_COST_BYTES;
 /// A crowd's next replies come this soon, and to wake a thread would cost the serving thread a send's time.
 const AWAKE_FOR: Duration = Duration::from_micros(150);
@@ -62,6 +62,8 @@ pub struct SendThread {
 
 #[derive(Default)]
 struct Thread {
+    /// Until this [`Time`] it has had time to spare, so that a burst is no reason to wake another.
+    rested_until: Arc<AtomicU64>,
     /// The thread is started when first needed.
     queue: OnceCell<Option<Sender<Parcel>>>,
     backlog_bytes: Arc<AtomicUsize>,
@@ -159,24 +161,27 @@ impl SendThread {
         let thread = (self
             .threads
             .iter()
-            .find(|it| backlog(it) < SHORT_BACKLOG_BYTES))
+            .find(|it| backlog(it) < SHORT_BACKLOG_BYTES || now.0 < it.rested_until.load(Relaxed)))
         .or_else(|| self.threads.iter().min_by_key(backlog))
         .filter(|it| backlog(it) < BACKLOG_BYTES_MAX)?;
         Some((
-            thread.queue.get_or_init(|| self.start().ok()).as_ref()?,
+            thread
+                .queue
+                .get_or_init(|| self.start(thread).ok())
+                .as_ref()?,
             &thread.backlog_bytes,
         ))
     }
 
-    fn start(&self) -> io::Result<Sender<Parcel>> {
+    fn start(&self, thread: &Thread) -> io::Result<Sender<Parcel>> {
         let ((queue, parcels), registry) = (channel::<Parcel>(), self.registry.clone());
-        let reads = self.reads.clone();
+        let (reads, rested_until) = (self.reads.clone(), thread.rested_until.clone());
         self.cores
             .borrow_mut()
             .iter_mut()
             .for_each(Cores::leave_out_other_threads);
         let work = move || {
-            while let Some(parcel) = next_parcel(&parcels, &reads) {
+            while let Some(parcel) = next_parcel(&parcels, &reads, &rested_until) {
                 parcel.deliver(&registry);
             }
         };
@@ -188,7 +193,11 @@ impl SendThread {
 }
 
 /// Reads go first, since the serving thread is waiting for those.
-fn next_parcel(parcels: &Receiver<Parcel>, reads: &SharedReads) -> Option<Parcel> {
+fn next_parcel(
+    parcels: &Receiver<Parcel>,
+    reads: &SharedReads,
+    rested_until: &AtomicU64,
+) -> Option<Parcel> {
     let mut until = clock::now() + AWAKE_FOR;
     while clock::now() < until {
         while reads.help() {
@@ -199,7 +208,11 @@ fn next_parcel(parcels: &Receiver<Parcel>, reads: &SharedReads) -> Option<Parcel
         }
         std::thread::yield_now();
     }
-    parcels.recv().ok()
+    rested_until.store(Time::NEVER.0, Relaxed);
+    let (parcel, now) = (parcels.recv().ok(), clock::now());
+    // So it counts as rested while it sleeps for a fifth of the time.
+    rested_until.store((now + CROWD_LASTS.min((now - until) * 4)).0, Relaxed);
+    parcel
 }
 
 impl Parcel {
