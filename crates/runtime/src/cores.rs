@@ -5,7 +5,6 @@
 //! how much of the time its own have been idle, which the kernel tells only coarsely.
 
 use rustix::thread::{CpuSet, sched_getaffinity};
-use rustix::time::{ClockId, clock_gettime};
 use scatterback_protocol::Time;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -49,8 +48,6 @@ struct OwnCores {
     next_look: Time,
     ticks: Option<Ticks>,
     were_idle: bool,
-    /// Whether the time of the process's other threads counts as idle, and what that was at the last look.
-    other_threads: Option<Duration>,
 }
 
 /// Summed over some cores, since the computer started.
@@ -86,13 +83,6 @@ impl Cores {
             },
             ..Cores::new()
         })
-    }
-
-    /// For threads that would otherwise take their own work for a lack of cores.
-    pub fn leave_out_other_threads(&mut self) {
-        if let Some(own) = &mut self.own {
-            own.other_threads.get_or_insert_with(time_of_other_threads);
-        }
     }
 
     pub fn with(count: usize, loadavg: Option<File>) -> Cores {
@@ -145,12 +135,8 @@ impl Cores {
             .flatten()
             .and_then(|stat| Ticks::of_confined(&stat, &set));
         let before = std::mem::replace(&mut own.ticks, ticks);
-        let used = own.other_threads.as_mut().map_or(Duration::ZERO, |time| {
-            let before = std::mem::replace(time, time_of_other_threads());
-            time.saturating_sub(before)
-        });
         own.were_idle = before.zip(ticks).is_some_and(|(before, after)| {
-            let idle = after.idle.saturating_sub(before.idle) as f32 + used.as_secs_f32() * 100.0;
+            let idle = after.idle.saturating_sub(before.idle) as f32;
             idle > after.all.saturating_sub(before.all) as f32 * (1.0 - self.busy_share_max)
         });
     }
@@ -166,11 +152,6 @@ impl Cores {
             .parse()
             .ok()
     }
-}
-
-fn time_of_other_threads() -> Duration {
-    let time = |clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default();
-    time(ClockId::ProcessCPUTime).saturating_sub(time(ClockId::ThreadCPUTime))
 }
 
 impl Ticks {

@@ -25,7 +25,6 @@ mod peers;
 mod pulse;
 mod readiness;
 mod send_thread;
-mod shared_reads;
 mod slicing;
 mod spin;
 mod stalls;

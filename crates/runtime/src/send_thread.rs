@@ -1,5 +1,4 @@
-//! Threads that make the serving thread's sends, and [some of its reads](crate::shared_reads), while that
-//! is overloaded. See `journal/io-threads.md`.
+//! A second thread that makes the serving thread's sends while that is overloaded.
 //!
 //! A send costs as much as sixteen pipelined reads, and needs nothing of the node's. But waking a
 //! thread for one takes longer than making it. So the send thread gets sends only while many
@@ -7,12 +6,10 @@
 //! to spare.
 //!
 //! To its owner, a write that the send thread has taken is one that would block. When it is done
-//! the socket is reported writable, and the same write then says how much was sent. That report
-//! costs both threads a system call, so an owner of many sockets [asks](Socket::is_sending) instead.
+//! the socket is reported writable, and the same write then says how much was sent.
 
 use crate::clock;
 use crate::cores::Cores;
-use crate::shared_reads::SharedReads;
 use bytes::Bytes;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
@@ -23,15 +20,15 @@ use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::ops::Deref;
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 /// When a turn has replies for this many connections, the send thread helps for a while.
 const CROWD: usize = 16;
 const CROWD_LASTS: Duration = Duration::from_millis(10);
-/// Those of a turn's first moments stay with the serving thread, or a lone send thread would be the
+/// Those of a turn's first moments stay with the serving thread, or the send thread would be the
 /// busier of the two.
 const OWN_SENDS_FOR: Duration = Duration::from_micros(60);
 /// Such a send takes longer than waking the send thread does, and holds up every read.
@@ -41,12 +38,6 @@ const LARGE_BYTES: usize = 256 << 10;
 const BACKLOG_BYTES_MAX: usize = 4 << 20;
 /// What a send counts as in the backlog, beyond its length.
 const SEND_COST_BYTES: usize = 16 << 10;
-/// The serving thread can keep no more of them busy.
-const THREADS_MAX: usize = 6;
-/// Beyond this backlog of a thread that hardly rests, a further one is woken.
-const SHORT_BACKLOG_BYTES: usize = 6 * SEND_COST_BYTES;
-/// A crowd's next replies come this soon, and to wake a thread would cost the serving thread a send's time.
-const AWAKE_FOR: Duration = Duration::from_micros(150);
 const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
 pub struct SendThread {
@@ -55,15 +46,6 @@ pub struct SendThread {
     pub cores: RefCell<Option<Cores>>,
     crowded_until: Cell<Time>,
     pub turn_began: Cell<Time>,
-    /// One for each further core.
-    threads: Vec<Thread>,
-    reads: Arc<SharedReads>,
-}
-
-#[derive(Default)]
-struct Thread {
-    /// Until this [`Time`] it has had time to spare, so that a burst is no reason to wake another.
-    rested_until: Arc<AtomicU64>,
     /// The thread is started when first needed.
     queue: OnceCell<Option<Sender<Parcel>>>,
     backlog_bytes: Arc<AtomicUsize>,
@@ -78,8 +60,6 @@ pub struct Socket {
     /// Only one call learns why a connection failed. If that were the send thread's, a read would
     /// see a plain close.
     is_connected: bool,
-    /// Its owner asks [`Self::is_sending`], and gets no event for a write that was sent whole.
-    pub is_asked: bool,
     /// For the write that the send thread has taken.
     receipt: Option<Receipt>,
 }
@@ -87,7 +67,6 @@ pub struct Socket {
 struct Parcel {
     tcp: Arc<TcpStream>,
     token: Token,
-    is_asked: bool,
     parts: Vec<Bytes>,
     receipt: Receipt,
     backlog_bytes: Arc<AtomicUsize>,
@@ -98,17 +77,14 @@ type Receipt = Arc<OnceLock<Result<usize, ErrorKind>>>;
 
 impl SendThread {
     pub fn new(registry: Registry) -> Rc<SendThread> {
-        let (cores, crowded_until, turn_began, reads) = Default::default();
-        let further_cores = std::thread::available_parallelism().map_or(0, |it| it.get() - 1);
+        let (cores, crowded_until, turn_began, queue, backlog_bytes) = Default::default();
         Rc::new(SendThread {
             registry: Arc::new(registry),
             cores,
             crowded_until,
             turn_began,
-            threads: Vec::from_iter(
-                (0..further_cores.clamp(1, THREADS_MAX)).map(|_| Thread::default()),
-            ),
-            reads,
+            queue,
+            backlog_bytes,
         })
     }
 
@@ -121,7 +97,6 @@ impl SendThread {
             token,
             send_thread: self.clone(),
             is_connected,
-            is_asked: false,
             receipt: None,
         })
     }
@@ -133,86 +108,28 @@ impl SendThread {
         }
     }
 
-    /// None unless threads are likely to be awake.
-    pub fn shared_reads(&self, now: Time) -> Option<Arc<SharedReads>> {
-        let is_helped =
-            now < self.crowded_until.get() && self.cores.borrow_mut().as_mut()?.are_spare(now);
-        is_helped.then(|| self.reads.clone())
-    }
-
-    /// A thread's queue and its backlog. None if a send is better made on the spot.
-    fn queue(
-        &self,
-        slices: &[IoSlice],
-        is_asked: bool,
-    ) -> Option<(&Sender<Parcel>, &Arc<AtomicUsize>)> {
+    /// None if a send is better made on the spot.
+    fn queue(&self, slices: &[IoSlice]) -> Option<&Sender<Parcel>> {
         let (now, bytes) = (
             clock::now(),
             slices.iter().map(|slice| slice.len()).sum::<usize>(),
         );
-        let is_crowded = now < self.crowded_until.get()
-            && (is_asked && self.threads.len() > 1 || now - self.turn_began.get() > OWN_SENDS_FOR);
-        if !((is_crowded || bytes >= LARGE_BYTES)
-            && self.cores.borrow_mut().as_mut()?.are_spare(now))
-        {
-            return None;
-        }
-        let backlog = |it: &&Thread| it.backlog_bytes.load(Relaxed);
-        let thread = (self
-            .threads
-            .iter()
-            .find(|it| backlog(it) < SHORT_BACKLOG_BYTES || now.0 < it.rested_until.load(Relaxed)))
-        .or_else(|| self.threads.iter().min_by_key(backlog))
-        .filter(|it| backlog(it) < BACKLOG_BYTES_MAX)?;
-        Some((
-            thread
-                .queue
-                .get_or_init(|| self.start(thread).ok())
-                .as_ref()?,
-            &thread.backlog_bytes,
-        ))
+        let is_crowded =
+            now < self.crowded_until.get() && now - self.turn_began.get() > OWN_SENDS_FOR;
+        let is_wanted = (is_crowded || bytes >= LARGE_BYTES)
+            && self.backlog_bytes.load(Relaxed) < BACKLOG_BYTES_MAX
+            && self.cores.borrow_mut().as_mut()?.are_spare(now);
+        is_wanted.then(|| self.queue.get_or_init(|| self.start().ok()).as_ref())?
     }
 
-    fn start(&self, thread: &Thread) -> io::Result<Sender<Parcel>> {
+    fn start(&self) -> io::Result<Sender<Parcel>> {
         let ((queue, parcels), registry) = (channel::<Parcel>(), self.registry.clone());
-        let (reads, rested_until) = (self.reads.clone(), thread.rested_until.clone());
-        self.cores
-            .borrow_mut()
-            .iter_mut()
-            .for_each(Cores::leave_out_other_threads);
-        let work = move || {
-            while let Some(parcel) = next_parcel(&parcels, &reads, &rested_until) {
-                parcel.deliver(&registry);
-            }
-        };
+        let work = move || parcels.iter().for_each(|parcel| parcel.deliver(&registry));
         std::thread::Builder::new()
             .name("send_thread".into())
             .spawn(work)
             .map(|_| queue)
     }
-}
-
-/// Reads go first, since the serving thread is waiting for those.
-fn next_parcel(
-    parcels: &Receiver<Parcel>,
-    reads: &SharedReads,
-    rested_until: &AtomicU64,
-) -> Option<Parcel> {
-    let mut until = clock::now() + AWAKE_FOR;
-    while clock::now() < until {
-        while reads.help() {
-            until = clock::now() + AWAKE_FOR;
-        }
-        if let Ok(parcel) = parcels.try_recv() {
-            return Some(parcel);
-        }
-        std::thread::yield_now();
-    }
-    rested_until.store(Time::NEVER.0, Relaxed);
-    let (parcel, now) = (parcels.recv().ok(), clock::now());
-    // So it counts as rested while it sleeps for a fifth of the time.
-    rested_until.store((now + CROWD_LASTS.min((now - until) * 4)).0, Relaxed);
-    parcel
 }
 
 impl Parcel {
@@ -222,16 +139,12 @@ impl Parcel {
 
     fn deliver(self, registry: &Registry) {
         let slices: Vec<_> = self.parts.iter().map(|part| IoSlice::new(part)).collect();
-        let sent = *self
-            .receipt
+        self.receipt
             .get_or_init(|| match write(&self.tcp, &slices) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
                 result => result.map_err(|error| error.kind()),
             });
         self.backlog_bytes.fetch_sub(self.cost_bytes(), Relaxed);
-        if self.is_asked && sent == Ok(self.parts.iter().map(Bytes::len).sum()) {
-            return;
-        }
         // This makes the poll report the socket anew. It fails if the socket has been dropped
         // meanwhile.
         drop(registry.reregister(&mut SourceFd(&self.tcp.as_raw_fd()), self.token, INTEREST));
@@ -239,22 +152,6 @@ impl Parcel {
 }
 
 impl Socket {
-    /// Whether a send thread has yet to make the write that it has taken.
-    pub fn is_sending(&self) -> bool {
-        self.receipt.as_ref().is_some_and(|it| it.get().is_none())
-    }
-
-    /// Whether a send thread has taken the present write, and has sent some of it or may yet.
-    pub fn is_helped(&self) -> bool {
-        self.receipt
-            .as_ref()
-            .is_some_and(|it| it.get() != Some(&Ok(0)))
-    }
-
-    pub fn shared(&self) -> Arc<TcpStream> {
-        self.tcp.clone()
-    }
-
     /// As `write_vectored`. The send thread needs no copy of a slice that lies in one of `owners`.
     pub fn write_shared(&mut self, slices: &[IoSlice], owners: &[Bytes]) -> io::Result<usize> {
         let sent = self.take_receipt()?;
@@ -285,9 +182,9 @@ impl Socket {
     }
 
     fn send(&mut self, slices: &[IoSlice], owners: &[Bytes]) -> io::Result<usize> {
-        let Some((queue, backlog_bytes)) = self
+        let Some(queue) = self
             .is_connected
-            .then(|| self.send_thread.queue(slices, self.is_asked))
+            .then(|| self.send_thread.queue(slices))
             .flatten()
         else {
             return write(&self.tcp, slices).inspect(|_| self.is_connected = true);
@@ -297,8 +194,7 @@ impl Socket {
             token: self.token,
             parts: slices.iter().map(|slice| keep(slice, owners)).collect(),
             receipt: self.receipt.insert(Receipt::default()).clone(),
-            backlog_bytes: backlog_bytes.clone(),
-            is_asked: self.is_asked,
+            backlog_bytes: self.send_thread.backlog_bytes.clone(),
         };
         parcel.backlog_bytes.fetch_add(parcel.cost_bytes(), Relaxed);
         queue
@@ -449,7 +345,7 @@ mod tests {
                 );
             }
         }
-        assert!(socket.send_thread.threads[0].queue.get().is_some());
+        assert!(socket.send_thread.queue.get().is_some());
         drop(socket);
         assert!(reader.join().unwrap().unwrap() == stream);
     }
@@ -461,7 +357,7 @@ mod tests {
         let takes = |bytes| {
             socket
                 .send_thread
-                .queue(&[IoSlice::new(&vec![0; bytes])], false)
+                .queue(&[IoSlice::new(&vec![0; bytes])])
                 .is_some()
         };
         assert!(takes(1));
@@ -491,10 +387,7 @@ mod tests {
     fn a_send_does_not_queue_behind_those_of_every_other_socket() {
         let poll = Poll::new().unwrap();
         let (send_thread, (queue, parcels)) = (eager_send_thread(&poll), channel());
-        for thread in &send_thread.threads[1..] {
-            thread.backlog_bytes.store(BACKLOG_BYTES_MAX, Relaxed);
-        }
-        send_thread.threads[0].queue.set(Some(queue)).unwrap();
+        send_thread.queue.set(Some(queue)).unwrap();
         let is_taken = || connect(&send_thread).0.write(&[0; 1000]).is_err();
         for _ in 0..2 {
             assert!((1..300).contains(&(0..300).take_while(|_| is_taken()).count()));

@@ -6,7 +6,6 @@ use crate::driver::Source;
 use crate::listener::{Listener, TURNS_FOR_BACKLOG};
 use crate::readiness::Readiness;
 use crate::send_thread::SendThread;
-use crate::shared_reads::{self, BATCH_MAX, READ_BYTES_MAX, SharedReads};
 use crate::stream::Stream;
 use crate::sys::{has_hung_up, sight, unread_bytes};
 use crate::tls::Acceptor;
@@ -32,6 +31,7 @@ const HELLOS_PER_TURN_MAX: usize = 4;
 const ENDINGS_PER_TURN_MAX: usize = 32;
 const WRITES_PER_TURN_MAX: usize = 512;
 const BYTES_PER_TURN_MAX: usize = 2 << 20;
+const READ_BYTES_MAX: usize = 64 << 10;
 /// Other clients' requests and replies get their turn between the parts of a large value.
 const WRITE_BYTES_MAX: usize = 64 << 10;
 /// So many connections get their replies ahead of what a turn has for peers and the disk.
@@ -54,8 +54,6 @@ pub struct Clients {
     to_greet: VecDeque<(usize, Time)>,
     to_see_off: VecDeque<(usize, Time)>,
     to_write: VecDeque<usize>,
-    /// The sockets whose writes a send thread has taken.
-    sending: Vec<usize>,
     /// The sockets whose hang-ups the port has yet to be told of.
     hung_up: Vec<usize>,
     calendar: Calendar,
@@ -95,7 +93,6 @@ impl Clients {
             to_greet: VecDeque::new(),
             to_see_off: VecDeque::new(),
             to_write: VecDeque::new(),
-            sending: Vec::new(),
             hung_up: Vec::new(),
             calendar: Calendar::default(),
             crowds: VecDeque::new(),
@@ -162,7 +159,6 @@ impl Clients {
         port: &mut dyn ClientPort,
     ) -> bool {
         self.noticed_before = std::mem::replace(&mut self.noticed_until, looked);
-        self.finish_sends(port);
         self.find_hang_ups(now, port);
         // A flood has short lulls, so each turn without a crowd makes up for only one with.
         self.crowded_turns = match self.listener.due() <= now {
@@ -177,89 +173,23 @@ impl Clients {
             else {
                 break;
             };
-            bytes += self.read(next, &mut scratch[..READ_BYTES_MAX], None, port);
+            bytes += self.read(next, &mut scratch[..READ_BYTES_MAX], port);
         }
         let reads_max = match self.crowded_turns {
             0 => READS_PER_TURN_MAX,
             _ => READS_PER_CROWDED_TURN_MAX,
         };
-        let shared = (self.send_thread.shared_reads(now)).filter(|_| self.tls.is_none());
-        let (mut left, buffer) = (
-            self.to_read.len().min(reads_max),
-            &mut scratch[..READ_BYTES_MAX],
-        );
-        while left > 0 && bytes < BYTES_PER_TURN_MAX {
-            if let Some(shared) = shared.as_ref().filter(|_| left > 2) {
-                let count = left.min(BATCH_MAX);
-                bytes += self.read_together(count, shared, buffer, port);
-                left -= count;
-            } else {
-                let next = self.to_read.pop_front().expect("it has so many");
-                bytes += self.read(next, buffer, None, port);
-                left -= 1;
-            }
+        for _ in 0..self.to_read.len().min(reads_max) {
+            let Some(next) = self.to_read.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else {
+                break;
+            };
+            bytes += self.read(next, &mut scratch[..READ_BYTES_MAX], port);
         }
         for _ in 0..self.to_greet.len().min(HELLOS_PER_TURN_MAX) {
             let next = self.to_greet.pop_front().expect("it has so many");
-            bytes += self.read(next, buffer, None, port);
+            bytes += self.read(next, &mut scratch[..READ_BYTES_MAX], port);
         }
         bytes > 0
-    }
-
-    /// Makes the next so many reads, with the help of other threads.
-    fn read_together(
-        &mut self,
-        count: usize,
-        shared: &SharedReads,
-        buffer: &mut [u8],
-        port: &mut dyn ClientPort,
-    ) -> usize {
-        shared.offer(self.to_read.range(..count).map(|&(key, _)| {
-            let socket = self.sockets.get_mut(key)?;
-            // A key that was used again may be in the queue twice, and two reads could pass each other.
-            let is_wanted =
-                std::mem::take(&mut socket.in_to_read) && port.wants_input(ClientId(key));
-            is_wanted.then(|| {
-                (
-                    socket.stream.socket.shared(),
-                    socket.arrival.unwrap_or_default(),
-                )
-            })
-        }));
-        let read = |place| {
-            let next = self.to_read.pop_front().expect("it has so many");
-            shared.take(place, |done| self.read(next, buffer, done, port))
-        };
-        (0..count).map(read).sum()
-    }
-
-    /// Tells the port what the send threads have sent.
-    fn finish_sends(&mut self, port: &mut dyn ClientPort) {
-        let mut at = 0;
-        for _ in 0..self.sending.len() {
-            let key = self.sending[at];
-            let socket = self.sockets.get_mut(key);
-            if socket
-                .as_ref()
-                .is_some_and(|it| it.stream.socket.is_sending())
-            {
-                at += 1;
-                continue;
-            }
-            self.sending.swap_remove(at);
-            if let Some(socket) = socket.filter(|it| it.stream.socket.is_helped()) {
-                socket.readiness.full = false;
-                self.write_and_go_on(key, port);
-            }
-        }
-    }
-
-    /// Returns how much was sent, and whether the port was waiting for that room.
-    fn write_and_go_on(&mut self, key: usize, port: &mut dyn ClientPort) -> (usize, bool) {
-        let sent = self.write(key, port);
-        let has_room = sent > 0 && port.advance(ClientId(key), sent);
-        self.plan_next(key, port);
-        (sent, has_room)
     }
 
     fn look(&mut self, key: usize, port: &mut dyn ClientPort) {
@@ -313,19 +243,16 @@ impl Clients {
                 self.to_write.push_back(key);
                 continue;
             }
-            let (sent, has_room) = self.write_and_go_on(key, port);
-            (bytes, poll_again) = (bytes + sent, poll_again | has_room);
+            let sent = self.write(key, port);
+            bytes += sent;
+            poll_again |= sent > 0 && port.advance(ClientId(key), sent);
+            self.plan_next(key, port);
         }
         let has_read_all = [&self.to_read, &self.to_greet, &self.to_see_off]
             .iter()
             .all(|it| it.is_empty());
         if !poll_again && has_read_all && self.to_write.is_empty() {
-            if self.sending.is_empty() {
-                return self.listener.due();
-            }
-            // The kernel may have queued a send thread behind this one.
-            std::thread::yield_now();
-            Time(0)
+            self.listener.due()
         } else {
             Time(0)
         }
@@ -350,11 +277,10 @@ impl Clients {
             return;
         };
         let key = self.sockets.vacant_key();
-        if let Ok(mut stream) = self
+        if let Ok(stream) = self
             .send_thread
             .register(stream, Source::Client(key).into())
         {
-            stream.is_asked = true;
             self.hung_up.extend(ending.then_some(key));
             let readiness = Readiness {
                 readable: has_input,
@@ -380,33 +306,25 @@ impl Clients {
         &mut self,
         (key, since): (usize, Time),
         buffer: &mut [u8],
-        done: Option<shared_reads::Done>,
         port: &mut dyn ClientPort,
     ) -> usize {
         let Some(socket) = self.sockets.get_mut(key) else {
             return 0;
         };
         socket.in_to_read = false;
-        if done.is_none() && !socket.broken && !port.wants_input(ClientId(key)) {
+        if !socket.broken && !port.wants_input(ClientId(key)) {
             return 0;
         }
         let mut unwanted = Arrival::default();
         let last = socket.arrival.as_mut().unwrap_or(&mut unwanted);
-        let result = match done {
-            Some((result, arrival)) => {
-                *last = arrival;
-                result
-            }
-            None => (socket.stream.read_with_arrival(buffer, last)).map(|length| &buffer[..length]),
-        };
+        let result = socket.stream.read_with_arrival(buffer, last);
         let tls_work = socket.stream.take_tls_work();
         match result {
-            Ok(bytes @ [_, ..]) if !socket.broken => {
-                let length = bytes.len();
+            Ok(length @ 1..) if !socket.broken => {
                 socket
                     .readiness
-                    .after_read(length == READ_BYTES_MAX || socket.stream.stopped_early());
-                port.receive(ClientId(key), bytes);
+                    .after_read(length == buffer.len() || socket.stream.stopped_early());
+                port.receive(ClientId(key), &buffer[..length]);
                 // The port knows of the wait for this turn, but not of one behind other sockets.
                 if length >= FULL_BYTES && since + GRACE < self.noticed_before {
                     port.note_neglect(ClientId(key), since);
@@ -414,7 +332,7 @@ impl Clients {
                 self.plan_read(key);
                 return length + tls_work;
             }
-            Ok([]) if !socket.broken => {
+            Ok(0) if !socket.broken => {
                 socket.readiness.readable = false;
                 // The close may have come since the events were taken, and long after the request.
                 self.look(key, port);
@@ -450,8 +368,6 @@ impl Clients {
                 0
             });
         socket.readiness.full = sent < output.len();
-        self.sending
-            .extend(socket.stream.socket.is_helped().then_some(key));
         sent
     }
 

@@ -19,9 +19,6 @@ struct Record {
     closes: BTreeMap<u16, Time>,
     neglects: BTreeMap<u16, Time>,
     told_until: Time,
-    /// Each client is sent what it has sent, if the test has the driver send.
-    echoes: BTreeMap<ClientId, Vec<u8>>,
-    ready: Vec<ClientId>,
     looks: usize,
 }
 
@@ -36,9 +33,7 @@ impl ClientPort for Record {
     fn set_address(&mut self, client: ClientId, addr: Addr) {
         self.numbers.insert(client, addr.port());
     }
-    fn receive(&mut self, client: ClientId, bytes: &[u8]) {
-        self.echoes.entry(client).or_default().extend(bytes);
-        self.ready.push(client);
+    fn receive(&mut self, client: ClientId, _: &[u8]) {
         self.inputs
             .entry(self.numbers[&client])
             .or_insert(clock::now());
@@ -68,13 +63,12 @@ impl ClientPort for Record {
         true
     }
     fn next_ready(&mut self) -> Option<ClientId> {
-        self.ready.pop()
+        None
     }
-    fn output(&self, client: ClientId) -> &[u8] {
-        self.echoes.get(&client).map_or(&[], |it| it)
+    fn output(&self, _: ClientId) -> &[u8] {
+        &[]
     }
-    fn advance(&mut self, client: ClientId, sent: usize) -> bool {
-        self.echoes.get_mut(&client).unwrap().drain(..sent);
+    fn advance(&mut self, _: ClientId, _: usize) -> bool {
         false
     }
     fn is_finished(&self, _: ClientId) -> bool {
@@ -375,40 +369,4 @@ fn a_storm_of_hellos_delays_neither_a_read_nor_a_write() {
     rig.turn();
     assert!(rig.place_of((&caller, Input)).is_some());
     rig.turn_until(|_| storm.iter().all(|it| unread_bytes(it.as_raw_fd()) > 0));
-}
-
-/// Some echoes are long enough to fill their sockets.
-#[test]
-fn a_crowds_bytes_keep_their_order_whichever_threads_read_and_send_them() {
-    let mut rig = Rig::new();
-    let cores = crate::Cores::for_spinning(crate::Spinning::Always);
-    rig.clients.send_thread.cores.replace(cores);
-    let mut crowd = rig.crowd(48);
-    let callers = std::thread::spawn(move || {
-        for round in 0..100 {
-            let bytes = |number: usize| {
-                let length = if (round % 25, number) == (3, 7) {
-                    8 << 20
-                } else {
-                    1 + round * number
-                };
-                Vec::from_iter((0..length).map(|at| ((at + round + number) % 251) as u8))
-            };
-            for (number, caller) in crowd.iter_mut().enumerate() {
-                caller.write_all(&bytes(number)).unwrap();
-            }
-            for (number, caller) in crowd.iter_mut().enumerate() {
-                let mut echo = vec![0; bytes(number).len()];
-                std::io::Read::read_exact(caller, &mut echo).unwrap();
-                assert!(echo == bytes(number));
-            }
-        }
-        crowd
-    });
-    rig.turn_until(|rig| {
-        rig.clients.send_thread.note_waiting(usize::MAX);
-        rig.clients.send(&mut rig.port);
-        callers.is_finished()
-    });
-    callers.join().unwrap();
 }
