@@ -515,7 +515,7 @@ impl Clients {
             };
             if is_runnable {
                 let done = self.run_requests(client, TURN_WORK, clock, host);
-                self.scheduler.line.charge(done);
+                self.scheduler.line.charge(client, done);
                 work += done;
             }
             wake = wake.min(self.scheduler.held_until(client).unwrap_or(Time::NEVER));

@@ -76,10 +76,17 @@ impl Line {
         self.lanes[self.served as usize].pop()
     }
 
-    /// The turn of the client that was last popped took so much work.
+    /// The turn of the client that was last popped took so much work. One that was cut short counts for its
+    /// new lane, or it would go on at once, ahead of those that were behind it.
     #[inline]
-    pub fn charge(&mut self, work: usize) {
-        self.leads[self.served as usize] += work.max(1);
+    pub fn charge(&mut self, client: ClientId, work: usize) {
+        let goes_on = self.lanes[Lane::Unfinished as usize].contains(client);
+        let lane = if goes_on {
+            Lane::Unfinished
+        } else {
+            self.served
+        };
+        self.leads[lane as usize] += work.max(1);
     }
 
     pub fn remove(&mut self, client: ClientId) {
@@ -125,7 +132,7 @@ mod tests {
     fn turns_before_other(line: &mut Line) -> usize {
         let mut turn = || {
             let (client, _) = line.pop().unwrap();
-            line.charge(1000);
+            line.charge(client, 1000);
             (client != OTHER).then(|| line.push(client, Lane::Ordinary))
         };
         std::iter::from_fn(&mut turn).count()
