@@ -371,10 +371,12 @@ impl Connection {
     /// The driver has read these bytes, and before that had last polled at `polled_at`.
     pub fn receive(&mut self, bytes: &[u8], polled_at: Time) {
         self.input.push(bytes);
-        if let Some(refusals) = &mut self.refusals
-            && (self.output.ends().0 < refusals.output_end || self.sender.is_backed_up)
-        {
-            refusals.input_end = self.input.ends().1;
+        if let Some(refusals) = self.refusals.as_mut().filter(|it| !it.is_read_up) {
+            match self.output.ends().0 < refusals.output_end || self.sender.is_backed_up {
+                true => refusals.input_end = self.input.ends().1,
+                // A large retry backs the socket up by itself, and must not be refused for that.
+                false => refusals.is_read_up = true,
+            }
         }
         self.sender.is_backed_up = bytes.len() >= FULL_BYTES || !self.input.has_room();
         if self.sender.is_backed_up {
@@ -645,6 +647,7 @@ impl Connection {
                 .command
                 .is_some_and(|it| it.writes || !it.fits_transaction());
             text = refusals.add(tally.slot, may_write, text);
+            refusals.is_read_up = false;
             // The client may act as soon as the error has begun to arrive.
             (refusals.input_end, refusals.output_end) =
                 (self.input.ends().1, self.output.ends().1 + 1);

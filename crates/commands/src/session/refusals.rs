@@ -27,6 +27,8 @@ pub struct Refusals {
     pub input_end: usize,
     /// The client has seen them all once its replies are sent up to this offset.
     pub output_end: usize,
+    /// All that it sent before that has been read, so `input_end` is final.
+    pub is_read_up: bool,
 }
 
 impl Refusals {

@@ -114,3 +114,21 @@ fn a_message_has_gone_out_when_its_publisher_is_answered() {
     rig.save();
     assert!(is_answered || rig.read(0) == ":1" && rig.read(2).ends_with("first"));
 }
+
+#[test]
+fn a_large_retry_does_not_get_the_refusal_that_it_answers() {
+    let mut rig = Rig::new();
+    let request = crate::rig::encode(&["SET", "key", &"v".repeat(100_000)]);
+    let attempt = |rig: &mut Rig| {
+        request
+            .chunks(64 << 10)
+            .for_each(|it| rig.send_bytes(0, it));
+        rig.save();
+        rig.read(0)
+    };
+    rig.host.writes = Writes::Refused("no");
+    assert!(attempt(&mut rig).starts_with("-TRYAGAIN"));
+    rig.host.writes = Writes::Open;
+    rig.wait_ms(20);
+    assert_eq!(attempt(&mut rig), "+OK");
+}
