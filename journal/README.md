@@ -126,6 +126,7 @@ master's keys waited until its whole log had been replayed.
 - [saved-reads.md](saved-reads.md): why a read need not wait for another client's write
 - [busy-polling.md](busy-polling.md): when a node polls instead of sleeping
 - [send-thread.md](send-thread.md): a second thread for sends, and when it does harm
+- [io-threads.md](io-threads.md): a pool of such threads, and fewer that poll, neither of which we kept
 - [replication-thread.md](replication-thread.md): taking replication off the thread that serves reads
 - [slowest-writes.md](slowest-writes.md): what the slowest writes waited for, why one sync is in flight at a time, and disk wear
 - [epoll-or-io-uring.md](epoll-or-io-uring.md): why io_uring was built, measured and removed
