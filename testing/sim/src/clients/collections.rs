@@ -20,9 +20,12 @@ use std::collections::BTreeMap;
 const MEMBERS: u8 = 20;
 const CHANGES_KEPT: usize = 6;
 const ELEMENT: &str = "an-element-of-the-queue";
-const FINISH: &str = "redis.pcall('XGROUP', 'CREATE', KEYS[1], 'g', 0)
-    local claimed = redis.pcall('XAUTOCLAIM', KEYS[1], 'g', 'heir', 0, 0, 'COUNT', 1)[2]
-    local job = claimed and claimed[1]
+pub const LEVEL_TOO_LOW: &str = "ERR consumer groups need feature level";
+const FINISH: &str = "local made = redis.pcall('XGROUP', 'CREATE', KEYS[1], 'g', 0)
+    if made.err and not made.err:find('BUSYGROUP') and redis.call('EXISTS', KEYS[1]) == 1 then return made end
+    local claimed = redis.pcall('XAUTOCLAIM', KEYS[1], 'g', 'heir', 0, 0, 'COUNT', 1)
+    if claimed.err then return claimed end
+    local job = claimed[2][1]
     return job and redis.call('XACK', KEYS[1], 'g', job[1]) + redis.call('XDEL', KEYS[1], job[1])";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +110,19 @@ impl CollectionCommand {
         }
     }
 
+    /// Whether the queue's group exists, if this reply tells.
+    pub fn shows_group(self, reply: &Reply) -> Option<bool> {
+        match self {
+            Self::Finish if reply.is_error(LEVEL_TOO_LOW) => Some(false),
+            Self::Finish
+            | Self::Pop {
+                is_of_job: true, ..
+            } => Some(!reply.is_error("NOGROUP")),
+            Self::ReadQueue => Some(!items(reply)?.last()?.is_error("NOGROUP")),
+            _ => None,
+        }
+    }
+
     /// None if no state could have given this reply.
     pub fn effects(self, reply: &Reply) -> Option<Vec<Effect>> {
         use Reply::{Array, Bulk, Integer, Nil};
@@ -158,13 +174,7 @@ impl CollectionCommand {
             (Self::Pop { .. } | Self::Finish, Nil, _) | (Self::Finish, Integer(2), _) => {
                 return Some(Vec::new());
             }
-            (
-                Self::Pop {
-                    is_of_job: true, ..
-                },
-                ..,
-            ) if reply.is_error("NOGROUP") => return Some(Vec::new()),
-            (Self::Finish, ..) if reply.is_error("ERR consumer groups need feature level") => {
+            (Self::Pop { .. } | Self::Finish, ..) if self.shows_group(reply) == Some(false) => {
                 return Some(Vec::new());
             }
             (

@@ -1,6 +1,6 @@
 //! What clients ask for, and what each answer says about the keys.
 
-use super::collections::CollectionCommand;
+use super::collections::{CollectionCommand, LEVEL_TOO_LOW};
 use super::lifetimes::Lifetimes;
 use super::resp::{Reply, encode};
 use super::values::{PATCHED_BYTES_MIN, Values};
@@ -29,6 +29,9 @@ pub struct Workload {
     expiry_ms_max: u64,
     /// Some values are to live for so long that no small error of a clock excuses their expiry.
     has_long_lives: bool,
+    began_at_low_level: bool,
+    /// By key, when a reply first showed a queue's group.
+    groups_seen: BTreeMap<usize, Time>,
 }
 
 pub struct Key {
@@ -176,6 +179,8 @@ impl Workload {
             value_bytes_max: setup.value_bytes_max,
             expiry_ms_max: setup.timing.failure_timeout.as_millis() as u64 * 4,
             has_long_lives: setup.wide,
+            began_at_low_level: setup.mixed_builds,
+            groups_seen: BTreeMap::new(),
         }
     }
 
@@ -569,6 +574,21 @@ impl Workload {
         sent: Time,
         answer: Option<(Time, &Reply)>,
     ) {
+        if let Some((at, reply)) = answer {
+            match (command.shows_group(reply), self.groups_seen.get(&key)) {
+                (Some(true), None) => drop(self.groups_seen.insert(key, at)),
+                (Some(false), seen)
+                    if seen.is_some_and(|&it| it < sent)
+                        || reply.is_error(LEVEL_TOO_LOW) && !self.began_at_low_level =>
+                {
+                    let name = &self.keys[key].name;
+                    Promise::RightAnswers.fail(format!(
+                        "{name} should have its group, but {command:?} got {reply:?}"
+                    ))
+                }
+                _ => {}
+            }
+        }
         let effects = match answer {
             None => command.possible_effects(),
             Some((_, reply)) => command.effects(reply).unwrap_or_else(|| {
