@@ -375,7 +375,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         read(4, Keys::None, session::waitaof, "WAITAOF local backups timeout-ms"),
     ]),
     ("The node and the cluster", &[
-        server(-2, cluster::cluster, "CLUSTER INFO | KEYSLOT key | MYID | NEXTMAP digest | NODES | SHARDS | SLOTS"),
+        server(-2, cluster::cluster, "CLUSTER INFO | COUNTKEYSINSLOT slot | GETKEYSINSLOT slot count | KEYSLOT key | MYID | NEXTMAP digest | NODES | SHARDS | SLOTS"),
         server(-1, server::command, "COMMAND [COUNT | LIST | INFO [name ...] | DOCS [name ...] | GETKEYS command [argument ...]]"),
         server(-2, server::config, "CONFIG GET pattern [pattern ...] | SET name value | RESETSTAT").for_admins(&["get"]),
         server(-1, info::info, "INFO [section ...]"),

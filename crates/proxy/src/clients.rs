@@ -10,6 +10,7 @@
 //! client and leave only their bytes there.
 
 use scatterback_client::Error;
+use scatterback_commands::Command as Entry;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
@@ -42,6 +43,9 @@ pub struct Client {
     pub connected_at: Instant,
     pub name: RefCell<Vec<u8>>,
     pub user: RefCell<String>,
+    /// How many commands it has sent.
+    pub commands: Cell<u64>,
+    pub last_command: Cell<Option<(&'static Entry, Instant)>>,
     /// It is to take no more requests, and to close once it has answered those that it has.
     pub ending: Latch,
     /// It is to close at once.
@@ -93,6 +97,8 @@ impl Clients {
             connected_at: Instant::now(),
             name: RefCell::default(),
             user: RefCell::default(),
+            commands: Cell::new(0),
+            last_command: Cell::new(None),
             ending: Latch::default(),
             killed: Latch::default(),
             is_dismissed: Latch::default(),
@@ -175,6 +181,12 @@ impl Clients {
 }
 
 impl Client {
+    #[inline]
+    pub fn note_command(&self, entry: &'static Entry, arrived: Instant) {
+        self.commands.update(|it| it + 1);
+        self.last_command.set(Some((entry, arrived)));
+    }
+
     pub async fn unless_dismissed<T>(
         &self,
         request: impl Future<Output = Result<T, Error>>,

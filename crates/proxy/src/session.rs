@@ -13,7 +13,7 @@ use crate::commands::plan::{Plan, Slots, blocks, needs_several_nodes, permit_acr
 use crate::commands::pubsub::{Family, Subscriptions};
 use crate::commands::split::Parts;
 use crate::commands::watch::Watch;
-use crate::commands::{functions, info, queues, whole};
+use crate::commands::{functions, info, queues, slowlog, whole};
 use crate::foresight::changes_of;
 use crate::input::{Input, Position};
 use crate::machine::{Ask, GIVEN_UP, Host, Keys};
@@ -297,6 +297,7 @@ impl Session {
     async fn dispatch(&mut self, args: Args<'_>, arrived: &mut Instant) -> Dispatched {
         self.proxy.cluster.counters.commands.add(1);
         let entry = self.admit(args).map_err(|error| self.spoil(error))?;
+        self.client.note_command(entry, *arrived);
         let (name, mut caller) = (Keyword::new(args[0]), self.identity.caller);
         let (name, is_in_transaction) = (name.as_str(), self.transaction.is_some());
         caller.is_deep = self.output().is_deep();
@@ -585,7 +586,8 @@ impl Session {
                 proxy.sums.forget();
                 reply
             }
-            "command" | "config" | "slowlog" => question().await,
+            "slowlog" => slowlog::slowlog(cluster, origin, args).await,
+            "command" | "config" => question().await,
             _ if entry.fits_transaction() && self.writes(entry) => ask(Kind::WriteAnywhere).await,
             _ if entry.fits_transaction() => question().await,
             // It might change the state of a link that other clients share.

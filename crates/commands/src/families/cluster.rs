@@ -5,6 +5,7 @@
 //! between a master's death and the naming of its recovery masters, its slots are shown as this
 //! node's, which holds requests.
 
+use super::scans;
 use super::server::help;
 use crate::arguments::Keyword;
 use crate::host::Host;
@@ -40,6 +41,8 @@ pub fn cluster(request: &mut Request) -> Outcome {
         ("nodes", []) => nodes,
         ("info", []) => info,
         ("nextmap", [digest]) => return next_map(request, digest),
+        ("countkeysinslot", [slot]) => return scans::count_in_slot(request, slot),
+        ("getkeysinslot", [slot, count]) => return scans::keys_in_slot(request, slot, count),
         ("myid", []) => {
             request
                 .reply

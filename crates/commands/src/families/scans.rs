@@ -112,6 +112,47 @@ pub fn dbsize(request: &mut Request) -> Outcome {
     Ok(())
 }
 
+pub fn count_in_slot(request: &mut Request, slot: &[u8]) -> Outcome {
+    if narrow_to(request, slot)? {
+        return dbsize(request);
+    }
+    request.reply.integer(0);
+    Ok(())
+}
+
+/// It takes one turn, so a count that is too large for that gets an error.
+pub fn keys_in_slot(request: &mut Request, slot: &[u8], count: &[u8]) -> Outcome {
+    let count =
+        usize::try_from(integer(count)?).map_err(|_| error("ERR Invalid number of keys"))?;
+    let (mut cursor, mut keys) = (narrow_to(request, slot)?.then_some(0), Vec::new());
+    let scan = Scan::parse(&[], Subject::Keys)?;
+    while let Some(from) = cursor.filter(|_| keys.len() < count) {
+        if request.tally.work > REQUEST_WORK_MAX {
+            return Err(TOO_MUCH);
+        }
+        let found;
+        (found, cursor) = walk(request, from, COUNT_MAX.min(count), None)?;
+        keys.extend(select(request, found, &scan)?);
+    }
+    keys.truncate(count);
+    if keys.iter().map(|it| it.len()).sum::<usize>() > KEY_BYTES_MAX {
+        return Err(TOO_MUCH);
+    }
+    request.reply.bulks(&keys);
+    Ok(())
+}
+
+/// Limits the request to one slot, and returns whether that is this node's.
+fn narrow_to(request: &mut Request, slot: &[u8]) -> Outcome<bool> {
+    let slot = slot_number(slot)?;
+    let is_here = my_slots(request)?.iter().any(|it| it.contains(slot));
+    request.scope = Some(SlotRange {
+        first: slot,
+        last: slot,
+    });
+    Ok(is_here)
+}
+
 pub fn scan(request: &mut Request) -> Outcome {
     let cursor = Scan::cursor(request.args[1])?;
     let scan = Scan::parse(&request.args[2..], Subject::Keys)?;

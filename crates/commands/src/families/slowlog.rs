@@ -5,6 +5,7 @@
 //! reading of the clock, and so includes the light requests just before it in its turn: under a
 //! millisecond.
 
+use super::once::PREFIX_ARGS;
 use super::server::help;
 use crate::arguments::{Args, Keyword, integer};
 use crate::outcome::{Outcome, error};
@@ -94,6 +95,7 @@ impl Slowlog {
         if !(0..=took_us).contains(&self.threshold_us) || args.is_empty() {
             return;
         }
+        let args = unwrapped(args);
         let Ok(command) = Command::find(args) else {
             return;
         };
@@ -107,6 +109,19 @@ impl Slowlog {
             client_name: shortened(&session.name),
         });
         self.count += 1;
+    }
+}
+
+/// The client's own command, without what a proxy has put before it.
+fn unwrapped(args: Args<'_>) -> Args<'_> {
+    let is = |word: &[u8], name| Keyword::new(word).as_str() == name;
+    let args = match args.split_at_checked(PREFIX_ARGS) {
+        Some(([once, ..], rest @ [_, ..])) if is(once, "once") => rest,
+        _ => args,
+    };
+    match args {
+        [across, _, call, _, ..] if is(across, "across") && is(call, "call") => &args[3..],
+        _ => args,
     }
 }
 

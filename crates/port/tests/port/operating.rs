@@ -61,3 +61,19 @@ fn a_subscriber_that_does_not_read_is_closed_and_its_subscriptions_end() {
     rig.read(0);
     assert_eq!(rig.ask("SPUBLISH k last"), ":1");
 }
+
+#[test]
+fn a_slots_keys_are_counted_and_listed_unless_that_takes_long() {
+    let (mut rig, slot) = (Rig::new(), scatterback_protocol::Slot::of(b"t"));
+    let list =
+        |count| format!("CLUSTER COUNTKEYSINSLOT {slot}; CLUSTER GETKEYSINSLOT {slot} {count}");
+    rig.ask("SET {t}a 1; SET {t}b 1; DEL {t}b; SET elsewhere 1");
+    assert_eq!(rig.ask(&list(9)), ":1 *1 $4 {t}a");
+    assert_eq!(rig.ask(&list(0)), ":1 *0");
+    for batch in 0..200 {
+        let pairs = String::from_iter((0..1000).map(|it| format!(" {{t}}{batch}:{it} 1")));
+        rig.ask(&format!("MSET{pairs}"));
+    }
+    assert!(rig.ask(&list(15_000)).starts_with(":200001 *15000 "));
+    assert!(rig.ask(&list(200_000)).starts_with(":200001 -ERR"));
+}

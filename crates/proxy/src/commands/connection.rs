@@ -121,6 +121,16 @@ impl Identity {
         origin: Origin,
         args: Args<'_>,
     ) -> Result<Vec<u8>, Error> {
+        const FORMS: [&str; 8] = [
+            "ID",
+            "GETNAME",
+            "SETNAME name",
+            "SETINFO attribute value",
+            "REPLY ON|OFF|SKIP",
+            "INFO",
+            "LIST [filter ...]",
+            "KILL filter [filter ...]",
+        ];
         let resp3 = self.caller.resp3;
         let describe_all = |clients: &[Rc<Client>]| {
             let lines: String = clients.iter().map(|client| describe(client)).collect();
@@ -136,6 +146,7 @@ impl Identity {
             }
             ("setname", [name]) => self.set_name(name).map(|()| OK.to_vec()),
             ("setinfo", [_, _]) | ("no-evict" | "no-touch", [_]) => Ok(OK.to_vec()),
+            ("help", []) => Ok(replies::array(&FORMS.map(|it| format!("+CLIENT {it}\r\n")))),
             ("info", []) => Ok(describe_all(std::slice::from_ref(&self.client))),
             ("list" | "kill", _) if !self.is_admin_now(&proxy.cluster, origin).await? => Err(
                 mistake("NOPERM only an admin may see or close other connections"),
@@ -234,13 +245,18 @@ fn select(proxy: &Proxy, filters: Args) -> Result<Vec<Rc<Client>>, Error> {
 }
 
 fn describe(client: &Client) -> String {
+    let (command, last_at) = client.last_command.get().unzip();
+    let command = command.map(|it| it.name());
     format!(
-        "id={} addr={} name={} age={} db=0 tot-mem={} user={}\n",
+        "id={} addr={} name={} age={} idle={} db=0 tot-mem={} tot-cmds={} cmd={} user={}\n",
         client.id,
         client.addr,
         String::from_utf8_lossy(&client.name.borrow()),
         client.connected_at.elapsed().as_secs(),
+        last_at.unwrap_or(client.connected_at).elapsed().as_secs(),
         client.bytes(),
+        client.commands.get(),
+        command.as_ref().map_or("NULL", Keyword::as_str),
         client.user.borrow(),
     )
 }

@@ -13,6 +13,7 @@ pub mod plan;
 pub mod pubsub;
 pub mod queues;
 pub mod scripts;
+pub mod slowlog;
 pub mod split;
 pub mod transit;
 pub mod unfinished;

@@ -51,6 +51,29 @@ fn a_script_writes_a_hundred_thousand_keys_and_keys_lists_them() {
     assert_eq!(line.ask("KEYS *99999"), "*1 {t}99999");
 }
 
+#[test]
+fn the_slow_log_and_the_list_of_clients_show_who_has_kept_the_nodes_busy() {
+    let (proxy, fixture) = start();
+    let mut line = proxy.connect();
+    line.ask("CONFIG SET slowlog-log-slower-than 1000;SLOWLOG RESET");
+    let keys = ["node-1", "node-2", "node-3"].map(|it| fixture.key_on(it).0);
+    for key in &keys {
+        line.ask(&format!("EVAL \"for i = 1, 2e6 do end\" 1 {key}"));
+    }
+    let (entries, length) = (line.ask("SLOWLOG GET -1"), line.ask("SLOWLOG LEN"));
+    assert!(
+        keys.iter()
+            .all(|it| entries.contains(&format!("EVAL {it} "))),
+        "{entries}"
+    );
+    assert!(length[1..].parse::<u32>().unwrap() >= 3);
+    assert!(line.ask("SLOWLOG GET 2").starts_with("*2 *6 "));
+    let emptied = line.ask("CONFIG SET slowlog-log-slower-than -1;SLOWLOG RESET;SLOWLOG LEN");
+    assert_eq!(emptied, "+OK +OK :0");
+    let clients = proxy.connect().ask("CLIENT LIST");
+    assert!(clients.contains(" tot-cmds=11 cmd=slowlog "), "{clients}");
+}
+
 /// With these segments, its reply is too long for one receipt.
 #[test]
 fn a_large_transaction_gets_all_its_replies() {
