@@ -21,6 +21,8 @@ The first group changes the stream's type in place, and keeps its pages. The new
 
 A pending entry has two rows, one among its group's and one among its consumer's. Counts are differences of ranks, so an acknowledgement changes two leaves and no counter.
 
+With a million pending entries, no command on one entry appends over 6 kB. A delivery is still dear. In one run of a development build on a busy machine, a master did 66,000 pipelined `XADD`s a second, and 13,000 `XREADGROUP`s of one entry. `compare changes` has these cases, but has not been run for them.
+
 ## Waiting workers
 
 Every write of a key used to run all its blocked clients again. With groups, each delivery, acknowledgement and timeout is such a write, so a thousand idle workers would have cost the square of that. Two changes prevent it.
