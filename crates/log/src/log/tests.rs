@@ -190,3 +190,35 @@ fn a_read_of_part_of_a_long_string_checks_all_that_it_may_use() {
         assert_stops(bit, || _ = checked(&log));
     }
 }
+
+#[test]
+fn a_long_string_is_not_taken_for_damaged_when_its_number_comes_again() {
+    let mut log = Log::new(Config {
+        memory_bytes: 1 << 20,
+        segment_bytes: 128 << 10,
+        hash_seed: [1, 2],
+    });
+    log.adopt(SlotRange::ALL, AssignmentId(1), SlotState::Owned);
+    let long = |value| Write {
+        kind: Kind::String,
+        key: b"long",
+        value,
+        ..VICTIM
+    };
+    let first_byte = |log: &Log| log.get_part(slot(), b"long", 0..1).unwrap().0.value[0];
+    log.append(slot(), &[long(&[7; 20_000]), VICTIM]).unwrap();
+    set(&mut log, b"other");
+    assert_eq!(first_byte(&log), 7);
+    // The copy is a record by itself.
+    merge_first_buffer(&mut log);
+    assert_eq!(first_byte(&log), 7);
+
+    let seq = log.append(slot(), &[long(&[8; 20_000])]).unwrap();
+    assert_eq!(first_byte(&log), 8);
+    Prefix::roll_back(&mut log, &[(SlotRange::ALL, AssignmentId(1))]);
+    let of_heir = long(&[9; 20_000]);
+    let mut bytes = vec![0; of_heir.encoded_bytes()];
+    of_heir.encode(slot(), AssignmentId(2), seq, true, &mut bytes);
+    log.replay(&bytes, usize::MAX).unwrap();
+    assert_eq!(first_byte(&log), 9);
+}

@@ -2,11 +2,12 @@
 //!
 //! An entry has one checksum, so to trust one bit of it takes reading all. The first such read therefore
 //! also notes a checksum for each block. Those are only a cache, and may be forgotten at any time.
+//! They can show a part to be sound, but only the entry's own checksum can show it to be damaged.
 
-use super::damage::{self, Verify};
+use super::damage::Verify;
 use scatterback_format::entry::{Encoded, Kind};
+use scatterback_protocol::Seq;
 use scatterback_protocol::checksum::checksum;
-use scatterback_protocol::{AssignmentId, Seq, Slot};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,8 +19,9 @@ const ENTRY_BYTES_MIN: usize = 8 * BLOCK_BYTES;
 const MEMORY_BYTES_MAX: usize = 4 << 20;
 const OVERHEAD_BYTES: usize = 128;
 
-/// No two entries of one log ever share these.
-type Identity = (Seq, Slot, AssignmentId);
+/// An entry's number and its stored checksum. The cleaner's copy has another checksum, and so has an
+/// entry whose number a woken master meets a second time.
+type Identity = (Seq, Option<[u8; 4]>);
 
 #[derive(Default)]
 pub struct BlockSums(RefCell<Cache>);
@@ -38,7 +40,7 @@ impl BlockSums {
         if bytes.len() < ENTRY_BYTES_MIN || entry.kind() != Kind::String {
             return entry.verified().len();
         }
-        let identity = (entry.seq(), entry.slot(), entry.assignment());
+        let identity = (entry.seq(), bytes.first_chunk().copied());
         let Some(sums) = cache.sums.get(&identity) else {
             let sums = Box::from_iter(bytes.chunks(BLOCK_BYTES).map(checksum));
             entry.verified();
@@ -62,7 +64,7 @@ impl BlockSums {
             .flat_map(blocks_of);
         let check = |&block: &usize| {
             if bytes.chunks(BLOCK_BYTES).nth(block).map(checksum) != sums.get(block).copied() {
-                damage::stop();
+                entry.verified();
             }
         };
         blocks.inspect(check).count() * BLOCK_BYTES
