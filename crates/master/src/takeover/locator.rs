@@ -16,8 +16,6 @@ use std::ops::Range;
 const TABLES: usize = 16;
 /// Merging begins once there has been a probe for each so many cells.
 const CELLS_PER_PROBE: usize = 32;
-/// A probe costs as much as merging so many.
-const PROBE_COST: usize = 6;
 /// A line has room for 15 cells, and gets this many on average.
 const LINE_LOAD: usize = 12;
 /// A table names only the first so many segments that have a signature. A busy key is in them all,
@@ -151,10 +149,10 @@ impl Locator {
         !self.listed.is_empty() && self.probes.get() > self.came.1 / CELLS_PER_PROBE
     }
 
-    /// Whether so many look-ups would end sooner if they waited for the merging. Each searches half of
-    /// the directories on average.
+    /// Whether so many look-ups would end sooner if they waited for the merging. A probe costs as much
+    /// as six cells, but most of a look-up's probes are made while the directories are still coming.
     pub fn is_urgent(&self, lookups: usize) -> bool {
-        self.is_merging() && lookups * self.came.0 * PROBE_COST / 2 > self.came.1
+        self.is_merging() && lookups * self.came.0 > self.came.1
     }
 
     /// Merges directories until that has used up `cells_left`.
