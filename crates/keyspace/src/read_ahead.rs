@@ -34,7 +34,8 @@ pub struct Wanted<'v> {
 /// The leaf in which a name probably is.
 #[derive(Clone, Copy)]
 pub struct Hint {
-    pub(crate) collection: u64,
+    /// A collection's id is unique only within its slot.
+    pub(crate) collection: (Slot, u64),
     pub(crate) name_hash: u64,
     pub(crate) page: u64,
 }
@@ -113,7 +114,7 @@ impl<'v> Descent<'v> {
     fn hint(&self, page: &[u8]) -> Option<Hint> {
         let is_leaf_of_names = page.first() == Some(&0) && !self.needs_counts;
         self.towards.filter(|_| is_leaf_of_names).map(|key| Hint {
-            collection: self.pages.id,
+            collection: (self.slot, self.pages.id),
             name_hash: key.head,
             page: self.number,
         })

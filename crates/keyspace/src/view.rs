@@ -371,7 +371,7 @@ impl<'a, 'log> View<'a, 'log> {
     /// none while that could happen.
     #[inline]
     pub(crate) fn hinted_page(&self, collection: u64, name_hash: u64) -> Option<u64> {
-        let mut hints = self.hints.iter();
+        let (mut hints, collection) = (self.hints.iter(), (self.slot, collection));
         let hint = hints.find(|it| it.name_hash == name_hash && it.collection == collection)?;
         (!self.is_recovering() && !self.is_of_saved).then_some(hint.page)
     }

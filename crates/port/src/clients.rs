@@ -289,6 +289,8 @@ impl Clients {
             self.schedule(client);
         }
         self.sweeper = Sweeper::default();
+        // The numbers of collections and pages that were never saved may be given out again.
+        self.shared.hints.clear();
         self.shared.pubsub.abandon_log();
         self.latencies.abandon_unsaved();
     }

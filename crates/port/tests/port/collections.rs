@@ -463,6 +463,30 @@ fn a_command_that_is_too_large_for_one_turn_has_no_effect() {
     );
 }
 
+/// Collections that different masters have made can have the same id.
+#[test]
+fn a_guessed_leaf_is_not_taken_for_one_of_another_slot() {
+    let mut rig = Rig::new();
+    for (key, count) in [("small", 200), ("large", 400)] {
+        let mut maker = Rig::new();
+        // The members that both have are ranked last in the larger.
+        let members = String::from_iter((0..count).map(|it| format!(" {} member{it}", 1000 - it)));
+        ask(&mut maker, &format!("ZADD {key}{members}"));
+        rig.saved.append(&mut maker.saved);
+    }
+    rig.recover();
+    for member in (0..200).map(|it| format!("member{it}")) {
+        let writes = ["small", "large"].map(|key| encode(&["ZADD", key, "5000", &member]));
+        rig.send_bytes(0, &[&encode(&["PING"])[..], &writes.concat()].concat());
+        rig.save();
+        assert_eq!(rig.read(0), "+PONG :0 :0");
+        assert_eq!(
+            rig.ask(&format!("ZSCORE large {member}; ZCARD large")),
+            "$4 5000 :400"
+        );
+    }
+}
+
 /// The leaves of a pipeline's members are guessed before any of it runs, and its writes then split,
 /// merge and delete those leaves.
 #[test]
