@@ -15,6 +15,10 @@ run of a development build, on eleven cores of a very busy machine.
 | the next process reads the image | 21.8 | about 26 |
 | the slots return, and the backups link the replicas | 10.0 | 130 |
 
+A later run, on a less busy machine, took 13.1, 10.6 and 1.7 s for those steps. It wrote 29 MB, and its longest wait was
+28 ms. A node of 2 GB among 24, on three cores, wrote 11 MB, with a longest wait of 70 ms. What clients write during a
+restart is written a second time when the slots return, so these runs had few writes.
+
 ## The options
 
 A node cannot tell a restart from a reboot or a stop for good, since each is a SIGTERM. So whatever it does must be good
