@@ -26,7 +26,8 @@ master's keys waited until its whole log had been replayed.
 
 - [freeze.md](freeze.md): how long a crash makes keys wait, and what each step takes
 - [on-demand.md](on-demand.md): answering any key from the backups' disks while the replay goes on
-- [busy-collections.md](busy-collections.md): why a large, busy sorted set still waits after a crash, and four remedies that were not kept
+- [cold-keys.md](cold-keys.md): 15,000 look-ups a second in a long log, and the crash of a real master of 20 GB
+- [busy-collections.md](busy-collections.md): why a large, busy sorted set still waits after a crash, and what has shortened that
 - [after-a-power-cut.md](after-a-power-cut.md): why keys took seconds to answer after every machine lost power
 - [pulse.md](pulse.md): noticing a silent machine in 50 ms, and how often that verdict is wrong
 - [watcher.md](watcher.md): proving that a process has exited, so that nobody waits for its lease

@@ -36,3 +36,12 @@ The first two did not help by themselves, since the rebuilding alone kept the si
 them, because the open segments' directories always have to be rebuilt after a restart. The third costs one more sync
 for each segment. Segments under 1 MB are left out, because they are quick to rebuild, and a cluster that uses them is
 usually short of disk operations.
+
+## Where the rest of 20 s went
+
+On [100 machines](separate-machines.md), 5 s were spent switched off, 11 s on the store's election with two of five machines destroyed, and 0.7 to 2.5 s on the recoveries.
+
+- **The store** waits 5 s for silent members, which is needed for safety. Each look at a machine that was off also took two timeouts of 1 s, and the start waited for about three looks more. A connection is now given up after a third of that (8c876ce8). We have not measured the result.
+- **A full node read the starts of its 21,000 files one by one.** It now reads 48 at a time, side by side (5535f354). Five such nodes were restarted on three cores with an empty page cache, once with each test build.
+  One joined after 1.5 s instead of 5.8, and all slots were served after 3.2 s instead of 8.0. The recoveries took 1.5 s of that, and 2.0 before.
+- **At full size the aim of 2 s cannot be met with disks of 100 MB/s.** Each has to read about 600 MB of directories.

@@ -1,7 +1,7 @@
 # A busy collection in a recovery
 
 **Summary.** After a crash, requests for a very large and busy sorted set should wait 200 ms at most. They still wait 1 to 3 s on a busy machine.
-A trace shows that the new owner's one thread is saturated, and gives under half of its time to requests. Four remedies shortened no wait by more than the noise, so none was kept.
+A trace shows that the new owner's one thread is saturated, and gives under half of its time to requests. Four remedies shortened no wait by more than the noise, so none was kept then. [Release 0.4.0](#release-040) took two up again, and still misses the aim.
 
 All runs were on eleven cores of a machine whose load was 75 to 200. They show where the time goes, and could not show a gain of less than about twofold. No run had a wrong answer.
 
@@ -70,3 +70,17 @@ But it spares no processor time, which is what was short. Its first version also
 
 Measure forerunners on a quiet machine and on disks with seeks, where round trips should count for more. Limit the replay by its share of the thread's time, and not by a rate.
 Settle a page that is already replayed within the request that wants it. And give the heir of a very busy slot little else to replay.
+
+## Release 0.4.0
+
+[Cheaper look-ups and shorter turns](cold-keys.md) came first. Through a proxy the set still waited for the whole replay. A client's reads and writes of one slot take turns there, so the node saw only a few at a time.
+So the forerunners came back, and a proxy announces the requests that it keeps back with `CLIENT FORESEE` (8394a6e7). Each figure is one run's longest wait in ms, for the failed keys and then for others.
+
+| | directly | through a proxy | |
+|---|---|---|---|
+| without forerunners | 433, 80 | 2,420, 102 | A release build had 32 quiet cores. All was in memory after 2.6 s. |
+| with them | 1,413, 317 | 1,920, 759 | It had ten cores, and shared its disk. Reads took five times as long even before the fault. |
+| without, on 300,000 members | 514, 82 | 1,232, 455 | This was a test build on a busy machine. |
+| with, on 300,000 members | 681, 101 | 720, 436 | The same. Two runs on a busier one gave 957, 475 and 5,862, 4,319 through the proxy. |
+
+**The forerunners have had no quiet run,** and these do not show that they help direct clients. They are kept because nothing else lets a proxy's requests fetch side by side.

@@ -122,3 +122,15 @@ Loading on suspicion gains nothing, since the time goes to the recovery master's
 masters that hold the directories would halve it. But the model simply gives them the directories. A real cluster would
 have to choose them beforehand, keep them up to date through cleaning and moves, and spend about 1% of its memory. We
 have not built that, nor look-ups that ask every backup while the directories load.
+
+## Release 0.4.0
+
+Directories [are now merged](cold-keys.md). **The model was ten times too hopeful for [a real master of 20 GB with small keys](cold-keys.md#a-master-of-20-gb), so take these as lower bounds.**
+They are of 896da2cb, with entries of 590 bytes, in a test build on a busy machine. In such runs, release 0.3.0 had every key back after 140 to 208 ms among 400, and 625 ms after the declaration among 1,000.
+
+| masters | case | manifest | directories | every key | all in memory |
+|---|---|---|---|---|---|
+| 400 | crash | 30 | 123 | 164, 157 | 2,521 |
+| 400 | silent machine, detected at 53 | 81 | 177 | 280 | 2,597 |
+| 1,000 | crash | 48 | 190 | 699 | 7,544 |
+| 1,000 | crash, with 100 GB and 100,000 cold requests a second | 68 | 275 | 974 | 12,261 |
