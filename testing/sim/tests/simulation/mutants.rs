@@ -89,6 +89,7 @@ fn script(mutant: Mutant) -> Option<Script> {
                 races::two_old_disks_show_a_freed_head,
             ));
         }
+        IgnoreMinOpenSegment => races::three_backups_that_were_cut_off_answer_first,
         BelieveAnyReplica => races::two_replicas_of_the_head_are_rotten,
         PublishBeforeSaved => races::cleaner_runs_while_nothing_can_be_saved,
         TombstoneDroppedWithSources => {

@@ -63,6 +63,7 @@ tests!(
     open_is_repeated_to_a_wiped_backup,
     only_backup_with_the_chosen_end_is_wiped,
     two_old_disks_show_a_freed_head,
+    three_backups_that_were_cut_off_answer_first,
     two_replicas_of_the_head_are_rotten,
     cleaner_runs_while_nothing_can_be_saved,
     recovery_master_deletes_a_key_and_dies_before_dropping_its_source,
@@ -341,6 +342,23 @@ pub fn only_backup_with_the_chosen_end_is_wiped(world: &mut World) {
     world.run_for(SECOND / 20);
     assert!(world.store.counter > counter);
     world.wipe(only);
+}
+
+/// They are a majority of the jury, so only the min open segment rules their head out.
+pub fn three_backups_that_were_cut_off_answer_first(world: &mut World) {
+    let Subject {
+        key,
+        master,
+        log,
+        backups,
+    } = world.subject();
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        packet.from == master && backups.contains(&packet.to) && matches!(packet.message, Backup(_))
+    });
+    world.set(key);
+    limit_seal(world, log, &backups);
+    world.kill(master);
+    world.run_for(SECOND * 2);
 }
 
 pub fn two_old_disks_show_a_freed_head(world: &mut World) {
