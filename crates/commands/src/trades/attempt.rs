@@ -78,6 +78,8 @@ pub struct Party {
     pub loan: Option<LoanId>,
     /// When its last keys arrived.
     heard_at: Time,
+    /// It has lent keys since it was last asked anything.
+    is_unjudged: bool,
     keys: Vec<Vec<u8>>,
     round: u32,
     pub wanted: VecDeque<Vec<u8>>,
@@ -178,9 +180,13 @@ impl Progress {
                 party.heard_at = now;
                 self.lenders.insert(loan.0, slot);
                 self.bytes += entries.len() + marks.len() * COPY_BYTES;
-                let borrowed = Arc::make_mut(self.borrowed.as_mut()?);
+                party.is_unjudged = party
+                    .wanted
+                    .iter()
+                    .take(marks.len())
+                    .any(|it| Slot::of(it) == slot);
                 for (entry, &mark) in WriteList::checked(entries)?.iter().zip(marks) {
-                    borrowed.add(slot, entry);
+                    Arc::make_mut(self.borrowed.as_mut()?).add(slot, entry);
                     (self.marks).extend((mark != 0).then(|| (entry.key.into(), mark)));
                     let key = party.wanted.pop_front();
                     party.keys.extend(key.filter(|it| Slot::of(it) == slot));
@@ -243,6 +249,16 @@ impl Attempt {
         out.push(TradeMessage { trade, slot, step });
         self.progress.awaited.insert(slot);
         self.deadline = now + self.terms.patience;
+    }
+
+    /// For a run that takes long. An empty round has the participants judge the stamp while they still remember
+    /// the writes of its time.
+    pub fn have_judged(&mut self, now: Time, out: &mut Vec<TradeMessage>) {
+        let parties = self.progress.parties.iter();
+        let open = parties.filter(|(_, it)| it.is_unjudged && it.heard_at >= self.stamp.until);
+        for slot in Vec::from_iter(open.map(|it| *it.0)) {
+            self.ask(slot, now, out);
+        }
     }
 
     /// The request's stamp, in a form that needs no other node's clock.

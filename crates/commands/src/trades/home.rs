@@ -240,6 +240,9 @@ impl Attempt {
             }
             outcome => {
                 progress.run = Some(run);
+                if let Err(Stop::Held(_, Cause::OwnJob)) = outcome {
+                    self.have_judged(request.clock.now, &mut request.shared.trades.outbox);
+                }
                 outcome.map(|()| None)
             }
         }

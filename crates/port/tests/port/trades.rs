@@ -368,3 +368,37 @@ fn a_trades_runs_count_against_the_limit_on_time_and_its_waits_do_not() {
         assert!(rig.read(0).starts_with(reply));
     }
 }
+
+#[test]
+fn a_long_trade_is_not_late_because_the_writes_of_its_start_are_forgotten_by_its_end() {
+    for (newer, reply) in [("SET c 1", ":1"), ("SET b 1", "-LATE")] {
+        let mut config = scatterback_commands::Config::default();
+        config.jobs.pace = scatterback_commands::jobs::Pace::Stepped {
+            checks: 1,
+            pause: Duration::from_millis(1),
+        };
+        let rig = &mut Rig::with(config);
+        let stamp = expiring_stamp(rig);
+        rig.ask(newer);
+        let script = "for\ti=1,1e6\tdo\tend\treturn\tredis.call('INCR',KEYS[2])";
+        assert_eq!(
+            forward(
+                rig,
+                1,
+                stamp,
+                &format!("ACROSS 15495 CALL EVAL {script} 2 a b")
+            ),
+            ""
+        );
+        rig.send(
+            2,
+            &["DEL d d d d d d d d d d d d d d d d d d d d"; 7000].join(";"),
+        );
+        for _ in 0..5000 {
+            rig.wait_ms(1);
+            rig.save();
+        }
+        let found = rig.read(1);
+        assert!(found.starts_with(reply), "{found}");
+    }
+}
