@@ -6,6 +6,7 @@ use scatterback_keyspace::borrowed::Borrowed;
 use scatterback_log::{Write, WriteList};
 use scatterback_protocol::late::Stamp;
 use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::trade::{
     Borrow, Claim, LoanId, Prepare, TradeId, TradeMessage, TradeStep,
 };
@@ -126,12 +127,19 @@ impl Attempts {
     pub fn poll(
         &mut self,
         now: Time,
-        is_map_new: bool,
+        new_map: Option<&ClusterMap>,
         out: &mut Vec<TradeMessage>,
         woken: &mut Vec<ClientId>,
     ) {
         self.0.retain(|&trade, it| {
-            if is_map_new {
+            let lender = |slot| it.progress.parties[slot].loan.map(|it| it.0);
+            let has_moved = |map| {
+                it.progress
+                    .awaited
+                    .iter()
+                    .any(|it| lender(it) != super::owner_of(*it, map))
+            };
+            if new_map.is_some_and(has_moved) {
                 it.deadline = it.deadline.min(now + PATIENCE);
             }
             if it.ticket.strong_count() == 0 || it.deadline + super::PARKED_MAX <= now {

@@ -9,6 +9,7 @@
 use crate::outcome::{NO_MAP, Outcome, SYNTAX, TOO_MUCH};
 use crate::request::Request;
 use crate::table::Command;
+use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::{Seq, Slot};
 
 pub fn run(request: &mut Request) -> Outcome {
@@ -19,6 +20,7 @@ pub fn run(request: &mut Request) -> Outcome {
     let (command, mut newest) = (command.ok_or(SYNTAX)?, Seq(0));
     let version = request.host.map().ok_or(NO_MAP)?.version;
     let expired = request.shared.stats.expired;
+    let mut is_moving = false;
     request.reply.array(keys.len() + 4);
     for some in keys.chunks(16) {
         request.host.log().prefetch(some);
@@ -29,16 +31,26 @@ pub fn run(request: &mut Request) -> Outcome {
                 call.keys.work_max = work_left.ok_or(TOO_MUCH)?;
                 call.run(command, args)
             })?;
+            is_moving |= has_live_source(slot, request.host.map().ok_or(NO_MAP)?);
             newest = newest.max(request.host.log().last_change(slot, key));
         }
     }
     let saved = request.host.log().saved_up_to().max(request.tally.shown);
     // While writes are refused, a key can expire without a tombstone.
-    if request.shared.stats.expired != expired {
+    if is_moving || request.shared.stats.expired != expired {
         newest = saved.next();
     }
     for number in [super::own_log(request.host).0, version, newest.0, saved.0] {
         request.reply.integer(number as i64);
     }
     Ok(())
+}
+
+/// Such a master may have gone on writing under this map, and its entries' numbers are not this log's.
+fn has_live_source(slot: Slot, map: &ClusterMap) -> bool {
+    let mut sources = map
+        .assignment_of(slot)
+        .into_iter()
+        .flat_map(|it| &it.sources);
+    sources.any(|it| map.master_of(it.log).is_some())
 }

@@ -151,6 +151,10 @@ impl Attempt {
         loop {
             let progress = &mut self.progress;
             let is_waiting = !progress.awaited.is_empty();
+            // A long one has much to lose. A death still frees its keys, by the next map.
+            if progress.bytes > BATCH_BYTES {
+                self.terms.patience = PATIENCE * PATIENCES_MAX;
+            }
             match progress.failure.take() {
                 Some(Some(refusal)) if refusal == LATE && request.standing.is_forwarded => {
                     return Err(too_late(request));
@@ -241,6 +245,7 @@ impl Attempt {
             outcome => {
                 progress.run = Some(run);
                 if let Err(Stop::Held(_, Cause::OwnJob)) = outcome {
+                    self.terms.patience = PATIENCE * PATIENCES_MAX;
                     self.have_judged(request.clock.now, &mut request.shared.trades.outbox);
                 }
                 outcome.map(|()| None)

@@ -39,6 +39,7 @@ use crate::pubsub::Peers;
 use crate::shared::Shared;
 use scatterback_log::Log;
 use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::ToNode;
 use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
 use scatterback_protocol::{LogId, Seq, Slot, Time};
@@ -241,7 +242,8 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
     });
     let trades = &mut shared.trades;
     (trades.inbox, trades.has_freed) = (inbox, false);
-    (trades.attempts).poll(now, is_map_new, &mut trades.outbox, &mut trades.woken);
+    let new_map = host.map().filter(|_| is_map_new);
+    (trades.attempts).poll(now, new_map, &mut trades.outbox, &mut trades.woken);
     trades.doubts.poll(now, host, &mut trades.outbox);
     trades.counts.promises = trades.doubts.promises.len();
     let own = own_log(host);
@@ -270,8 +272,11 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
 
 /// Such a trade can no longer be decided.
 fn has_lost_its_home(trade: TradeId, host: &dyn Host) -> bool {
-    let owner = (host.map()).and_then(|map| map.owner(map.assignment_of(trade.home)?));
-    owner.is_none_or(|it| it.log != trade.log)
+    host.map().and_then(|map| owner_of(trade.home, map)) != Some(trade.log)
+}
+
+fn owner_of(slot: Slot, map: &ClusterMap) -> Option<LogId> {
+    Some(map.owner(map.assignment_of(slot)?)?.log)
 }
 
 /// None if the message has to wait.

@@ -10,6 +10,7 @@ use scatterback_log::{Write, WriteList};
 use scatterback_probes::Mutant;
 use scatterback_protocol::late::Stamp;
 use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::map::{MapChange, Source};
 use scatterback_protocol::trade::{Borrow, Claim, TradeId, TradeMessage, TradeStep};
 use scatterback_protocol::{LogId, Slot, SlotRange};
 use std::time::Duration;
@@ -274,6 +275,19 @@ fn a_glance_shows_every_change_of_its_keys_and_their_expiry() {
         }
         assert_eq!(glance(rig).1 > saved, shows, "{change}");
     }
+    let MapChange::Assignment(mut moving) = crate::rig::assignment(1, 0, 16_383) else {
+        unreachable!()
+    };
+    moving.sources.push(Source {
+        log: LogId(2),
+        epoch: moving.epoch,
+        is_complete: false,
+    });
+    let map = rig.host.map.as_mut().unwrap();
+    map.apply(MapChange::Member(crate::rig::member(2)));
+    map.apply(MapChange::Assignment(moving));
+    let (saved, newest) = glance(rig);
+    assert!(newest > saved, "the earlier owner may still be writing");
 }
 
 #[test]
@@ -401,4 +415,19 @@ fn a_long_trade_is_not_late_because_the_writes_of_its_start_are_forgotten_by_its
         let found = rig.read(1);
         assert!(found.starts_with(reply), "{found}");
     }
+}
+
+#[test]
+fn a_long_trade_is_not_run_again_for_slow_saves_or_for_a_map_that_leaves_its_slots_alone() {
+    let rig = &mut Rig::new();
+    rig.send(
+        0,
+        "ACROSS 15495 CALL EVAL \"for i = 1, 1e6 do end return redis.call('INCR', 'b')\" 2 a b",
+    );
+    rig.wait_ms(100);
+    rig.host.map.as_mut().unwrap().version += 1;
+    rig.wait_ms(100);
+    rig.save();
+    assert_eq!(rig.read(0), ":1");
+    assert_eq!(rig.clients.stats().trade_counts.repeated, 0);
 }
