@@ -186,6 +186,7 @@ fn describe_loss(log: &IncompleteLog) -> Vec<String> {
             "                     or earlier, if cleaning or a recovery copied them then".into(),
         );
     }
+    lines.push("                     with any later small changes to those values".into());
     lines
 }
 
