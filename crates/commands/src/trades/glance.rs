@@ -31,7 +31,7 @@ pub fn run(request: &mut Request) -> Outcome {
                 call.keys.work_max = work_left.ok_or(TOO_MUCH)?;
                 call.run(command, args)
             })?;
-            is_moving |= has_live_source(slot, request.host.map().ok_or(NO_MAP)?);
+            is_moving |= has_source(slot, request.host.map().ok_or(NO_MAP)?);
             newest = newest.max(request.host.log().last_change(slot, key));
         }
     }
@@ -46,11 +46,7 @@ pub fn run(request: &mut Request) -> Outcome {
     Ok(())
 }
 
-/// Such a master may have gone on writing under this map, and its entries' numbers are not this log's.
-fn has_live_source(slot: Slot, map: &ClusterMap) -> bool {
-    let mut sources = map
-        .assignment_of(slot)
-        .into_iter()
-        .flat_map(|it| &it.sources);
-    sources.any(|it| map.master_of(it.log).is_some())
+/// An earlier owner may have gone on serving under this map, and its entries' numbers are not this log's.
+fn has_source(slot: Slot, map: &ClusterMap) -> bool {
+    (map.assignment_of(slot)).is_none_or(|it| !it.sources.is_empty())
 }
