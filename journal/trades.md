@@ -24,7 +24,7 @@ Locks are in memory, and any may be lost or taken by an older trade. The vote sa
 
 - [The model](../testing/model/src/trades.rs) has 138,802 states, and catches all six planted flaws. It has one trade, and saves each record at once.
 - In the simulator, four clients pay each other across three slots while masters are killed, stopped and cut off, and messages are lost, late or repeated. It checks sums, exactly-once counters and a read after each reply, and catches six mutants. [Random seeds](cuts.md) search for a serial order.
-- Ten runs in which players traded through two proxies under faults, with 9,000 to 17,000 acknowledged trades each, ended exact. The longest wait was 0.18 to 0.40 s.
+- At f1fd15dd, ten runs in which players traded through two proxies under faults, with 9,000 to 17,000 acknowledged trades each, ended exact. The longest wait was 0.18 to 0.40 s.
 - BullMQ, Colyseus, Celery 5.7, Sidekiq 6.4, RQ, Dramatiq and Centrifuge 0.37 ran through a default proxy without hash tags.
 - Glances, and writes that go in several parts, are in no model. The simulator does not run glances.
 
@@ -61,7 +61,7 @@ A pass over all promises in every turn was quadratic too. A test with 30,000 key
 | Read twice, and compare. | Always two round trips. |
 | **Compare with what each master had saved by its last reply.** | Chosen. It is the same as reading twice, with any earlier reply as the first round. |
 
-Two reviews found that an earlier owner can go on writing under the map that a new one already has. So slots with sources always take the trade.
+A review found that an earlier owner can go on writing under the map that a new one already has. So slots with sources always take the trade.
 
 ## Measurements
 
