@@ -42,3 +42,4 @@ The log indexes these hashes by when they are due, as it sees their entries writ
 - `HRANDFIELD` draws by rank, so it first reclaims all expired fields. After a mass expiry that makes it a job.
 - So does a deadline that is earlier than fields which have expired and are not reclaimed. That takes a clock which has gone back.
 - The index takes about 30 bytes for each such hash, outside `--memory`.
+- The aim of Valkey's speed is not shown to be met. One short run of `scatterback-bench compare changes`, with a development build on three busy cores, gave a third to all of its rate. No release build has been measured.
