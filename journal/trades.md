@@ -106,3 +106,15 @@ Each client then made 206 to 210 trades, and no request waited over 50 ms. That 
 - A script is run again for each page and each undeclared key that it lacks.
 - The proxy learns that a script uses further slots only from its first run, and orders a departed client's script only by the slots that it declares.
 - Nodes keep the code that finishes a split transaction, for proxies of 0.3.0.
+
+## A departed client's script in an undeclared slot
+
+The proxy makes later writes wait for a departed client's, by the slots that those name. A script may now use others, so a newer write there does not wait.
+
+| option | its cost |
+|---|---|
+| Every script of a departed client counts as writing all keys | One such script for a dead master stops all writes at that proxy. |
+| Only a script that is known to stray does | That misses each script's first use at a proxy. |
+| Its stamp ends at its arrival in undeclared slots, so that it is refused if it is late there | The close comes after the attempt has left, so connected clients need that too. Job queues would then be late on most of their hot keys. |
+
+We use the last two together, with the stamp only for a first use. That use also waits for other departed clients, in all slots. A test showed an older value coming back before this.

@@ -246,6 +246,7 @@ impl Plan {
         let nil = || replies::build(origin.caller.resp3, |reply| reply.null_array());
         let is_transaction = !self.is_single || self.commands.len() > 1;
         let kind = Kind::of(self.has_effect || self.once.is_some());
+        let is_unlisted = !self.is_across() && self.home.is_some();
         if !self.is_across() {
             let request = Request {
                 slot,
@@ -274,6 +275,9 @@ impl Plan {
                 return Ok(nil());
             } else if let Some(ask) = origin.client.filter(|_| self.home.is_some()) {
                 pipeline.host.output.await_earlier(ask.place).await;
+                if self.has_effect {
+                    pipeline.await_departed(origin, (None, Keys::any())).await?;
+                }
             }
         }
         if self.may_glance
@@ -294,6 +298,7 @@ impl Plan {
         let command = Command::across(slot, tokens, &self.commands, is_transaction);
         let request = Request::new(slot, kind, &command);
         let mut attempts = attempts_across(&request, cluster, origin);
+        attempts.is_unlisted = is_unlisted;
         self.once.iter().for_each(|it| it.name(&mut attempts));
         let reply = attempts.run(&request).await;
         watch.into_iter().for_each(|it| it.end(cluster));

@@ -26,6 +26,8 @@ pub struct Course {
     pub losses: Losses<Node>,
     /// It writes to all the slots of its job, and not only to this one.
     pub is_across: bool,
+    /// It writes slots in which later writes do not wait for it, so it is late wherever one has come since.
+    pub is_unlisted: bool,
     /// The next attempt is made only if the client still wants it.
     pub is_late: bool,
     /// When its first attempt was cleared. All its commands had arrived by then.
@@ -53,6 +55,7 @@ impl Course {
             retries: Retries::new(origin.arrived, routes.timeout()),
             losses: Losses::default(),
             is_across: false,
+            is_unlisted: false,
             is_late: false,
             first_sent: Time::NEVER,
             has_queued: false,

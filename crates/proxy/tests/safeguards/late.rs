@@ -780,3 +780,27 @@ fn a_crowded_proxy_keeps_the_write_of_a_client_that_has_ended_its_input_after_a_
     node.is_over.store(true, SeqCst);
     assert_eq!(client.read(1), "+OK", "an uncontested write was dropped");
 }
+
+const STRAY: &str = "EVAL \"return redis.call('SET', ARGV[1], ARGV[2])\" 1 a k";
+
+#[test]
+fn a_departed_clients_script_writes_an_undeclared_slot_unless_a_newer_value_is_there() {
+    let node = Node::new(Fault::Refuses);
+    node.close_at_once(&format!("{STRAY} old"));
+    node.assert_newer_value_stays(node.write_newer_value());
+
+    let node = Node::new(Fault::Refuses);
+    node.rig.connect().ask("SET k first", 1);
+    sleep(PATIENCE);
+    node.close_at_once(&format!("{STRAY} old"));
+    assert_eq!(node.finally("GET k"), "$3 old");
+}
+
+#[test]
+fn a_script_overtakes_no_departed_clients_write_in_an_undeclared_slot() {
+    let node = Node::new(Fault::Refuses);
+    node.close_at_once("SET k old");
+    let mut newer = node.rig.connect();
+    newer.ask(&format!("{STRAY} new"), 0);
+    node.assert_newer_value_stays(newer);
+}
