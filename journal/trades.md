@@ -65,7 +65,7 @@ A review found that an earlier owner can go on writing under the map that a new 
 
 ## Measurements
 
-These are from `scripts/trade_figures.py`, with the tests' build of 5acda674, eight cores of a machine with a load of about 70, and disks in memory. **There is one run of each, and none on a quiet machine.** Valkey 9.1 is one server that saves nothing.
+These are from `testing/bench/trade_figures.py`, with the tests' build of 5acda674, eight cores of a machine with a load of about 70, and disks in memory. **There is one run of each, and none on a quiet machine.** Valkey 9.1 is one server that saves nothing.
 
 | one client, five nodes, median ms | 0.3.0, split | trades | Valkey |
 |---|---|---|---|
