@@ -13,22 +13,23 @@ import socket
 import statistics
 import sys
 import time
+from collections.abc import Callable
 
 PLAYERS, SECONDS = 100_000, 2
 PAY = "redis.call('DECR', KEYS[1]) return redis.call('INCR', KEYS[2])"
 
 
-def encode(*words):
+def encode(*words: str) -> bytes:
     return (f"*{len(words)}\r\n" + "".join(f"${len(it)}\r\n{it}\r\n" for it in words)).encode()
 
 
-def connect(port):
+def connect(port: int) -> socket.socket:
     line = socket.create_connection(("127.0.0.1", port))
     line.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return line
 
 
-def median_ms(line, requests, lines, pause=0):
+def median_ms(line: socket.socket, requests: list[bytes], lines: int, pause: float = 0) -> str:
     times, end = [], time.monotonic() + 0.3
     for request in itertools.cycle(requests):
         if pause:
@@ -41,10 +42,11 @@ def median_ms(line, requests, lines, pause=0):
             left -= reply.count(b"\n")
         times.append(time.monotonic() - began)
         if began > end and len(times) >= len(requests):
-            return f"{statistics.median(times) * 1000:.3g}"
+            break
+    return f"{statistics.median(times) * 1000:.3g}"
 
 
-def widths(port):
+def widths(port: int) -> None:
     line = connect(port)
     for width in (1, 2, 10, 100, 1000, 20_000):
         groups = [[f"k{random.randrange(PLAYERS)}" for _ in range(width)] for _ in range(max(3, 200 // width))]
@@ -57,20 +59,21 @@ def widths(port):
             print(f"a pipeline of 100: MSET {median_ms(line, [b''.join(writes)], 100)} ms")
 
 
-def pay(port, clients, kind):
+def pay(port: int, clients: int, kind: str) -> tuple[list[int], float]:
     weights = [(rank + 1) ** -0.99 for rank in range(PLAYERS)] if kind == "zipf" else None
     draws = iter(random.Random().choices(range(PLAYERS), weights, k=100_000))
     names = ("{%d}a", "{%d}b") if kind == "one-slot" else ("p%d", "p%d")
     pairs = [(a, a if kind == "one-slot" else b) for a, b in zip(draws, draws, strict=True)]
     requests = itertools.cycle([encode("EVAL", PAY, "2", names[0] % a, names[1] % b) for a, b in pairs])
-    selector, counts, longest = selectors.DefaultSelector(), [0] * clients, 0
+    selector, counts, longest = selectors.DefaultSelector(), [0] * clients, 0.0
     lines = [connect(port) for _ in range(clients)]
     sent_at, end = [time.monotonic()] * clients, time.monotonic() + SECONDS
     for number, line in enumerate(lines):
         selector.register(line, selectors.EVENT_READ, number)
         line.sendall(next(requests))
     while selector.get_map():
-        for (line, _, _, number), _ in selector.select():
+        for (_, _, _, number), _ in selector.select():
+            line = lines[number]
             reply, now = line.recv(4096), time.monotonic()
             assert reply.startswith(b":"), reply
             longest, sent_at[number] = max(longest, now - sent_at[number]), now
@@ -82,7 +85,7 @@ def pay(port, clients, kind):
     return counts, longest
 
 
-def rates(clients, *ports):
+def rates(clients: int, *ports: int) -> None:
     with multiprocessing.Pool(len(ports)) as pool:
         for kind in ("one-slot", "uniform", "zipf"):
             results = pool.starmap(pay, [(port, clients, kind) for port in ports])
@@ -92,4 +95,5 @@ def rates(clients, *ports):
 
 
 if __name__ == "__main__":
-    {"widths": widths, "rates": rates}[sys.argv[1]](*map(int, sys.argv[2:]))
+    measures: dict[str, Callable[..., None]] = {"widths": widths, "rates": rates}
+    measures[sys.argv[1]](*map(int, sys.argv[2:]))
