@@ -1,7 +1,8 @@
 # Where requests wait during a failure
 
 **Summary.** After release 0.3.0, a verdict came at 53 ms and the heirs could answer 15 to 35 ms later, yet clients waited for half a second. The proxy's one thread was saturated before any fault, mostly by its sends, and in a recovery it polled the heirs.
-Other threads now make those sends, and an heir holds a request while it fetches its key.
+Other threads now make those sends, and an heir holds a request while it fetches its key. That shortened the waits, but [a later build](#the-last-runs) **still misses the aims of all the heavy workloads**.
+Under a moderate load, the median of 100 silent freezes is 73 ms.
 
 All runs are of release builds, on virtual machines of 32 AMD EPYC cores that ran nothing else. No answer was wrong in any. Times are in ms.
 
@@ -60,3 +61,37 @@ Its nodes' profile is flat. Each has 60 reads a second, so there is nothing to b
 
 - **The lease of 40 ms was a suspect,** and is untouched. With the proxy relieved, a read's round trip on a link takes under 1 ms.
 - **Trusting the master's own clock when all nodes are on loopback** would spare `thousand` its confirmations. But tests on one machine would then no longer run what real clusters do.
+
+## The last runs
+
+These are of 422b102e, which also has most other work of release 0.4.0. The cells are as in the first table of results, with the share of the CPU time that the host withheld. Every one of these runs misses an aim.
+
+| | `unplugged` | `rack` | `zone` | `silent` |
+|---|---|---|---|---|
+| a quieter host | 405; 169; 168 (0.1%) | 513; 271; 240 (0.1%) | 562; 414; 393 (0.1%) | 2,658; 2,655; 2,177 (5%) |
+| a starved host | 1,015; 499; 528 (32%) | 596; 463; 385 (10%) | 1,014; 787; 803 (9%) | 954; 1,167; 1,071 (7%) |
+
+**The first three are worse than in the runs above, even on a quiet host, and we do not know why.** It may be the spread between runs and machines, or a change since. We did not bisect it.
+**The one good run of `silent` was not repeated, so the naps' gain is unproven.** That run napped before every sleep, and the flag naps only while the machine is busy. With the flag, `crash` had all keys back after 228 ms and missed three other aims, at 5%.
+`hiccups`, six short pauses behind a proxy, had a longest wait of 191 against an aim of 180, on half of the cores at 25%. A coordinator that lost 30% of its packets cost 78.
+
+Single runs just after d3b76246 had all keys back within 250 ms in three lighter workloads: 151 with cuts and pauses among 12 nodes, 218 with a crash and a silence behind a proxy, and 154 when a machine with four of 48 nodes fell silent at 50,000 requests a second.
+
+### A hundred faults
+
+45 nodes with a few MB each served 20,000 requests a second, and every 1.25 s another was stopped for good. The freeze lasts until 50 cold keys have been read and written, and 50 absent ones read. No healthy node was declared dead.
+
+| fault | build | withheld | median and range of 25 |
+|---|---|---|---|
+| SIGSTOP | just after d3b76246 | 25% | 92 (74–144) |
+| | 422b102e | 1.6% | 72 (62–81) |
+| | 422b102e | 0.1% | 66 (61–81) |
+| | 422b102e | 4.5% | 73 (65–86) |
+| SIGKILL | just after d3b76246 | 19% | 45 (20–74) |
+
+| step | the quietest run | [the least possible](pulse.md#where-the-rest-of-the-freeze-goes) |
+|---|---|---|
+| the verdict | about 50, by other runs | 40 |
+| proving and recording the end | 5 | 2 |
+| the manifest and the directories | 2 | one read |
+| what is left, for the client's map, its reads and its writes | about 10 | a read and a sync |
