@@ -16,6 +16,7 @@ Its last whole run, at 4315e2bd, also kept 79 and broke P5.
 Some earlier runs broke P81 too, and P5 beside a slow disk.**
 [The runs for release 0.2.0](#the-runs-for-release-020) have 23 more promises. They found no illegal history that was the product's fault, but seven newer values that a departed client's write had replaced, and P5 is still broken. [The last runs](#the-last-runs-for-release-020) found one more such value.
 [The runs for release 0.3.0](#the-runs-for-release-030) kept P5 and found no illegal history, but two more such values and one panic.
+[The runs for release 0.4.0](#the-runs-for-release-040) found six bugs, among them a cause of such values. On the last code, they found none.
 
 ## The audit in this repository
 
@@ -402,7 +403,7 @@ These checks of older scenarios changed. No other fault, load or limit did.
 ### The runs for release 0.4.0
 
 An auditor who wrote none of the release added 16 promises and 15 scenarios, most of them with [traders](../testing/audit/README.md#the-riders). The traders' groups have keys in several slots, so the old search now checks strict serializability too.
-These scenarios were written from the manual, but their author then read some of the code. Up to four ran at once on seven cores, at a load of 60 to 200.
+These scenarios were written from the manual, but their author then read some of the code. All builds were of the optimised development profile. Before the last, up to five scenarios ran at once on seven cores, at a load of 30 to 200.
 
 | commit | seed | scenarios | broken |
 |---|---|---|---|
@@ -412,29 +413,47 @@ These scenarios were written from the manual, but their author then read some of
 | 4a8e20a1 | 9404 | eight other new ones | P81; P74. Three were in error. |
 | 7bf8c8d9 | 9405 | five new ones, and `accept-loss` | P125; P114. One was in error. |
 | 7bf8c8d9 | 9406 | `upgrade-to-trades` | P123 |
+| 7bf8c8d9 | 9407 | `cuts`, `torn`, `gone-clients` and two upgrades | P81 |
+| 7bf8c8d9 | 9408 | three new ones, and `dying-proxy` | P81; P72. One was in error. |
+| 4d298f6c | 9409 | `long-trades`, and 21 older ones | P29 and P114, both in the first |
+| 896da2cb | 9410 | three new ones, and `long-requests` | P114 |
+| 05e7f821 | 9411 | `trades`, and `long-trades`, which passed before its fix | none |
+| 65608b82, with two threads | 9412 | `restarts`, and 16 older ones | none |
+| **afbcb20f**, the last code | 9420 | all 115, with 56.6 million requests and 1,491 faults | P7 and P132 in `lost-copyset`, through its own fault. `gone-clients` and `libraries` were in error. |
+| the same | 9420 | the corrected `lost-copyset` and `gone-clients` | none |
+| the same, with two threads | 9421 | `trades`, `restarts`, `cuts`, `lost-copyset` | none |
+
+**On the last code, 126 promises were kept, and no history was illegal.** P44 was not checked, since the libraries were not installed. Eight scenarios ran at once on 19 cores, and the timed ones on six more, at a load of up to 135.
+The longest timed waits were 0.33 s for a dead master's keys, and 0.21 s for others. That build also opened all 1,385 keys that releases 0.1.0 and 0.3.0 had stored, after a clean stop and after a kill.
 
 These findings were the product's.
 
 | finding | cause | outcome |
 |---|---|---|
+| P29: a healthy node stopped on a `GETRANGE`, since it took a long string for damaged. | It had cached checksums of the entry's blocks, and the cleaner's copy has another header. | Fixed in c3ec9322. |
 | P122: across slots, a field's deadline was refused as needing level 7, at level 7. | A trade's view was not told the level. | Fixed in 6486438a. |
 | P122: a proxy that started together with all nodes refused requests across slots. | Nodes without a map had named level 0. By reading, it would also have cut an `MGET` into parts for up to a second. | Fixed in df28e67b. |
-| P123: a client sent one `SET` of 195 kB 1,273 times in 32 s, and was redirected to the end. | The first read of a large retry made its connection seem backed up, so the retry counted as pipelined behind the last refusal. Release 0.3.0 does the same. We noticed only because the load took 20 s to stop. | Open. |
-| P114: beside other load, a long script across slots was refused as late until the proxy gave up, though nobody had written its keys. | Not known. | Open. |
-| P81: four newer values were replaced, each after a timeout of 22 ms at a proxy. | The kernel dates packets by ticks, and here those lagged by 10 to 16 ms in 1.4% of samples. We measured the fourth client's wait of 22.7 ms as 12 ms of ticks, and no other client of that run had under 20. | Open. |
+| P123: a client sent one `SET` of 195 kB 1,273 times in 32 s, and was redirected to the end. | The first read of a large retry made its connection seem backed up, so the retry counted as pipelined behind the last refusal. Release 0.3.0 does the same. We noticed only because the load took 20 s to stop. | Fixed in fd1d6cc3. |
+| P114: beside other load, a long script across slots was refused as late until the proxy gave up, though nobody had written its keys. | Its stamp was judged only after its run, and a wait of 20 ms began it anew. | Fixed in 5acda674. |
+| P81: four newer values were replaced, each after a timeout of 22 ms at a proxy. | The kernel dates packets by ticks, and here those lagged by 10 to 16 ms in 1.4% of samples. The fourth client's wait of 22.7 ms took 12 ms of ticks, and no other client's in that run took under 20. The first three were not measured. | Narrowed in 32753254. A wait of under 8 ms of ticks remains a limit. |
 
 These were the audit's or the machine's.
 
 | finding | cause |
 |---|---|
-| P72: two snapshots had not ended after two minutes. | Each of four jobs asks for 4,096 slots in turn, and on our overloaded cores an answer took 30 to 60 ms. With 48 jobs, which `cuts` now has, ten took 5 to 48 s. |
+| P72: three snapshots had not ended after two minutes. | Each of four jobs asks for 4,096 slots in turn, and on our overloaded cores an answer took 30 to 60 ms. With 48 jobs, which we then gave `cuts`, the next ten took 5 to 48 s. `snapshot` and `dying-proxy` are unchanged. |
 | P125: a restored snapshot had a write to one key, and lacked an earlier one to a key of another slot. | That is true, but was never promised: only each slot is of one instant. `cuts` now demands one instant of groups whose every write has all their keys. |
 | P74, in the first `upgrade-to-trades` | It sent new commands to old proxies. |
+| P3 and others, when `long-trades` could not load | The last read of a tally that was never made has no place in the model. |
+| `crowded-proxy` was once in error. | The send threads had run for 9 ticks, and it demands 10. |
+| P7 and P132, in `lost-copyset` on the last code | It demanded the riders' last values, although they may be in the slots whose segment it had destroyed. It now reads them one by one, and leaves out only those that get `-UNAVAILABLE`. That also showed that a request across slots is refused for any key of such a slot. |
 | Three errors with seed 9404 | `lost-copyset` looked for a node's name in the wrong field. The forgery of a second delivery could pick a read of pending entries, which may repeat. |
+
+The audit missed two bugs that others found meanwhile: a guessed leaf from another slot could damage a sorted set (46262e79), and a read across slots trusted a slot that was moving (5acda674).
 
 #### The checks that changed for release 0.4.0
 
-No fault, load or limit of an older scenario changed.
+No other fault, load or limit of an older scenario changed. A second reader read the first four rows, but not the code, and found that each change follows the manual, and that the first two are weaker by design.
 
 | check | change | why |
 |---|---|---|
@@ -442,6 +461,7 @@ No fault, load or limit of an older scenario changed.
 | P40 and P71, after `accept-loss` | A healthy key may get `-TORN` if an `MSET` has written it together with one that was given up. Its history must still be legal. | Such an `MSET` is now a transaction. |
 | P81 and P89 | A departing client shuts down both sides of its socket. | Until its close, it would acknowledge a reply, as a client that still reads does. |
 | all but the upgrades | The proxies no longer have `--split-writes`. | The default now allows those writes. |
+| P81, in `gone-clients` | UDP is blocked, so a verdict takes 350 ms, as when the scenario was written. | With pulses, the freeze ended before any client gave up. The riders cover short freezes. |
 
 ## The audit of the second version
 

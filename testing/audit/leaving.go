@@ -105,6 +105,9 @@ func (l *leaver) run(s *scene) {
 // leaveAndRewrite has each client leave during a fault, and expects its newer value to stay.
 func (s *scene) leaveAndRewrite() {
 	proxy, other := s.proxies[0].clientAddr, s.proxies[1].clientAddr
+	s.blockUDP(true) // with pulses, a freeze would end before any of these clients gives up
+	s.sleep(2000, 2000)
+	s.settle()
 	for round := range 6 {
 		m := s.master()
 		var leavers []*leaver

@@ -56,13 +56,15 @@ func (s *scene) judgeLastValues() {
 	defer file.Close()
 	c := s.newClient(proxied)
 	defer c.close()
-	for batch := range slices.Chunk(s.riders.last, 100) {
+	for batch := range slices.Chunk(s.riders.last, 100-99*count(s.lossExpected.Load())) {
 		cmd := []string{"MGET"}
 		for _, v := range batch {
 			cmd = append(cmd, v.key)
 		}
 		r := c.raw(c.fixed, cmd...)
-		if len(r.items) != len(batch) {
+		if r.isError("UNAVAILABLE") && s.lossExpected.Load() {
+			continue
+		} else if len(r.items) != len(batch) {
 			s.broke(s.scenario.promises, "keys cannot be read at the end: %s", r.text)
 			return
 		}
@@ -215,7 +217,9 @@ func (s *scene) impatientClient(spansSlots bool) func(*client) {
 			}
 			why += fmt.Sprintf(`; %s acknowledged "new" at %.4f`, next, now().Seconds())
 			if timeout > 0 {
-				s.riders.meet("clients that gave up")
+				if s.riders.meet("clients that gave up"); waited < 7*time.Millisecond {
+					s.riders.meet("of those, within one tick") // the manual excuses them, and the audit does not
+				}
 				s.riders.expectAtEnd(lastValue{key, "new", promises, why})
 			} else if next == addr && !s.isMortal(addr) { // a proxy that has restarted is another process
 				s.riders.meet("clients that closed at once")
