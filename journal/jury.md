@@ -105,3 +105,8 @@ A seed then left two logs unavailable for good after one power cut and a crash o
 
 Now the earlier end stands if one of the later head's backups has nothing of it, and has kept its power since it opened the earlier head.
 We first asked for two such backups, so that an old disk could not deceive it. Another seed, with two power cuts, then failed alike. One is enough, since this proof is used only once an operator or a setting has vouched for the disks.
+
+## A sure spare with a torn file
+
+Two of a head's backups lost their disks, and both spares restarted. One spare had only its disk. The other had its note, but a crash had torn the file of the next head. Each of the two proofs thus counted two jurors, and the log stayed unavailable.
+The proof by disks now also counts a spare that the other proof would. A seed found this, and the model does not have the mixed count.

@@ -72,6 +72,7 @@ These are of 422b102e, which also has most other work of release 0.4.0. The cell
 | a starved host | 1,015; 499; 528 (32%) | 596; 463; 385 (10%) | 1,014; 787; 803 (9%) | 954; 1,167; 1,071 (7%) |
 
 **The first three are worse than in the runs above, even on a quiet host, and we do not know why.** It may be the spread between runs and machines, or a change since. We did not bisect it.
+By turns on one host, `rack` gave 329; 174; 114 at d3b76246, and 539; 534; 390 and 422; 269; 156 at 3e510129, where `unplugged` gave 374; 171; 152. That points to a change. The other eight of those twelve runs were cut off by a timeout that we had set too low.
 **The one good run of `silent` was not repeated, so the naps' gain is unproven.** That run napped before every sleep, and the flag naps only while the machine is busy. With the flag, `crash` had all keys back after 228 ms and missed three other aims, at 5%.
 `hiccups`, six short pauses behind a proxy, had a longest wait of 191 against an aim of 180, on half of the cores at 25%. A coordinator that lost 30% of its packets cost 78.
 

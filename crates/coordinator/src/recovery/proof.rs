@@ -342,7 +342,11 @@ fn may_only_look_empty(
 
 /// How many jurors would show it if they had given this head up. An empty or damaged disk would not,
 /// and three of those could hide that two replaced backups have an old head.
-fn disks_that_remember(replica_map: &ReplicaMap, (id, terms): (SegmentId, &OpenHead)) -> usize {
+fn disks_that_remember(
+    replica_map: &ReplicaMap,
+    (id, terms): (SegmentId, &OpenHead),
+    restarted: Restarted,
+) -> usize {
     let backups = open_replicas(replica_map, id).filter(|(answer, _, head)| {
         head.custody != Custody::Rebooted && terms.backups.contains(&answer.node)
     });
@@ -354,6 +358,8 @@ fn disks_that_remember(replica_map: &ReplicaMap, (id, terms): (SegmentId, &OpenH
         let since = replica_map.answer(spare.node).and_then(|it| it.disk_since);
         since.is_some_and(|it| it <= spare.incarnation || Mutant::EmptySpareVotes.is_on())
             && !later.any(|(answer, it)| answer.node == spare.node && is_harmed(it))
+            // A spare that is sure needs no disk.
+            || vote(replica_map, **spare, (id, terms), restarted).is_some()
     };
     backups.count() + terms.spares.iter().filter(remembers).count()
 }
@@ -367,7 +373,7 @@ fn by_all_backups(
     restarted: Restarted,
 ) -> Option<Proven> {
     if may_have_gone_on(replica_map, (id, terms), restarted)
-        || disks_that_remember(replica_map, (id, terms)) <= terms.spares.len()
+        || disks_that_remember(replica_map, (id, terms), restarted) <= terms.spares.len()
     {
         return None;
     }

@@ -697,6 +697,8 @@ fn the_tombstones_of_freed_pages_do_not_fill_a_node_during_a_long_replay() {
 /// A board of 20,000 members whose source has died, and a way to answer the fetches so far.
 fn recovering_board() -> (Rig, impl Fn(&mut Rig) -> usize) {
     let mut rig = Rig::new();
+    // A look-up ends with a whole entry, and at this level the log has no patches.
+    rig.host.map.as_mut().unwrap().feature_level = scatterback_protocol::FeatureLevel::RELEASE_0_3;
     for first in (0..20_000).step_by(500) {
         let pairs = String::from_iter((first..first + 500).map(|it| format!(" {it} m{it}")));
         assert_eq!(rig.ask(&format!("ZADD board{pairs}")), ":500");

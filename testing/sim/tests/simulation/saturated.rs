@@ -14,7 +14,8 @@ const NODES: usize = 6;
 
 #[test]
 fn a_move_does_not_queue_behind_the_cleaners() {
-    saturated(|world| {
+    // With patches, this load gives the cleaners too little to do.
+    saturated_with(true, |world| {
         let healths = healths(world);
         assert!(
             healths
@@ -110,7 +111,12 @@ fn a_node_that_is_hot_and_full_gives_its_heat_away_first() {
 
 /// The script begins when the queues have had time to fill.
 fn saturated(script: impl Fn(&mut World)) {
+    saturated_with(false, script)
+}
+
+fn saturated_with(mixed_builds: bool, script: impl Fn(&mut World)) {
     let setup = |seed| Setup {
+        mixed_builds,
         disk_latency: SECOND / 10,
         slots_used: 200,
         hot_keys: 12,
